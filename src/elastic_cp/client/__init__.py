@@ -1,0 +1,1 @@
+"""The Python interface: jobs, results and reports."""

@@ -1,0 +1,1 @@
+"""The node process: sockets, disks, ledgers and launchers behind the protocol's ports."""

@@ -1,0 +1,52 @@
+"""What is being fitted. Fixed once loading ends, and the same on every node."""
+
+import math
+from typing import Literal
+
+import msgspec
+
+Method = Literal["elastic", "tied", "average", "sync"]
+
+
+class Settings(msgspec.Struct, frozen=True, kw_only=True):
+    """The user's choices. None means chosen and adapted by the job; a given value is kept."""
+
+    rank: int
+    loss: str = "poisson"
+    """A loss's name, followed by `:X` where it takes a parameter."""
+    method: Method = "elastic"
+    period: int | None = None
+    batch: int | None = None
+    pull: float | None = None
+    ridge: float = 0.0
+    seed: int = 0
+
+
+class Totals(msgspec.Struct, frozen=True):
+    """Sums over the nonzeros of a block, or of the tensor."""
+
+    nnz: int
+    total: float
+    absolute: float
+    squares: float
+    largest: float
+    """The largest magnitude."""
+
+
+class Problem(msgspec.Struct, frozen=True, kw_only=True):
+    settings: Settings
+    shape: tuple[int, ...]
+    grid: tuple[int, ...]
+    """Layers in each mode. Blocks are numbered in row-major order over the grid."""
+    slice_mode: int
+    totals: Totals
+    warm: bool = False
+    """Whether the first center holds an earlier result's rows, in every mode but the slice mode."""
+
+    @property
+    def blocks(self) -> int:
+        return math.prod(self.grid)
+
+    def is_private(self, mode: int) -> bool:
+        """Whether each layer of the mode is touched by one block alone."""
+        return self.grid[mode] == self.blocks

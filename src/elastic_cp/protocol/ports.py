@@ -1,0 +1,138 @@
+"""Everything that the protocol needs from the world.
+
+Protocol code is coroutines that reach sockets, disks, the ledger and threads only through a `Host`, and
+time only through the running event loop. A simulator supplies its own host and a loop with a virtual clock.
+"""
+
+import typing
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, ClassVar, Generic, Protocol, TypeVar
+
+import msgspec
+
+from elastic_cp.errors import ElasticError
+
+T = TypeVar("T")
+
+
+class Request(msgspec.Struct, Generic[T], frozen=True, eq=False):
+    """A message whose reply has type T. Handling one twice must equal handling it once."""
+
+    kinds: ClassVar[dict[str, type["Request[Any]"]]] = {}
+    reply_type: ClassVar[Any]
+    urgent: ClassVar[bool] = False
+    """Travels on a connection of its own, so that bulk data cannot delay it."""
+
+    def __init_subclass__(cls) -> None:
+        super().__init_subclass__()
+        cls.kinds[cls.__name__] = cls
+        (cls.reply_type,) = typing.get_args(cls.__orig_bases__[0])  # type: ignore[attr-defined]
+
+
+class Unreachable(ElasticError):
+    """No reply came. The request may have been handled, or may be yet."""
+
+    def __init__(self, message: str, *, gone: bool = False) -> None:
+        super().__init__(message)
+        self.gone = gone
+        """The machine answered that nothing listens there."""
+
+
+class Refused(ElasticError):
+    """The peer answered with an error. A handler's InputError has code `input`, and a bug has `internal`."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class LedgerUnavailable(ElasticError):
+    """The ledger did not answer in time. A swap that ends so may have landed, or may land yet."""
+
+
+class Network(Protocol):
+    silence_s: float
+    """How long a peer's machine may acknowledge nothing before calls to it fail."""
+
+    async def call(self, address: str, request: Request[T]) -> T:
+        """One attempt, with no deadline on the handler. Raises Unreachable or Refused."""
+
+
+@dataclass(frozen=True)
+class Entry:
+    value: bytes
+    revision: int
+    """Positive, and larger after every write of the key."""
+
+
+class Ledger(Protocol):
+    """A linearizable map. Keys are never deleted. Every method may raise LedgerUnavailable."""
+
+    async def read(self, key: str) -> Entry | None: ...
+
+    async def scan(self, prefix: str) -> dict[str, Entry]: ...
+
+    async def swap(self, key: str, revision: int, value: bytes) -> int | None:
+        """Writes if the key is at `revision` (0: absent). Returns the new revision, or None if it was not."""
+
+    async def close(self) -> None: ...
+
+
+class Disk(Protocol):
+    """A node's files, named by relative paths such as `job/group/file`. Failures are OSError."""
+
+    async def write(self, name: str, data: bytes) -> None:
+        """On return the file is whole and durable. After a crash it is whole or absent."""
+
+    async def read(self, name: str) -> bytes | None: ...
+
+    async def list(self, folder: str) -> list[str]:
+        """The sorted names directly in a folder ("" is the top). Empty if there is no such folder."""
+
+    async def delete(self, name: str) -> None:
+        """Removes a file, or a folder with all in it, if it exists."""
+
+    def path(self, name: str) -> str:
+        """Where readers of input files find a file."""
+
+    def free_bytes(self) -> int: ...
+
+
+class Threads(Protocol):
+    async def compute(self, work: Callable[[], T]) -> T:
+        """Runs long work off the event loop, at a priority below the loop's."""
+
+    async def quick(self, work: Callable[[], T]) -> T:
+        """Runs work that others wait for off the event loop, without queueing behind long work."""
+
+
+class Member(msgspec.Struct, frozen=True, kw_only=True):
+    """One start of one node."""
+
+    id: str
+    """Stays the same across restarts, also with an empty disk."""
+    incarnation: str
+    address: str
+    machine: str
+    host: str
+    """The real host's name. Differs from `machine` where machines are stand-ins."""
+    pid: int
+    data_dir: str
+    memory_bytes: int
+    """This node's part of its host's memory."""
+    works: bool = True
+    """False for a node that only keeps copies."""
+
+
+@dataclass(frozen=True)
+class Host:
+    me: Member
+    network: Network
+    ledger: Ledger
+    disk: Disk
+    threads: Threads
+    data_folders: tuple[str, ...] | None
+    """The folders under which the node may read input and write exports. None allows all."""
+    wall_clock: Callable[[], float]
+    """For display and for expiry. No promise depends on it."""

@@ -1,0 +1,1 @@
+"""From files to blocks: readers, labels, the grid, and the generator."""
