@@ -1,0 +1,354 @@
+"""The losses. Each is defined here and nowhere else: its bound, its data check and its formulas.
+
+In the formulas `x` is a cell's value and `m` is the model's. They are those of Hong, Kolda and Duersch's
+generalized CP decomposition, and they keep the precision of their arguments.
+"""
+
+import math
+from typing import ClassVar, NamedTuple
+
+import numpy as np
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.model.problem import Totals
+
+EPSILON = 1e-10
+"""Added to the model under a logarithm, in the losses for counts and binary data."""
+LARGEST_VALUE = 1e100
+"""Sums of squares of such values still fit a float64."""
+
+
+class NearZero(NamedTuple):
+    """An absent cell costs about `coefficient * m**power` while `|m|` is below `reach`.
+
+    That expression has a closed-form sum over all cells. It is the exact cost where the reach is infinite.
+    """
+
+    coefficient: float
+    power: int
+    reach: float
+
+
+class Loss:
+    name: ClassVar[str]
+    nonnegative: ClassVar[bool] = False
+    """Whether the factors are bounded below by zero."""
+    binary: ClassVar[bool] = False
+    signed: ClassVar[bool] = False
+    """Whether values may be negative. The null model is then zero, not the product of the margins."""
+    positive: ClassVar[bool] = False
+    """Whether every cell must be above zero, so that none may be absent."""
+    parameter: float | None = None
+    near_zero: NearZero | None = None
+
+    def value(self, x: Array, m: Array) -> Array:
+        raise NotImplementedError
+
+    def derivative(self, x: Array, m: Array) -> Array:
+        """Of the value, with respect to `m`."""
+        raise NotImplementedError
+
+    def model_for(self, mean: Array) -> Array:
+        """The `m` that the null model gives a cell where the product of the margins is `mean`."""
+        return mean
+
+    def saturated(self, x: Array) -> Array:
+        """The least value that any `m` gives a nonzero `x`. For an absent cell it is 0."""
+        return np.zeros_like(x) if self.binary else self.value(x, self.model_for(x))
+
+    def first_bad(self, values: Array) -> tuple[int, str] | None:
+        """The position of the first value that the loss does not allow, and why."""
+        if len(values) == 0:
+            return None
+        # The extremes settle nearly every batch, and a NaN makes both of them NaN.
+        ends = np.array([values.min(), values.max()], dtype=np.float64)
+        fractions_matter = self.binary and values.dtype.kind == "f"
+        if self._allows(ends).all() and not fractions_matter:
+            return None
+        allowed = self._allows(values.astype(np.float64))
+        if allowed.all():
+            return None
+        position = int(allowed.argmin())
+        return position, self._cause(float(values[position]))
+
+    def check_tensor(self, shape: tuple[int, ...], totals: Totals) -> None:
+        """Refuses a tensor whose absent cells the loss cannot take as zeros."""
+        cells = math.prod(shape)
+        if self.positive and totals.nnz < cells:
+            raise InputError(
+                f"the {self.name} loss needs a value above zero in every cell, but {cells - totals.nnz:,} "
+                f"of {cells:,} cells are absent, and absent cells are zeros; "
+                "for sparse data use poisson, negative-binomial or beta"
+            )
+
+    def _allows(self, values: Array) -> Array:
+        allowed: Array = np.abs(values) <= LARGEST_VALUE
+        if self.binary:
+            allowed &= (values == 0) | (values == 1)
+        elif self.positive:
+            allowed &= values > 0
+        elif not self.signed:
+            allowed &= values >= 0
+        return allowed
+
+    def _cause(self, value: float) -> str:
+        if math.isnan(value):
+            return "the value is NaN"
+        if math.isinf(value):
+            return "the value is infinite"
+        if abs(value) > LARGEST_VALUE:
+            return f"the value {value:g} is beyond the limit of {LARGEST_VALUE:g}"
+        if self.binary:
+            return f"the value {value:g} is neither 0 nor 1, which the {self.name} loss needs"
+        if value < 0:
+            return f"the value {value:g} is negative, which the {self.name} loss does not allow"
+        return f"the value is zero, which the {self.name} loss does not allow"
+
+
+class NonnegativeLoss(Loss):
+    """A loss whose derivative is `rise - fall`, both at least zero, which multiplicative steps need."""
+
+    nonnegative = True
+    scale_free: ClassVar[bool] = False
+    """Whether scaling the data scales the best model alike."""
+    damping = 1.0
+    """The power of `fall / rise` that never overshoots."""
+
+    def rise(self, x: Array, m: Array) -> Array:
+        raise NotImplementedError
+
+    def fall(self, x: Array, m: Array) -> Array:
+        """Zero wherever `x` is."""
+        raise NotImplementedError
+
+    def derivative(self, x: Array, m: Array) -> Array:
+        return np.asarray(self.rise(x, m) - self.fall(x, m))
+
+
+class FreeLoss(Loss):
+    """A loss whose factors take either sign."""
+
+    def curvature(self, x: Array, m: Array) -> Array:
+        """The second derivative, or the least that bounds the loss from above where that has a kink."""
+        raise NotImplementedError
+
+
+class Poisson(NonnegativeLoss):
+    name = "poisson"
+    near_zero = NearZero(1.0, 1, math.inf)
+
+    def value(self, x: Array, m: Array) -> Array:
+        return np.asarray(m - x * np.log(m + EPSILON))
+
+    def rise(self, x: Array, m: Array) -> Array:
+        return np.ones_like(m)
+
+    def fall(self, x: Array, m: Array) -> Array:
+        return np.asarray(x / (m + EPSILON))
+
+
+class BernoulliOdds(Poisson):
+    name = "bernoulli-odds"
+    binary = True
+    near_zero = NearZero(1.0, 1, 1.0)
+
+    def value(self, x: Array, m: Array) -> Array:
+        return np.asarray(np.log1p(m) - x * np.log(m + EPSILON))
+
+    def rise(self, x: Array, m: Array) -> Array:
+        return 1 / (1 + m)
+
+
+class NegativeBinomial(Poisson):
+    """`m` is the odds of a success, and `x` counts the successes before `parameter` failures."""
+
+    name = "negative-binomial"
+    parameter: float
+
+    def __init__(self, failures: float = 1.0) -> None:
+        if not 1e-3 <= failures <= 1e6:
+            raise InputError("the negative-binomial loss needs a number of failures from 0.001 to 1,000,000")
+        self.parameter = failures
+        self.near_zero = NearZero(failures, 1, 1.0)
+
+    def value(self, x: Array, m: Array) -> Array:
+        return np.asarray((self.parameter + x) * np.log1p(m) - x * np.log(m + EPSILON))
+
+    def rise(self, x: Array, m: Array) -> Array:
+        return np.asarray((self.parameter + x) / (1 + m))
+
+    def model_for(self, mean: Array) -> Array:
+        return mean / self.parameter
+
+
+class Gamma(NonnegativeLoss):
+    name = "gamma"
+    positive = True
+    scale_free = True
+    damping = 1 / 2
+
+    def value(self, x: Array, m: Array) -> Array:
+        return np.asarray(x / m + np.log(m))
+
+    def rise(self, x: Array, m: Array) -> Array:
+        return 1 / m
+
+    def fall(self, x: Array, m: Array) -> Array:
+        return np.asarray(x / m / m)
+
+
+class Rayleigh(NonnegativeLoss):
+    """`m` is the mean."""
+
+    name = "rayleigh"
+    positive = True
+    scale_free = True
+    damping = 1 / 3
+
+    def value(self, x: Array, m: Array) -> Array:
+        return np.asarray(2 * np.log(m) + math.pi / 4 * (x / m) ** 2)
+
+    def rise(self, x: Array, m: Array) -> Array:
+        return 2 / m
+
+    def fall(self, x: Array, m: Array) -> Array:
+        return np.asarray(math.pi / 2 * (x / m) ** 2 / m)
+
+    def saturated(self, x: Array) -> Array:
+        return self.value(x, x * math.sqrt(math.pi / 4))
+
+
+class Beta(NonnegativeLoss):
+    """The beta divergence, less its terms in `x` alone."""
+
+    name = "beta"
+    scale_free = True
+    parameter: float
+
+    def __init__(self, beta: float = 0.5) -> None:
+        if not 0 < beta <= 2 or beta == 1:
+            raise InputError(
+                "the beta loss needs an exponent above 0 and at most 2, other than 1; "
+                "0 is the gamma loss and 1 is poisson"
+            )
+        self.parameter = beta
+        self.damping = 1 / (2 - beta) if beta < 1 else 1.0
+
+    def value(self, x: Array, m: Array) -> Array:
+        beta = self.parameter
+        # A row with no entries has a model of zero, where only the first term counts.
+        slope = np.where(x == 0, 1, m) ** (beta - 1)
+        return np.asarray(m**beta / beta - x * slope / (beta - 1))
+
+    def rise(self, x: Array, m: Array) -> Array:
+        return np.asarray(m ** (self.parameter - 1))
+
+    def fall(self, x: Array, m: Array) -> Array:
+        return np.asarray(x / m * self.rise(x, m))
+
+
+class Gaussian(FreeLoss):
+    name = "gaussian"
+    signed = True
+    near_zero = NearZero(1.0, 2, math.inf)
+
+    def value(self, x: Array, m: Array) -> Array:
+        return np.asarray((x - m) ** 2)
+
+    def derivative(self, x: Array, m: Array) -> Array:
+        return np.asarray(2 * (m - x))
+
+    def curvature(self, x: Array, m: Array) -> Array:
+        return np.full_like(m, 2)
+
+
+class Huber(FreeLoss):
+    """Squared error up to a residual of `parameter`, and linear beyond it."""
+
+    name = "huber"
+    signed = True
+    parameter: float
+
+    def __init__(self, threshold: float = 1.0) -> None:
+        if not 0 < threshold <= LARGEST_VALUE:
+            raise InputError("the huber loss needs a finite threshold above 0")
+        self.parameter = threshold
+        self.near_zero = NearZero(1.0, 2, threshold)
+
+    def value(self, x: Array, m: Array) -> Array:
+        size = np.abs(x - m)
+        inside = np.minimum(size, self.parameter)
+        return np.asarray(inside * (2 * size - inside))
+
+    def derivative(self, x: Array, m: Array) -> Array:
+        return np.asarray(2 * np.clip(m - x, -self.parameter, self.parameter))
+
+    def curvature(self, x: Array, m: Array) -> Array:
+        return np.asarray(2 * self.parameter / np.maximum(np.abs(x - m), self.parameter))
+
+
+class PoissonLog(FreeLoss):
+    """`m` is the logarithm of the rate."""
+
+    name = "poisson-log"
+
+    def value(self, x: Array, m: Array) -> Array:
+        return np.asarray(self._rate(m) - x * m)
+
+    def derivative(self, x: Array, m: Array) -> Array:
+        return np.asarray(self._rate(m) - x)
+
+    def curvature(self, x: Array, m: Array) -> Array:
+        return self._rate(m)
+
+    def model_for(self, mean: Array) -> Array:
+        return np.asarray(np.log(np.maximum(mean, np.finfo(mean.dtype).tiny)))
+
+    @staticmethod
+    def _rate(m: Array) -> Array:
+        """Capped far above any count, so that sums of rates and of their squares stay finite."""
+        return np.asarray(np.exp(np.minimum(m, 0.4 * math.log(np.finfo(m.dtype).max))))
+
+
+class BernoulliLogit(PoissonLog):
+    """`m` is the logarithm of the odds."""
+
+    name = "bernoulli-logit"
+    binary = True
+
+    def value(self, x: Array, m: Array) -> Array:
+        return np.asarray(np.maximum(m, 0) + np.log1p(np.exp(-np.abs(m))) - x * m)
+
+    def derivative(self, x: Array, m: Array) -> Array:
+        odds = self._rate(m)
+        return np.asarray(odds / (1 + odds) - x)
+
+    def curvature(self, x: Array, m: Array) -> Array:
+        odds = self._rate(m)
+        return np.asarray(odds / (1 + odds) ** 2)
+
+
+_PLAIN = (Poisson, Gaussian, BernoulliOdds, PoissonLog, BernoulliLogit, Gamma, Rayleigh)
+_WITH_PARAMETER = (NegativeBinomial, Beta, Huber)
+NAMES = tuple(kind.name for kind in (*_PLAIN, *_WITH_PARAMETER))
+
+
+def loss_named(name: str) -> Loss:
+    """The loss that `--loss` names. A parameter follows a colon, as in `huber:0.5`."""
+    base, colon, text = name.partition(":")
+    for plain in _PLAIN:
+        if plain.name == base:
+            if colon:
+                raise InputError(f"the {base} loss takes no parameter, but {name!r} gives one")
+            return plain()
+    for kind in _WITH_PARAMETER:
+        if kind.name == base:
+            if not colon:
+                return kind()
+            try:
+                parameter = float(text)
+            except ValueError:
+                raise InputError(f"the parameter of the loss {name!r} is not a number") from None
+            return kind(parameter)
+    raise InputError(f"unknown loss {name!r}; the losses are {', '.join(NAMES)}")

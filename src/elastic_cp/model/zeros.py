@@ -1,0 +1,144 @@
+"""What a block would cost if all its cells were absent. A loss is that, plus a correction at each nonzero.
+
+The sum is exact where it has a closed form or the block is small. Otherwise it is estimated from a sample
+that depends on the seed, the block and the margins, and never on the model. So every version of a job is
+scored on the same cells, and a recomputation from the export finds them again.
+"""
+
+import functools
+import math
+from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.exchange import Score
+from elastic_cp.model.losses import Loss, NearZero
+
+Cells = list[Array]
+"""Indices within a block's layers, one array a mode."""
+
+TENSOR_SAMPLE = 1 << 20
+LEAST_BLOCK_SAMPLE = 1 << 15
+EXACT_TENSOR_CELLS = 1 << 23
+"""A tensor with no more cells is summed cell by cell."""
+EVEN_SHARE = 0.25
+"""The share of each mode's draws that ignores the margins, so that quiet rows are seen too."""
+CHUNK = 1 << 15
+ZERO = np.zeros(1)
+
+
+def row_chances(margin: Array) -> Array:
+    """The chance of drawing each row of a layer: mostly by its margin, since the model is large there."""
+    even = np.full(len(margin), 1 / max(len(margin), 1))
+    total = margin.sum()
+    return np.asarray(EVEN_SHARE * even + (1 - EVEN_SHARE) * margin / total) if total > 0 else even
+
+
+class AllCells:
+    """Sums over every cell of one block."""
+
+    def __init__(self, seed: int, index: int, blocks: int, margins: Sequence[Array]) -> None:
+        self._entropy = [seed % 2**64, index]
+        self._margins = margins
+        self._sizes = [len(margin) for margin in margins]
+        self._count = math.prod(self._sizes)
+        self._draws = max(TENSOR_SAMPLE // blocks, LEAST_BLOCK_SAMPLE)
+        self._small = self._count <= max(EXACT_TENSOR_CELLS // blocks, self._draws)
+
+    def cost(
+        self, loss: Loss, factors: Sequence[Array], weights: Array, model: Callable[[Cells], Array]
+    ) -> Score:
+        """Of the CP model with these rows and weights, which `model` evaluates in float64."""
+        return self._estimate(lambda m: loss.value(ZERO, m), loss.near_zero, factors, weights, model)
+
+    def null_cost(self, loss: Loss, total: float) -> float:
+        """Of the null model of a tensor whose values add up to `total`."""
+        if loss.signed:
+            return 0.0
+        shares = [margin / total for margin in self._margins]
+
+        def mean(cells: Cells) -> Array:
+            return np.asarray(total * math.prod(share[i] for share, i in zip(shares, cells, strict=True)))
+
+        # The null model has the sampler's own shape, so its estimate is close even without a closed form.
+        near_zero = NearZero(1.0, 1, math.inf) if loss.name in ("poisson", "poisson-log") else None
+        if loss.name in ("bernoulli-odds", "bernoulli-logit", "negative-binomial"):
+            near_zero = NearZero(1.0, 1, loss.parameter or 1.0)
+        columns = [share[:, None] for share in shares]
+        return self._estimate(
+            lambda means: loss.value(ZERO, loss.model_for(means)), near_zero, columns, np.array([total]), mean
+        ).loss
+
+    def _estimate(
+        self,
+        cost: Callable[[Array], Array],
+        near_zero: NearZero | None,
+        factors: Sequence[Array],
+        weights: Array,
+        model: Callable[[Cells], Array],
+    ) -> Score:
+        if self._count == 0:
+            return Score(0.0)
+        if near_zero is not None and math.isinf(near_zero.reach):
+            return Score(near_zero.coefficient * sum_of_powers(factors, weights, near_zero.power))
+        if self._small:
+            return Score(math.fsum(cost(model(cells)).sum() for cells in self._every_cell()))
+
+        cells, stands_for = self._sample
+        chunks = ([i[start : start + CHUNK] for i in cells] for start in range(0, self._draws, CHUNK))
+        m = np.concatenate([model(chunk) for chunk in chunks])
+        terms, closed_form = cost(m), 0.0
+        if near_zero is not None and typical_size(factors, weights, near_zero.power) < near_zero.reach:
+            terms = terms - near_zero.coefficient * m**near_zero.power
+            closed_form = near_zero.coefficient * sum_of_powers(factors, weights, near_zero.power)
+        terms = terms * stands_for
+        with np.errstate(over="ignore"):
+            variance = min(float(terms.var(ddof=1)) / self._draws, 1e300)
+        return Score(closed_form + float(terms.mean()), variance)
+
+    def _every_cell(self) -> Iterator[Cells]:
+        for start in range(0, self._count, CHUNK):
+            yield list(np.unravel_index(np.arange(start, min(start + CHUNK, self._count)), self._sizes))
+
+    @functools.cached_property
+    def _sample(self) -> tuple[Cells, Array]:
+        """Cells drawn with replacement, and the inverse of each one's chance."""
+        random = np.random.default_rng(self._entropy)
+        cells, stands_for = [], np.ones(self._draws)
+        for margin in self._margins:
+            chances = row_chances(margin)
+            # Searching for sorted points and shuffling afterwards is several times faster than the reverse.
+            rows = np.searchsorted(np.cumsum(chances)[:-1], np.sort(random.random(self._draws)))
+            rows = random.permutation(rows.astype(np.uint32))
+            cells.append(rows)
+            stands_for /= chances[rows]
+        return cells, stands_for
+
+
+def sum_of_powers(factors: Sequence[Array], weights: Array, power: int) -> float:
+    """The sum over all cells of the model (power 1) or of its square (power 2)."""
+    if power == 1:
+        return float(weights @ math.prod(rows.sum(axis=0, dtype=np.float64) for rows in factors))
+    grams = math.prod(sum(part.T @ part for part in _in_float64(rows)) for rows in factors)
+    return float(weights @ grams @ weights)
+
+
+def typical_size(factors: Sequence[Array], weights: Array, power: int) -> float:
+    """The size of a component at the cells that make up most of `sum_of_powers`."""
+    mass = np.abs(weights) ** power
+    size = mass.copy()
+    for rows in factors:
+        first, second = np.zeros((2, len(weights)))
+        for part in _in_float64(rows):
+            powers = np.abs(part) ** power
+            first += powers.sum(axis=0)
+            second += (powers * powers).sum(axis=0)
+        mass *= first
+        size *= second / np.where(first > 0, first, 1)
+    return float(size @ (mass / mass.sum())) ** (1 / power) if mass.any() else 0.0
+
+
+def _in_float64(rows: Array) -> Iterator[Array]:
+    for start in range(0, len(rows), 4096):
+        yield rows[start : start + 4096].astype(np.float64)
