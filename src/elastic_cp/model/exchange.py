@@ -10,24 +10,81 @@ import msgspec
 import numpy as np
 
 
+class Move(msgspec.Struct, frozen=True):
+    """A reseeding: component `drop` is merged into `keep`, and its place is taken by half of `split`."""
+
+    keep: int
+    drop: int
+    split: int
+    seed: int = 0
+
+
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
-    """The controller's orders to a worker for one period."""
+    """The controller's orders to a worker for one period. `Budget` turns them into an amount of work."""
 
     barrier: bool = False
     """The step that takes this exchange waits for every block."""
+    refit: bool = False
+    """Fit every row of the slice mode, and leave the other modes alone. The budget does not apply."""
+    final: bool = False
+    """With `refit`: no training follows, so negligible entries may be set to zero."""
+    passes: float = 1.0
+    """The period's length in passes over the block, unless the user gave a period."""
+    seconds: float | None = None
+    """A worker that has not finished its passes by then exchanges what it has."""
+    step: float = 1.0
+    """Multiplies the replica's own step size. Lowered when the fit stalls, and after a divergence."""
+    pull: float = 0.0
+    """For `elastic`, the spring's strength; for `tied`, the part of the way that a replica is pulled in."""
+    probe: bool = True
+    """Whether to report the loss of the center."""
+    sample: float = 1.0
+    """Train on this leading part of the slices alone. Below 1 only for the Poisson loss."""
+    undo: bool = False
+    """Start from the center that was last marked, and not from the one given."""
+    mark: bool = False
+    """Remember the center that this period starts from (after `undo`, before `move`)."""
+    move: Move | None = None
+    """Reseed before training. Ordered only if the workers' reports offer `merges`."""
+
+
+class Probe(msgspec.Struct, frozen=True):
+    """Losses on a sample of a block that is fixed for the replica's life, at any fixed scale."""
+
+    loss: float
+    """Of the center that the period started from, with the ridge penalty."""
+    null: float
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     """What a worker tells the controller with an exchange. Small: no factor rows."""
 
     seconds: float = 0.0
-    """Time spent in local steps."""
+    """Time spent in `train`."""
     entries: int = 0
     """Nonzeros visited."""
+    passes: float = 1.0
+    """The same in passes over the block, or over its sample. An empty block reports the plan's."""
+    finite: bool = True
+    """False if a proposal holds a NaN or an infinity."""
+    probe: Probe | None = None
+    mass: np.ndarray | None = None
+    """Poisson: each component's count in the block, by the center (row 0) and by the proposal (row 1)."""
+    merges: tuple[tuple[int, int], ...] = ()
+    """Pairs of components that would lose least by being merged, best first."""
+    splits: tuple[int, ...] = ()
+    """Components that may gain most by being split, best first."""
 
 
 class Rule(msgspec.Struct, frozen=True, kw_only=True):
     """The controller's orders to the owners for one step. Every owner gets the same."""
+
+    rate: float = 1.0
+    """Multiplies every share of shared rows: center += rate * sum(share * (proposal - center))."""
+    full: bool = True
+    """Whether the step names every block."""
+    mass: np.ndarray | None = None
+    """Poisson: each component's count in the tensor before (row 0) and after (row 1) the step."""
 
 
 class Proposal(msgspec.Struct, frozen=True, eq=False):
