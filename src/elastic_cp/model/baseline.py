@@ -9,7 +9,7 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.losses import Loss, loss_named
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.zeros import ZERO, AllCells
+from elastic_cp.model.zeros import ZERO, AllCells, beyond_absent
 
 CHUNK = 1 << 15
 """Entries handled at a time, so that the temporary arrays stay in the cache."""
@@ -18,17 +18,22 @@ CHUNK = 1 << 15
 def baseline(problem: Problem, index: int, block: Block, margins: Sequence[Array]) -> Baseline:
     """One block's terms. They add up over the blocks."""
     loss = loss_named(problem.settings.loss)
+    if loss.signed:
+        return Baseline(math.fsum(loss.value(x, ZERO).sum() for x in _in_float64(block.values)), 0.0)
+
     total = problem.totals.absolute
-    dense = problem.totals.nnz == math.prod(problem.shape)
-    null = (
-        0.0
-        if dense
-        else AllCells(problem.settings.seed, index, problem.blocks, margins).null_cost(loss, total)
-    )
-    for x, mean in _entries_with_means(block, margins, total):
-        m = np.zeros_like(x) if loss.signed else loss.model_for(mean)
-        null += loss.value(x, m).sum() - (0.0 if dense else loss.value(ZERO, m).sum())
-    return Baseline(float(null), _saturated(loss, block.values))
+    cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
+    null = 0.0 if loss.positive else cells.null_cost(loss, total)
+    if loss.log_linear:
+        # The sum of x * log(mean) needs only the margins. Blocks that share a layer split its term.
+        null -= total * math.log(total) / problem.blocks
+        for margin, layers in zip(margins, problem.grid, strict=True):
+            used = margin[margin > 0]
+            null -= float(used @ np.log(used / total)) * layers / problem.blocks
+    else:
+        for x, mean in _entries_with_means(block, margins, total):
+            null += beyond_absent(loss, x, loss.model_for(mean))
+    return Baseline(null, 0.0 if loss.binary else _saturated(loss, block.values))
 
 
 def _entries_with_means(
@@ -48,10 +53,14 @@ def _entries_with_means(
 
 
 def _saturated(loss: Loss, values: Array) -> float:
-    if loss.binary or loss.signed:
-        return 0.0
-    chunks = (values[start : start + CHUNK] for start in range(0, len(values), CHUNK))
     if values.dtype != np.uint8:
-        return math.fsum(loss.saturated(chunk.astype(np.float64)).sum() for chunk in chunks)
-    counts = sum((np.bincount(chunk, minlength=256) for chunk in chunks), np.zeros(256))
+        return math.fsum(loss.saturated(x).sum() for x in _in_float64(values))
+    counts = np.zeros(256)
+    for start in range(0, len(values), CHUNK):
+        counts += np.bincount(values[start : start + CHUNK], minlength=256)
     return float(counts[1:] @ loss.saturated(np.arange(1.0, 256.0)))
+
+
+def _in_float64(values: Array) -> Iterator[Array]:
+    for start in range(0, len(values), CHUNK):
+        yield values[start : start + CHUNK].astype(np.float64)

@@ -39,8 +39,11 @@ class Loss:
     """Whether values may be negative. The null model is then zero, not the product of the margins."""
     positive: ClassVar[bool] = False
     """Whether every cell must be above zero, so that none may be absent."""
-    parameter: float | None = None
+    log_linear: ClassVar[bool] = False
+    """Whether, under the null model, a cell costs `x * log(mean)` less than if it were absent."""
     near_zero: NearZero | None = None
+    null_near_zero: NearZero | None = None
+    """As `near_zero`, in terms of the null model's mean."""
 
     def value(self, x: Array, m: Array) -> Array:
         raise NotImplementedError
@@ -136,7 +139,8 @@ class FreeLoss(Loss):
 
 class Poisson(NonnegativeLoss):
     name = "poisson"
-    near_zero = NearZero(1.0, 1, math.inf)
+    log_linear = True
+    near_zero = null_near_zero = NearZero(1.0, 1, math.inf)
 
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray(m - x * np.log(m + EPSILON))
@@ -151,26 +155,27 @@ class Poisson(NonnegativeLoss):
 class BernoulliOdds(Poisson):
     name = "bernoulli-odds"
     binary = True
-    near_zero = NearZero(1.0, 1, 1.0)
+    near_zero = null_near_zero = NearZero(1.0, 1, 1.0)
 
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray(np.log1p(m) - x * np.log(m + EPSILON))
 
     def rise(self, x: Array, m: Array) -> Array:
-        return 1 / (1 + m)
+        return np.asarray(1 / (1 + m))
 
 
 class NegativeBinomial(Poisson):
     """`m` is the odds of a success, and `x` counts the successes before `parameter` failures."""
 
     name = "negative-binomial"
-    parameter: float
+    log_linear = False
 
     def __init__(self, failures: float = 1.0) -> None:
         if not 1e-3 <= failures <= 1e6:
             raise InputError("the negative-binomial loss needs a number of failures from 0.001 to 1,000,000")
         self.parameter = failures
         self.near_zero = NearZero(failures, 1, 1.0)
+        self.null_near_zero = NearZero(1.0, 1, failures)
 
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray((self.parameter + x) * np.log1p(m) - x * np.log(m + EPSILON))
@@ -224,7 +229,6 @@ class Beta(NonnegativeLoss):
 
     name = "beta"
     scale_free = True
-    parameter: float
 
     def __init__(self, beta: float = 0.5) -> None:
         if not 0 < beta <= 2 or beta == 1:
@@ -268,7 +272,6 @@ class Huber(FreeLoss):
 
     name = "huber"
     signed = True
-    parameter: float
 
     def __init__(self, threshold: float = 1.0) -> None:
         if not 0 < threshold <= LARGEST_VALUE:
@@ -292,6 +295,8 @@ class PoissonLog(FreeLoss):
     """`m` is the logarithm of the rate."""
 
     name = "poisson-log"
+    log_linear = True
+    null_near_zero = NearZero(1.0, 1, math.inf)
 
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray(self._rate(m) - x * m)
@@ -316,6 +321,7 @@ class BernoulliLogit(PoissonLog):
 
     name = "bernoulli-logit"
     binary = True
+    null_near_zero = NearZero(1.0, 1, 1.0)
 
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray(np.maximum(m, 0) + np.log1p(np.exp(-np.abs(m))) - x * m)

@@ -28,6 +28,12 @@ CHUNK = 1 << 15
 ZERO = np.zeros(1)
 
 
+def beyond_absent(loss: Loss, x: Array, m: Array, dense: bool = False) -> float:
+    """The nonzeros' part of a loss. Where no cell is absent, that is the whole of it."""
+    whole = dense or loss.positive
+    return float((loss.value(x, m) if whole else loss.value(x, m) - loss.value(ZERO, m)).sum())
+
+
 def row_chances(margin: Array) -> Array:
     """The chance of drawing each row of a layer: mostly by its margin, since the model is large there."""
     even = np.full(len(margin), 1 / max(len(margin), 1))
@@ -53,22 +59,17 @@ class AllCells:
         return self._estimate(lambda m: loss.value(ZERO, m), loss.near_zero, factors, weights, model)
 
     def null_cost(self, loss: Loss, total: float) -> float:
-        """Of the null model of a tensor whose values add up to `total`."""
-        if loss.signed:
-            return 0.0
+        """Of the product of the margins, for a tensor whose values add up to `total`."""
         shares = [margin / total for margin in self._margins]
 
         def mean(cells: Cells) -> Array:
             return np.asarray(total * math.prod(share[i] for share, i in zip(shares, cells, strict=True)))
 
-        # The null model has the sampler's own shape, so its estimate is close even without a closed form.
-        near_zero = NearZero(1.0, 1, math.inf) if loss.name in ("poisson", "poisson-log") else None
-        if loss.name in ("bernoulli-odds", "bernoulli-logit", "negative-binomial"):
-            near_zero = NearZero(1.0, 1, loss.parameter or 1.0)
+        def cost(means: Array) -> Array:
+            return loss.value(ZERO, loss.model_for(means))
+
         columns = [share[:, None] for share in shares]
-        return self._estimate(
-            lambda means: loss.value(ZERO, loss.model_for(means)), near_zero, columns, np.array([total]), mean
-        ).loss
+        return self._estimate(cost, loss.null_near_zero, columns, np.array([total]), mean).loss
 
     def _estimate(
         self,
