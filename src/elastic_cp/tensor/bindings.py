@@ -1,0 +1,35 @@
+"""Calls into `native/blocks`. Every function there takes pointers and int64s, and returns a status."""
+
+import ctypes
+
+import numpy as np
+
+from elastic_cp import libraries
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+
+_NO_MEMORY, _TOO_MANY_LABELS, _MALFORMED = 1, 2, 3
+
+
+def call(name: str, *arguments: object) -> None:
+    """Arrays go as pointers, None as NULL, and ctypes objects as they are. Releases the interpreter lock."""
+    status = getattr(libraries.load("tensor", "blocks"), name)(*map(_convert, arguments))
+    if status == _NO_MEMORY:
+        raise MemoryError("out of memory while loading the tensor")
+    if status == _TOO_MANY_LABELS:
+        raise InputError("a mode has more than 4 billion labels in one block; use more nodes")
+    if status == _MALFORMED:
+        raise ValueError("a chunk is malformed")
+
+
+def plain(array: Array) -> Array:
+    """The array, or a copy if C cannot read it in place, as may happen inside a network frame."""
+    return array if array.flags.c_contiguous and array.flags.aligned else array.copy()
+
+
+def _convert(argument: object) -> object:
+    if isinstance(argument, np.ndarray):
+        return plain(argument).ctypes
+    if isinstance(argument, int):
+        return ctypes.c_int64(argument)
+    return argument

@@ -1,0 +1,60 @@
+"""A shard's labels, gathered from the blocks that touch it."""
+
+from collections.abc import Iterator, Sequence
+
+import msgspec
+import numpy as np
+
+from elastic_cp.tensor.grid import Grid, Sharding, check_declared
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.source import Mode, Schema
+
+_DECLARED_AT_ONCE = 1 << 18
+
+
+class Offer(msgspec.Struct, frozen=True, eq=False):
+    """The distinct labels that one block has in one shard, by mode."""
+
+    labels: dict[int, Labels]
+    margins: dict[int, np.ndarray]
+    """float64: each label's sum of magnitudes over the block's entries."""
+
+
+class Dictionary(msgspec.Struct, frozen=True, eq=False):
+    """The labels of a shard's rows, in order, by mode."""
+
+    labels: dict[int, Labels]
+    margins: dict[int, np.ndarray]
+    """float64: each label's sum of magnitudes over the whole tensor."""
+
+
+def merge_offers(
+    schema: Schema, grid: Grid, sharding: Sharding, shard: int, offers: Sequence[Offer]
+) -> Dictionary:
+    """Takes one offer from each of the shard's blocks. Margins are added in the order given."""
+    check_declared(schema)
+    dictionary = Dictionary({}, {})
+    for mode in sharding.modes_of(shard):
+        declared = list(_declared(schema.modes[mode], mode, grid, sharding, shard))
+        if len(offers) == 1 and not declared:
+            dictionary.labels[mode] = offers[0].labels[mode]
+            dictionary.margins[mode] = offers[0].margins[mode]
+            continue
+        labels, codes = Labels.concatenate([offer.labels[mode] for offer in offers] + declared).encode()
+        offered = np.concatenate([np.empty(0), *(offer.margins[mode] for offer in offers)])
+        margins = np.bincount(codes[: len(offered)], offered, minlength=len(labels))
+        order = labels.hash_order()
+        dictionary.labels[mode] = labels.take(order)
+        dictionary.margins[mode] = margins[order].astype(np.float64, copy=False)
+    return dictionary
+
+
+def _declared(described: Mode, mode: int, grid: Grid, sharding: Sharding, shard: int) -> Iterator[Labels]:
+    first, count = described.declared or (0, 0)
+    for start in range(first, first + count, _DECLARED_AT_ONCE):
+        labels = Labels(np.arange(start, min(start + _DECLARED_AT_ONCE, first + count), dtype=np.int64))
+        if described.kind == "text":
+            labels = labels.as_text()
+        labels = labels.take(np.flatnonzero(grid.parts(mode, labels) == sharding.layer_of(shard, mode)))
+        places = sharding.places(mode, labels.hashes())
+        yield labels.take(np.flatnonzero(places == sharding.place_of(shard, mode)))

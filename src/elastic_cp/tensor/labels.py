@@ -1,0 +1,178 @@
+"""Lists of labels: 64-bit integers, or text."""
+
+import ctypes
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.bindings import call, plain
+
+
+class _NativeLabels(ctypes.Structure):
+    _fields_ = (("count", ctypes.c_int64), ("values", ctypes.c_void_p), ("text", ctypes.c_void_p))
+
+
+class Labels(msgspec.Struct, frozen=True, eq=False):
+    """Labels are equal only if their integers or bytes are, whatever their hashes."""
+
+    values: np.ndarray
+    """int64: the labels, or for text the offsets of each label and of the end, starting at 0."""
+    text: np.ndarray | None = None
+    """uint8, UTF-8."""
+
+    def __len__(self) -> int:
+        return len(self.values) - (self.text is not None)
+
+    @staticmethod
+    def from_arrow(array: pa.Array | pa.ChunkedArray) -> "Labels":
+        """From integers, strings or a dictionary array of either, without nulls. Shares memory if it can."""
+        if isinstance(array, pa.ChunkedArray):
+            array = array.combine_chunks()
+        if array.null_count:
+            raise ValueError("a label is null")
+        if pa.types.is_dictionary(array.type):
+            return Labels.from_arrow(array.dictionary).take(integers_of(array.indices))
+        if pa.types.is_integer(array.type):
+            return Labels(integers_of(array).astype(np.int64, copy=False))
+        if not len(array):
+            return Labels.from_strings([])
+        if array.type not in (pa.string(), pa.large_string()):
+            array = array.cast(pa.large_string())
+        _, offset_buffer, text = array.buffers()
+        offset_type = np.int32 if array.type == pa.string() else np.int64
+        offsets = np.frombuffer(offset_buffer, offset_type, array.offset + len(array) + 1)[array.offset :]
+        return Labels(
+            np.subtract(offsets, offsets[0], dtype=np.int64),
+            np.frombuffer(text or b"", np.uint8)[offsets[0] : offsets[-1]],
+        )
+
+    @staticmethod
+    def from_strings(strings: Sequence[str]) -> "Labels":
+        encoded = [string.encode() for string in strings]
+        lengths = np.array([len(label) for label in encoded], np.int64)
+        return Labels(offsets_of(lengths), np.frombuffer(b"".join(encoded), np.uint8))
+
+    @staticmethod
+    def concatenate(parts: Sequence["Labels"]) -> "Labels":
+        """Joins one or more lists of the same kind."""
+        if len(parts) == 1:
+            return parts[0]
+        texts = [part.text for part in parts if part.text is not None]
+        if not texts:
+            return Labels(np.concatenate([part.values for part in parts]))
+        starts = offsets_of(np.array([len(text) for text in texts]))
+        ends = np.concatenate([starts[:1], *(part.values[1:] for part in parts)])
+        ends[1:] += np.repeat(starts[:-1], [len(part) for part in parts])
+        return Labels(ends, np.concatenate(texts))
+
+    def to_arrow(self) -> pa.Array:
+        """int64 or string; large_string if the text passes 2 GiB."""
+        kind, buffers = pa.int64(), [self.values]
+        if self.text is not None and len(self.text) < 2**31:
+            kind, buffers = pa.string(), [self.values.astype(np.int32), self.text]
+        elif self.text is not None:
+            kind, buffers = pa.large_string(), [self.values, self.text]
+        return pa.Array.from_buffers(kind, len(self), [None, *(pa.py_buffer(plain(b)) for b in buffers)])
+
+    def to_list(self) -> list[Any]:
+        return list(self.to_arrow().to_pylist())
+
+    def as_text(self) -> "Labels":
+        return self if self.text is not None else Labels.from_arrow(self.to_arrow().cast(pa.large_string()))
+
+    def slice(self, start: int, stop: int) -> "Labels":
+        if self.text is None:
+            return Labels(self.values[start:stop])
+        offsets = self.values[start : stop + 1]
+        return Labels(offsets - offsets[0], self.text[offsets[0] : offsets[-1]])
+
+    def take(self, positions: Array) -> "Labels":
+        if self.text is None:
+            return Labels(self.values[positions])
+        chosen = positions.astype(np.int64, copy=False)
+        if chosen.min(initial=0) < 0:
+            raise IndexError("a position is negative")
+        offsets = offsets_of(self.values[1:][chosen] - self.values[chosen])
+        text = np.empty(offsets[-1], np.uint8)
+        call("labels_take", self.pointer(), chosen, len(chosen), offsets, text)
+        return Labels(offsets, text)
+
+    def equals(self, other: "Labels") -> bool:
+        if self.text is None or other.text is None:
+            return self.text is other.text and np.array_equal(self.values, other.values)
+        return np.array_equal(self.values, other.values) and np.array_equal(self.text, other.text)
+
+    def hashes(self) -> Array:
+        """uint64, the same on every machine and in every release."""
+        hashes = np.empty(len(self), np.uint64)
+        call("labels_hash", self.pointer(), hashes)
+        return hashes
+
+    def hash_order(self) -> Array:
+        """The positions that sort the labels by hash, and labels that share a hash by their text."""
+        hashes = self.hashes()
+        order = np.argsort(hashes)
+        if self.text is not None:
+            hashes = hashes[order]
+            ties = np.flatnonzero(hashes[1:] == hashes[:-1])
+            tied = np.union1d(ties, ties + 1)
+            keys = zip(hashes[tied], self.take(order[tied]).to_list(), order[tied], strict=True)
+            order[tied] = [position for _, _, position in sorted(keys)]
+        return order
+
+    def encode(self) -> tuple["Labels", Array]:
+        """The distinct labels in order of appearance, and each label's position among them (uint32)."""
+        codes, firsts = self._number()
+        return self.take(firsts), codes
+
+    def positions_in(self, other: "Labels") -> Array:
+        """Where each label first is in `other` (int64), or -1. An integer matches its plain decimal text."""
+        if (self.text is None) != (other.text is None):
+            return self.as_text().positions_in(other.as_text())
+        codes, firsts = Labels.concatenate([other, self])._number()
+        positions = firsts[codes[len(other) :]]
+        return np.where(positions < len(other), positions, -1)
+
+    def all_plain_integers(self) -> bool:
+        """Whether every label survives a round trip through int64: `7` does, `007` and `+7` do not."""
+        if self.text is None:
+            return True
+        try:
+            integers = self.to_arrow().cast(pa.int64())
+        except pa.ArrowInvalid:
+            return False
+        return Labels.from_arrow(integers).as_text().equals(self)
+
+    def pointer(self) -> object:
+        """A `Labels *` for native code, which keeps its arrays alive."""
+        values, text = plain(self.values), self.text
+        if text is not None:
+            text = plain(text) if len(text) else np.zeros(1, np.uint8)  # NULL would mean integers
+        native = _NativeLabels(len(self), values.ctypes.data, None if text is None else text.ctypes.data)
+        native.arrays = (values, text)
+        return ctypes.byref(native)
+
+    def _number(self) -> tuple[Array, Array]:
+        codes, firsts = np.empty(len(self), np.uint32), np.empty(len(self), np.int64)
+        distinct = np.zeros(1, np.int64)
+        call("labels_encode", self.pointer(), codes, firsts, distinct)
+        return codes, firsts[: distinct[0]]
+
+
+def integers_of(array: pa.Array) -> Array:
+    """A view of an Arrow array of integers. `to_numpy` would import pandas where it is installed."""
+    dtype = np.dtype(str(array.type))
+    if not len(array):
+        return np.empty(0, dtype)
+    return np.frombuffer(array.buffers()[1], dtype, len(array), array.offset * dtype.itemsize)
+
+
+def offsets_of(lengths: Array) -> Array:
+    """0, then the running sums."""
+    offsets = np.zeros(len(lengths) + 1, np.int64)
+    np.cumsum(lengths, out=offsets[1:])
+    return offsets

@@ -1,0 +1,95 @@
+/* Hashes and memory. The hashes decide where labels are stored, so they must never change. */
+#pragma once
+
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+
+#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "hashes and records are little-endian"
+#endif
+
+#define INLINE static inline __attribute__((always_inline))
+#define PRIVATE __attribute__((visibility("hidden")))
+
+enum { MAX_MODES = 8, TILE = 256 /* rows handled together, in the first-level cache */ };
+
+/* What exported functions return. Mirrored in bindings.py. */
+typedef enum { OK, NO_MEMORY, TOO_MANY_LABELS, MALFORMED } Status;
+
+#define TRY(call)                          \
+    do {                                   \
+        Status status_ = (call);           \
+        if (status_ != OK) return status_; \
+    } while (0)
+
+INLINE int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
+
+INLINE int bits_for(uint64_t largest) { return largest ? 64 - __builtin_clzll(largest) : 0; }
+
+INLINE uint64_t load(const uint8_t *from, size_t bytes) {
+    uint64_t word = 0;
+    memcpy(&word, from, bytes);
+    return word;
+}
+
+/* SplitMix64's output function. It is a bijection, so integers with equal hashes are equal. */
+INLINE uint64_t hash_integer(uint64_t x) {
+    x += 0x9e3779b97f4a7c15;
+    x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
+    x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
+    return x ^ (x >> 31);
+}
+
+typedef struct {
+    const uint8_t *bytes;
+    size_t length;
+} Text;
+
+INLINE uint64_t hash_text(Text text) {
+    const uint8_t *bytes = text.bytes;
+    size_t length = text.length;
+    uint64_t hash = length * 0xd6e8feb86659fd93, last = 0;
+    if (length >= 8) {
+        for (size_t at = 0; at + 8 < length; at += 8) hash = hash_integer(hash ^ load(bytes + at, 8));
+        last = load(bytes + length - 8, 8);
+    } else if (length >= 4) {
+        last = load(bytes, 4) | load(bytes + length - 4, 4) << 32;
+    } else if (length > 0) {
+        last = bytes[0] | bytes[length / 2] << 8 | bytes[length - 1] << 16;
+    }
+    return hash_integer(hash ^ last);
+}
+
+/* Zeroed memory straight from the system, because malloc may keep what is freed. NULL if there is none. */
+static inline void *map_pages(size_t bytes) {
+    void *pages = mmap(NULL, bytes ? bytes : 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return pages == MAP_FAILED ? NULL : pages;
+}
+
+static inline void unmap_pages(void *pages, size_t bytes) {
+    if (pages) munmap(pages, bytes ? bytes : 1);
+}
+
+typedef struct {
+    void *data;
+    size_t capacity;
+} Buffer;
+
+static inline void buffer_free(Buffer *buffer) {
+    unmap_pages(buffer->data, buffer->capacity);
+    *buffer = (Buffer){0};
+}
+
+/* Makes room for `bytes`, keeping the first `kept`. */
+static inline Status buffer_reserve(Buffer *buffer, size_t bytes, size_t kept) {
+    if (buffer->data && bytes <= buffer->capacity) return OK;
+    Buffer larger = {.capacity = 2 * bytes + 4096};
+    if (!(larger.data = map_pages(larger.capacity))) return NO_MEMORY;
+    if (buffer->data) memcpy(larger.data, buffer->data, kept);
+    buffer_free(buffer);
+    *buffer = larger;
+    return OK;
+}

@@ -1,0 +1,77 @@
+/* The loops behind labels.py and Grid.parts. */
+#include "table.h"
+
+INLINE uint64_t hash_at(const Labels *labels, int64_t i) {
+    return labels->text ? hash_text(text_at(labels, i)) : hash_integer(labels->values[i]);
+}
+
+Status labels_hash(const Labels *labels, uint64_t *hashes) {
+    for (int64_t i = 0; i < labels->count; i++) hashes[i] = hash_at(labels, i);
+    return OK;
+}
+
+/* Copies the chosen texts to `text`, at `offsets`. */
+Status labels_take(const Labels *labels, const int64_t *chosen, int64_t count, const int64_t *offsets,
+                   uint8_t *text) {
+    for (int64_t i = 0; i < count; i++)
+        memcpy(text + offsets[i], labels->text + labels->values[chosen[i]], offsets[i + 1] - offsets[i]);
+    return OK;
+}
+
+static Status encode(Table *table, const Labels *labels, uint32_t *codes, int64_t *firsts) {
+    for (int64_t start = 0; start < labels->count; start += TILE) {
+        int count = smaller(TILE, labels->count - start);
+        int64_t next_code = table->count;
+        if (labels->text) {
+            Text texts[TILE];
+            uint64_t hashes[TILE];
+            for (int i = 0; i < count; i++) texts[i] = text_at(labels, start + i);
+            TRY(table_add_texts(table, texts, count, hashes, codes + start));
+        } else {
+            TRY(table_add_integers(table, labels->values + start, count, codes + start));
+        }
+        for (int64_t i = start; next_code < table->count; i++)
+            if (codes[i] == next_code) firsts[next_code++] = i;
+    }
+    return OK;
+}
+
+/* Numbers the distinct labels, and notes where each first occurs. */
+Status labels_encode(const Labels *labels, uint32_t *codes, int64_t *firsts, int64_t *distinct) {
+    Table table;
+    Status status = table_open(&table, labels->text != NULL);
+    if (status == OK) status = encode(&table, labels, codes, firsts);
+    *distinct = table.count;
+    table_close(&table);
+    return status;
+}
+
+/* Hashes again, so that a label's part is independent of its shard, its row, and its part in other modes. */
+Status labels_parts_by_hash(const Labels *labels, int64_t mode, int64_t part_count, uint32_t *parts) {
+    uint64_t salt = hash_integer(mode);
+    for (int64_t i = 0; i < labels->count; i++)
+        parts[i] = (hash_integer(hash_at(labels, i) ^ salt) >> 32) * part_count >> 32;
+    return OK;
+}
+
+/* Shorter text comes first, so that numbers written as text keep their order. */
+INLINE bool is_below(const Labels *labels, int64_t i, const Labels *bounds, int64_t j) {
+    if (!labels->text) return labels->values[i] < bounds->values[j];
+    Text label = text_at(labels, i), bound = text_at(bounds, j);
+    if (label.length != bound.length) return label.length < bound.length;
+    return memcmp(label.bytes, bound.bytes, label.length) < 0;
+}
+
+Status labels_parts_by_range(const Labels *labels, const Labels *bounds, uint32_t *parts) {
+    for (int64_t i = 0; i < labels->count; i++) {
+        int64_t low = 0, high = bounds->count;
+        while (low < high) {
+            int64_t middle = (low + high) / 2;
+            bool below = is_below(labels, i, bounds, middle);
+            high = below ? middle : high;
+            low = below ? low : middle + 1;
+        }
+        parts[i] = low;
+    }
+    return OK;
+}

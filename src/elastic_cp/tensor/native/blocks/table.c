@@ -1,0 +1,131 @@
+#include "table.h"
+
+enum {
+    SMALL_LABELS = 1 << 16,
+    FIRST_SLOTS = 1 << 10,
+    CACHED_SLOTS = 1 << 16, /* up to here the table is kept sparse, and prefetching gains nothing */
+};
+
+Status table_open(Table *table, bool is_text) {
+    *table = (Table){.is_text = is_text, .slot_count = FIRST_SLOTS};
+    table->slots = map_pages(FIRST_SLOTS * sizeof(Slot));
+    table->small = map_pages(SMALL_LABELS * sizeof(uint32_t));
+    if (!table->slots || !table->small) return NO_MEMORY;
+    TRY(buffer_reserve(&table->values, sizeof(int64_t), 0));
+    return buffer_reserve(&table->text, 0, 0);
+}
+
+void table_close(Table *table) {
+    unmap_pages(table->slots, table->slot_count * sizeof(Slot));
+    unmap_pages(table->small, SMALL_LABELS * sizeof(uint32_t));
+    buffer_free(&table->values);
+    buffer_free(&table->text);
+    *table = (Table){0};
+}
+
+/* Makes room for a tile of new labels, so that the loops below need no checks. */
+static Status make_room(Table *table) {
+    uint64_t needed = table->count + TILE;
+    if (needed >= UINT32_MAX) return TOO_MANY_LABELS;
+    TRY(buffer_reserve(&table->values, (needed + 1) * sizeof(int64_t), (table->count + 1) * sizeof(int64_t)));
+    if (needed * (table->slot_count < CACHED_SLOTS ? 8 : 2) <= table->slot_count) return OK;
+
+    uint64_t slot_count = table->slot_count * (table->slot_count < CACHED_SLOTS ? 4 : 2);
+    Slot *slots = map_pages(slot_count * sizeof(Slot));
+    if (!slots) return NO_MEMORY;
+    for (Slot *old = table->slots; old < table->slots + table->slot_count; old++) {
+        if (!old->number) continue;
+        uint64_t at = old->hash & (slot_count - 1);
+        while (slots[at].number) at = (at + 1) & (slot_count - 1);
+        slots[at] = *old;
+    }
+    unmap_pages(table->slots, table->slot_count * sizeof(Slot));
+    table->slots = slots;
+    table->slot_count = slot_count;
+    return OK;
+}
+
+/* The first slot from `at` on that is empty or has this hash. */
+INLINE Slot *probe(const Table *table, uint64_t at, uint64_t hash) {
+    for (;; at++) {
+        Slot *slot = &table->slots[at & (table->slot_count - 1)];
+        if (slot->hash == hash || !slot->number) return slot;
+    }
+}
+
+INLINE void prefetch_slot(const Table *table, uint64_t hash) {
+    const char *slot = (const char *)&table->slots[hash & (table->slot_count - 1)];
+    __builtin_prefetch(slot);
+    __builtin_prefetch(slot + 2 * sizeof(Slot) - 1);
+}
+
+INLINE uint32_t number_of_integer(Table *table, int64_t label, uint64_t hash) {
+    Slot *slot = probe(table, hash, hash);
+    if (!slot->number) {
+        ((int64_t *)table->values.data)[table->count] = label;
+        *slot = (Slot){hash, ++table->count};
+    }
+    return slot->number;
+}
+
+Status table_add_integers(Table *table, const int64_t *labels, int count, uint32_t *codes) {
+    TRY(make_room(table));
+    uint64_t any_bits = 0;
+    for (int i = 0; i < count; i++) any_bits |= labels[i];
+    if (any_bits < SMALL_LABELS) {
+        uint32_t *small = table->small;
+        for (int i = 0; i < count; i++) {
+            int64_t label = labels[i];
+            if (!small[label]) small[label] = number_of_integer(table, label, hash_integer(label));
+            codes[i] = small[label] - 1;
+        }
+        return OK;
+    }
+    uint64_t hashes[TILE];
+    for (int i = 0; i < count; i++) prefetch_slot(table, hashes[i] = hash_integer(labels[i]));
+    for (int i = 0; i < count; i++) codes[i] = number_of_integer(table, labels[i], hashes[i]) - 1;
+    return OK;
+}
+
+INLINE bool same_text(Text a, Text b) {
+    if (a.length != b.length) return false;
+    if (a.length < 8) return !memcmp(a.bytes, b.bytes, a.length);
+    uint64_t differs = load(a.bytes + a.length - 8, 8) ^ load(b.bytes + a.length - 8, 8);
+    for (size_t at = 0; at + 8 < a.length; at += 8) differs |= load(a.bytes + at, 8) ^ load(b.bytes + at, 8);
+    return !differs;
+}
+
+Status table_add_texts(Table *table, const Text *labels, int count, uint64_t *hashes, uint32_t *codes) {
+    TRY(make_room(table));
+    int64_t *offsets = table->values.data;
+    size_t used = offsets[table->count], needed = used;
+    for (int i = 0; i < count; i++) {
+        prefetch_slot(table, hashes[i] = hash_text(labels[i]));
+        needed += labels[i].length;
+    }
+    TRY(buffer_reserve(&table->text, needed, used));
+    uint8_t *text = table->text.data;
+    Labels known = {.values = offsets, .text = text};
+
+    /* A match is three dependent cache misses: slot, offset and text. Each is overlapped across the tile. */
+    if (table->slot_count > CACHED_SLOTS) {
+        for (int i = 0; i < count; i++) {
+            uint32_t number = probe(table, hashes[i], hashes[i])->number;
+            codes[i] = number ? number - 1 : 0;
+            __builtin_prefetch(&offsets[codes[i]]);
+        }
+        for (int i = 0; i < count; i++) __builtin_prefetch(text + offsets[codes[i]]);
+    }
+    for (int i = 0; i < count; i++) {
+        Slot *slot = probe(table, hashes[i], hashes[i]);
+        while (slot->number && !same_text(labels[i], text_at(&known, slot->number - 1)))
+            slot = probe(table, slot - table->slots + 1, hashes[i]);
+        if (!slot->number) {
+            memcpy(text + offsets[table->count], labels[i].bytes, labels[i].length);
+            offsets[table->count + 1] = offsets[table->count] + labels[i].length;
+            *slot = (Slot){hashes[i], ++table->count};
+        }
+        codes[i] = slot->number - 1;
+    }
+    return OK;
+}

@@ -1,0 +1,139 @@
+"""Guesses a tensor's shape and skew from a few batches, before any block exists."""
+
+import math
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.source import Batch, Schema
+
+if TYPE_CHECKING:
+    from elastic_cp.tensor.grid import Grid
+
+SAMPLE_LABELS = 1024
+HEAVY_LABELS = 16
+
+
+class Tally(msgspec.Struct, frozen=True, eq=False):
+    """Distinct labels, and how often each was seen."""
+
+    labels: Labels
+    rows: np.ndarray
+    runs: np.ndarray
+    """Stretches of neighbouring rows. In a sorted file, a label's many rows are a single sighting."""
+
+    def take(self, positions: Array) -> "Tally":
+        return Tally(self.labels.take(positions), self.rows[positions], self.runs[positions])
+
+    def lowest_hashes(self) -> "Tally":
+        return self.take(self.labels.hash_order()[:SAMPLE_LABELS])
+
+    def heaviest(self) -> "Tally":
+        return self.take(np.argsort(-self.rows, kind="stable")[:HEAVY_LABELS])
+
+
+class ModeSurvey(msgspec.Struct, frozen=True, eq=False):
+    sample: Tally
+    """The labels with the lowest hashes: a uniform sample of the distinct labels, which also counts them."""
+    heavy: Tally
+    span: tuple[int, int] | None
+    """The least and greatest label, for integers."""
+    declared: tuple[int, int] | None
+
+    def distinct_seen(self) -> float:
+        if len(self.sample.labels) < SAMPLE_LABELS:
+            return len(self.sample.labels)
+        return (SAMPLE_LABELS - 1) * 2.0**64 / float(self.sample.labels.hashes()[-1])
+
+
+class Survey(msgspec.Struct, frozen=True, eq=False):
+    rows: int
+    modes: tuple[ModeSurvey, ...]
+
+
+class Needs(msgspec.Struct, frozen=True):
+    memory_bytes_per_block: int
+    disk_bytes: int
+    """For one copy of one version."""
+
+
+def survey(batch: Batch, schema: Schema) -> Survey:
+    modes = []
+    for column, mode in zip(batch.labels, schema.modes, strict=True):
+        labels, codes = Labels.from_arrow(column).encode()
+        run_codes = np.concatenate([codes[:1], codes[1:][codes[1:] != codes[:-1]]])
+        tally = Tally(labels, np.bincount(codes), np.bincount(run_codes))
+        span = None
+        if labels.text is None and len(labels):
+            span = int(labels.values.min()), int(labels.values.max())
+        modes.append(ModeSurvey(tally.lowest_hashes(), tally.heaviest(), span, mode.declared))
+    return Survey(len(batch.values), tuple(modes))
+
+
+def merge_surveys(surveys: Sequence[Survey]) -> Survey:
+    """Joins one or more surveys of different rows."""
+    modes = []
+    for parts in zip(*(each.modes for each in surveys), strict=True):
+        ends = [end for part in parts for end in part.span or ()]
+        sample = _add([part.sample for part in parts]).lowest_hashes()
+        heavy = _add([part.heavy for part in parts]).heaviest()
+        modes.append(ModeSurvey(sample, heavy, (min(ends), max(ends)) if ends else None, parts[0].declared))
+    return Survey(sum(each.rows for each in surveys), tuple(modes))
+
+
+def estimate_sizes(survey: Survey, total_rows: int) -> tuple[int, ...]:
+    """The number of labels in each mode of the whole tensor."""
+    unseen_per_seen = max(0.0, total_rows / max(survey.rows, 1) - 1)
+    return tuple(
+        mode.declared[1] if mode.declared else max(1, round(_extrapolate(mode, unseen_per_seen)))
+        for mode in survey.modes
+    )
+
+
+def heaviest_shares(survey: Survey, total_rows: int) -> tuple[float, ...]:
+    """The share of all rows that each mode's busiest label holds."""
+    shares = []
+    for mode in survey.modes:
+        # A label seen in one run may be from a sorted file, where it has no rows anywhere else.
+        out_of = np.where(mode.heavy.runs > 1, survey.rows, max(total_rows, survey.rows))
+        shares.append(float((mode.heavy.rows / out_of).max(initial=0.0)))
+    return tuple(shares)
+
+
+def estimate_needs(sizes: Sequence[int], rows: int, rank: int, grid: "Grid") -> Needs:
+    """For a block of average size, with small counts as values."""
+    layers = [math.ceil(size / count) for size, count in zip(sizes, grid.counts, strict=True)]
+    others = layers[: grid.slice_mode] + layers[grid.slice_mode + 1 :]
+    entry_bytes = len(others) * (2 if max(others) <= 2**16 else 4) + 1
+    entries = math.ceil(rows / grid.blocks)
+    building = entries * (entry_bytes + 3) + 64 * sum(layers)
+    # Private rows exist as a replica and a center; shared rows also as last seen, and as a proposal.
+    copies = [2 if count == grid.blocks else 4 for count in grid.counts]
+    factors = sum(layer * (4 * rank * copy + 24) for layer, copy in zip(layers, copies, strict=True))
+    return Needs(max(building, entries * entry_bytes + factors), 4 * rank * sum(sizes))
+
+
+def _add(tallies: Sequence[Tally]) -> Tally:
+    labels, codes = Labels.concatenate([tally.labels for tally in tallies]).encode()
+    rows = np.bincount(codes, np.concatenate([tally.rows for tally in tallies]))
+    runs = np.bincount(codes, np.concatenate([tally.runs for tally in tallies]))
+    return Tally(labels, rows.astype(np.int64), runs.astype(np.int64))
+
+
+def _extrapolate(mode: ModeSurvey, unseen_per_seen: float) -> float:
+    """Chao's estimate of the unseen labels, from those sighted once and twice, for a finite number of rows.
+
+    With no label sighted twice, as in a sorted file, the count grows in step with the rows.
+    """
+    once, twice = (int(np.count_nonzero(mode.sample.runs == times)) for times in (1, 2))
+    if not once:
+        return mode.distinct_seen()
+    new = once * unseen_per_seen
+    if twice or 2 * once < len(mode.sample.runs):
+        unseen = once * once / (2 * max(twice, 1))
+        new = -unseen * math.expm1(-new / unseen)
+    return mode.distinct_seen() * (1 + new / len(mode.sample.runs))
