@@ -1,0 +1,92 @@
+"""Values as bytes: MessagePack, with NumPy arrays kept out of band so that they need no copying.
+
+    format (1 byte), padding (3), length of the head (4) | head | padding | array | padding | array ...
+
+The head is the value in MessagePack. In it an array is an extension that gives its type, shape and offset.
+"""
+
+import functools
+import math
+import struct
+from collections.abc import Callable
+from typing import Any, TypeVar, overload
+
+import msgspec
+import numpy as np
+
+T = TypeVar("T")
+
+FORMAT = 1
+ALIGNMENT_BYTES = 16
+"""What allocators give anyway, so that a whole message never has to move to become aligned."""
+
+_PREFIX = struct.Struct("<B3xI")
+_ARRAY_EXTENSION = 1
+_DTYPES = {np.dtype(code).str: np.dtype(code) for code in "?bBhHiIqQefd"}
+_PLACE_DECODER = msgspec.msgpack.Decoder(tuple[str, tuple[int, ...], int])
+
+
+def dumps(value: object) -> bytes:
+    return b"".join(buffers(value))
+
+
+def buffers(value: object) -> list[memoryview]:
+    """The parts of `dumps(value)`. They share memory with the value's arrays, which must not change."""
+    arrays: list[memoryview] = []
+    end = 0
+
+    def set_aside(item: object) -> object:
+        nonlocal end
+        if isinstance(item, np.generic) and item.dtype.str in _DTYPES:
+            return item.item()
+        if not isinstance(item, np.ndarray):
+            raise TypeError(f"cannot encode a {type(item).__name__}")
+        if item.dtype.str not in _DTYPES:
+            raise TypeError(f"cannot encode an array of {item.dtype}")
+        padding = -end % ALIGNMENT_BYTES
+        offset = end + padding
+        end = offset + item.nbytes
+        arrays.extend((memoryview(bytes(padding)), item.ravel().view(np.uint8).data))
+        place = msgspec.msgpack.encode((item.dtype.str, item.shape, offset))
+        return msgspec.msgpack.Ext(_ARRAY_EXTENSION, place)
+
+    head = msgspec.msgpack.encode(value, enc_hook=set_aside)
+    padding = bytes(-(_PREFIX.size + len(head)) % ALIGNMENT_BYTES)
+    return [memoryview(_PREFIX.pack(FORMAT, len(head))), memoryview(head), memoryview(padding), *arrays]
+
+
+@overload
+def loads(data: bytes | memoryview, type: type[T]) -> T: ...
+@overload
+def loads(data: bytes | memoryview, type: Any) -> Any: ...
+def loads(data: bytes | memoryview, type: Any) -> Any:
+    """Arrays come back as aligned, read-only views of `data`. Garbage raises ValueError."""
+    view = memoryview(data).toreadonly()
+    if len(view) < _PREFIX.size:
+        raise ValueError("the message is cut off")
+    found_format, head_bytes = _PREFIX.unpack_from(view)
+    if found_format != FORMAT:
+        raise ValueError(f"the message has format {found_format}, not {FORMAT}")
+    head_end = _PREFIX.size + head_bytes
+    arrays_start = head_end + -head_end % ALIGNMENT_BYTES
+    if arrays_start > len(view):
+        raise ValueError("the message is cut off")
+    find_array: Callable[[int, memoryview], Any] = functools.partial(_find_array, view[arrays_start:])
+    try:
+        return msgspec.msgpack.decode(view[_PREFIX.size : head_end], type=type, ext_hook=find_array)
+    except (msgspec.DecodeError, RecursionError, OverflowError) as error:
+        raise ValueError(f"the message is malformed: {error}") from error
+
+
+def _find_array(arrays: memoryview, code: int, place: memoryview) -> np.ndarray:
+    name, shape, offset = _PLACE_DECODER.decode(place)
+    if code != _ARRAY_EXTENSION or name not in _DTYPES or min((offset, *shape)) < 0:
+        raise ValueError("the message describes an impossible array")
+    dtype = _DTYPES[name]
+    if offset + math.prod(shape) * dtype.itemsize > len(arrays):
+        raise ValueError("the message is cut off")
+    array = np.frombuffer(arrays, dtype, math.prod(shape), offset).reshape(shape)
+    if not array.flags.aligned:
+        array = array.copy()
+        array.flags.writeable = False
+    return array
