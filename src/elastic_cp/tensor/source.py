@@ -7,6 +7,11 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+DateOrder = Literal["dmy", "mdy"]
+
+RANGES_KEY = b"elastic_cp.ranges"
+"""Parquet schema metadata that keeps unused indices: JSON of `{column: [first label, count]}`."""
+
 
 class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """How columns become a tensor."""
@@ -14,8 +19,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     modes: tuple[str, ...] | None = None
     value: str | None = None
     shape: tuple[int, ...] | None = None
+    """A size for each mode. 0 leaves that mode to its labels."""
     timezone: str | None = None
     drop_incomplete: bool = False
+    date_order: DateOrder | None = None
+    """How to read 01/02/2024, where the files do not show it."""
 
 
 class InputFile(msgspec.Struct, frozen=True, kw_only=True):
@@ -28,6 +36,15 @@ class InputFile(msgspec.Struct, frozen=True, kw_only=True):
     """Parts that can be read independently."""
     rows: int
     """Exact for Parquet, an estimate for text."""
+    likeness: str = ""
+    """Equal for files that may hold the same bytes once decompressed."""
+
+
+class Unrepeated(msgspec.Struct, frozen=True, kw_only=True):
+    """A column whose labels hardly repeat within one file. They may still recur in other files."""
+
+    rows: int
+    smallest: tuple[str, ...]
 
 
 class Mode(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,6 +55,17 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     """The Arrow type of exported labels. `auto` is int64 if every label is a plain integer, else string."""
     declared: tuple[int, int] | None = None
     """The first label and the count, where `--shape` or a header keeps unused indices."""
+    column: str | None = None
+    """The input column, if it is not called `name`."""
+    time_part: str | None = None
+    """What is taken from a column of timestamps, such as `hour-of-week`."""
+    date_order: DateOrder | None = None
+    unrepeated: Unrepeated | None = None
+    """Evidence from one file, which `merge_schemas` weighs and removes."""
+
+    @property
+    def source(self) -> str:
+        return self.column or self.name
 
 
 class Schema(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,0 +1,44 @@
+"""Between Arrow and NumPy without pandas.
+
+`pa.array`, `pa.scalar` and `Array.to_numpy` import pandas wherever it is installed, which would cost every
+node a few tenths of a second and tens of megabytes.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+
+def as_numpy(array: pa.Array) -> np.ndarray:
+    """A read-only view of numbers or booleans without nulls."""
+    if pa.types.is_boolean(array.type):
+        return as_numpy(pc.cast(array, pa.uint8())).view(np.bool_)
+    if array.null_count:
+        raise ValueError("NumPy has no nulls")
+    dtype = np.dtype(array.type.to_pandas_dtype())
+    if not len(array):
+        return np.empty(0, dtype)
+    return np.frombuffer(array.buffers()[1], dtype, len(array), array.offset * dtype.itemsize)
+
+
+def as_arrow(numbers: np.ndarray) -> pa.Array:
+    if numbers.dtype == np.bool_:
+        return pc.cast(as_arrow(numbers.view(np.uint8)), pa.bool_())
+    data = pa.py_buffer(np.ascontiguousarray(numbers))
+    return pa.Array.from_buffers(pa.from_numpy_dtype(numbers.dtype), len(numbers), [None, data])
+
+
+def text_array(texts: Sequence[str]) -> pa.Array:
+    encoded = [text.encode() for text in texts]
+    offsets = np.cumsum([0, *map(len, encoded)], dtype=np.int32)
+    return pa.StringArray.from_buffers(len(encoded), pa.py_buffer(offsets), pa.py_buffer(b"".join(encoded)))
+
+
+def is_text(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_string(kind) or pa.types.is_large_string(kind) or pa.types.is_string_view(kind))
+
+
+def decoded(array: pa.Array) -> pa.Array:
+    return array.dictionary_decode() if pa.types.is_dictionary(array.type) else array

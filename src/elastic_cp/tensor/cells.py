@@ -1,0 +1,167 @@
+"""From a column as its file holds it to labels and values. A cell that cannot be one raises `BadCell`."""
+
+from collections.abc import Callable
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text
+
+_LARGEST_EXACT = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): 2**53}
+_SHOWN_CHARACTERS = 60
+_THOUSANDS = r"^[-+]?[1-9][0-9]{0,2}(%s[0-9]{3})+$"
+
+
+class BadCell(Exception):
+    """The caller knows the file, the column and where the row is."""
+
+    def __init__(self, row: int, cause: str) -> None:
+        super().__init__(cause)
+        self.row = row
+
+
+def bad_cell(column: pa.Array, row: int, complaint: str) -> BadCell:
+    (cell,) = decoded(column[row : row + 1]).cast(pa.string()).to_pylist()
+    shown = cell if len(cell) <= _SHOWN_CHARACTERS else cell[:_SHOWN_CHARACTERS] + "..."
+    return BadCell(row, f"{shown!r} {complaint}" if is_text(column.type) else f"{shown} {complaint}")
+
+
+def refuse(column: pa.Array, bad: np.ndarray, complaint: str) -> None:
+    if bad.any():
+        raise bad_cell(column, int(bad.argmax()), complaint)
+
+
+def empty_cells(column: pa.Array, *, nan_is_empty: bool) -> np.ndarray | None:
+    """Which cells are empty, or None if none is."""
+    if pa.types.is_dictionary(column.type):
+        if not column.null_count and empty_cells(column.dictionary, nan_is_empty=nan_is_empty) is None:
+            return None
+        column = decoded(column)
+    if is_text(column.type):
+        lengths = pc.binary_length(column.cast(pa.string()))
+        if not column.null_count:
+            empty: np.ndarray = as_numpy(lengths) == 0
+        else:
+            empty = as_numpy(pc.or_kleene(lengths.is_null(), pc.invert(lengths.cast(pa.bool_()))))
+    elif nan_is_empty and pa.types.is_floating(column.type):
+        empty = as_numpy(column.cast(pa.float64()).is_null(nan_is_null=True))
+    elif column.null_count:
+        empty = as_numpy(column.is_null())
+    else:
+        return None
+    return empty if empty.any() else None
+
+
+def integer_labels(column: pa.Array) -> pa.Array:
+    column = decoded(column)
+    complaint = "is not a whole number of 64 bits, so it cannot be an index"
+    if is_text(column.type):
+        try:
+            return column.cast(pa.int64())
+        except pa.ArrowInvalid:
+            column = _cast(column, pa.float64(), complaint)
+    if pa.types.is_floating(column.type):
+        numbers = as_numpy(column)
+        advice = "if the column holds the values, name it with --value"
+        refuse(column, numbers != np.floor(numbers), f"is not a whole number, so it is no label; {advice}")
+        rounded = np.abs(numbers) > _LARGEST_EXACT[column.type]
+        refuse(column, rounded, "may have been rounded; store the labels as integers or text")
+    return _cast(column, pa.int64(), complaint)
+
+
+def text_labels(column: pa.Array) -> pa.Array:
+    """Strings, or a dictionary of strings that are all in use."""
+    if pa.types.is_dictionary(column.type) and is_text(column.type.value_type):
+        codes = as_numpy(column.indices)
+        used = np.zeros(len(column.dictionary), np.bool_)
+        used[codes] = True
+        words = column.dictionary.cast(pa.string())
+        if not used.all():
+            codes, words = (np.cumsum(used, dtype=np.int32) - 1)[codes], words.filter(as_arrow(used))
+        return pa.DictionaryArray.from_arrays(as_arrow(codes.astype(np.int32, copy=False)), words, safe=False)
+    column = decoded(column)
+    if pa.types.is_floating(column.type):
+        column = integer_labels(column)
+    return _cast(column, pa.string(), "is not UTF-8 text")
+
+
+def check_range(labels: pa.Array, first: int, count: int | None) -> None:
+    indices = as_numpy(labels)
+    if indices.min() < first and count is None:
+        refuse(labels, indices < first, f"is not a valid index: this format counts from {first}")
+    if count is not None and (indices.min() < first or indices.max() >= first + count):
+        outside = (indices < first) | (indices >= first + count)
+        refuse(
+            labels, outside, f"is outside the shape, whose indices run from {first} to {first + count - 1}"
+        )
+
+
+def values(column: pa.Array, *, decimal_comma_likely: bool) -> np.ndarray:
+    column = decoded(column)
+    if is_text(column.type):
+        column = _parse_numbers(column.cast(pa.string()), decimal_comma_likely)
+    elif pa.types.is_boolean(column.type):
+        column = column.cast(pa.uint8())
+    elif pa.types.is_decimal(column.type) or pa.types.is_float16(column.type):
+        column = column.cast(pa.float64())
+    numbers = as_numpy(column)
+    if numbers.dtype.kind == "f":
+        refuse(column, ~np.isfinite(numbers), "is not a finite number (NaN and infinity cannot be fitted)")
+    return numbers
+
+
+def _parse_numbers(texts: pa.Array, decimal_comma_likely: bool) -> pa.Array:
+    if decimal_comma_likely:
+        _refuse_thousands(texts, ".")
+    try:
+        return texts.cast(pa.float64())
+    except pa.ArrowInvalid:
+        pass
+    _refuse_thousands(texts, ",")
+    plain = pc.utf8_lower(texts)
+    for spelling, meaning in (
+        (r"^([-+]?[0-9]*),([0-9]+(e[-+]?[0-9]+)?)$", r"\1.\2"),
+        ("^true$", "1"),
+        ("^false$", "0"),
+    ):
+        plain = pc.replace_substring_regex(plain, spelling, meaning)
+    try:
+        return plain.cast(pa.float64())
+    except pa.ArrowInvalid:
+        row = first_failure(plain, lambda part: part.cast(pa.float64()))
+        raise bad_cell(texts, row, "is not a number; write values plainly, like 1234.5") from None
+
+
+def _refuse_thousands(texts: pa.Array, mark: str) -> None:
+    """1,234 is a fraction only where other cells show that the mark is a decimal one."""
+    marked = as_numpy(pc.match_substring(texts, mark))
+    if marked.any():
+        grouped = as_numpy(pc.match_substring_regex(texts, _THOUSANDS % f"[{mark}]"))
+        if (grouped == marked).all():
+            refuse(
+                texts, grouped, "could be thousands or a fraction; save numbers without thousands separators"
+            )
+
+
+def _cast(column: pa.Array, kind: pa.DataType, complaint: str) -> pa.Array:
+    try:
+        return column.cast(kind)
+    except pa.ArrowInvalid:
+        row = first_failure(column, lambda part: part.cast(kind))
+    if kind == pa.string():
+        raise BadCell(row, f"the label {complaint}")
+    raise bad_cell(column, row, complaint)
+
+
+def first_failure(column: pa.Array, convert: Callable[[pa.Array], object]) -> int:
+    """Arrow does not say which row it could not convert, so we bisect."""
+    low, high = 0, len(column)
+    while high - low > 1:
+        middle = (low + high) // 2
+        try:
+            convert(column[low:middle])
+            low = middle
+        except pa.ArrowInvalid:
+            high = middle
+    return low

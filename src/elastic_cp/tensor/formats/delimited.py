@@ -1,0 +1,199 @@
+"""CSV and TSV files, also as spreadsheets save them. Every column arrives as text."""
+
+import csv
+import io
+import re
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
+from itertools import islice
+from typing import Literal, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv as arrow_csv
+
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.arrays import as_arrow, as_numpy
+from elastic_cp.tensor.formats.lines import LONGEST_RECORD_BYTES, TextFile, parse_block
+from elastic_cp.tensor.formats.table import Chunk, Table
+
+UNNAMED = "(unnamed {})"
+_DELIMITERS = "\t;,|"
+_LINES_LOOKED_AT = 100
+_NOT_CLOSED = "a quote is never closed, or the file is cut off"
+
+
+class _Record(NamedTuple):
+    fields: list[str]
+    start: int
+    end: int
+    """Both in lines."""
+
+    @property
+    def filled(self) -> int:
+        return sum(1 for field in self.fields if field.strip())
+
+
+class DelimitedTable(Table):
+    typed = False
+
+    def __init__(self, path: str) -> None:
+        super().__init__(path)
+        self._text = TextFile(path)
+        self.types, self.rows, self.pieces = {}, 0, 1
+        lines = list(islice(self._text.first_lines(), 10 * _LINES_LOOKED_AT))
+        self._delimiter, header = self._find_header([line for line, _ in lines])
+        if header is None:
+            return
+        self._start = lines[header.end - 1][1]
+        self._header_text = "".join(line for line, _ in lines[header.start : header.end]).encode()
+        self._names = [
+            field.strip() or UNNAMED.format(position) for position, field in enumerate(header.fields, 1)
+        ]
+        name, times = Counter(self._names).most_common(1)[0]
+        if times > 1:
+            cause = f"two columns are named {name!r}; the first row must name the columns"
+            raise self._text.error(0, header.start, cause)
+        self.types = dict.fromkeys(self._names, pa.string())
+        self.rows, self.pieces = self._text.estimate_rows(self._start), self._text.pieces
+        self.decimal_comma_likely = self._delimiter == ";"
+
+    def _find_header(self, lines: list[str]) -> tuple[str, _Record | None]:
+        """The delimiter that cuts most rows alike, and the first row that is not a title."""
+
+        def regularity(delimiter: str) -> tuple[bool, int, int]:
+            widths = Counter(len(record.fields) for record in records[delimiter] if len(record.fields) > 1)
+            width, times = (widths.most_common(1) or [(1, 0)])[0]
+            return width > 1, times, width
+
+        records = {
+            delimiter: list(islice((r for r in _records(lines, delimiter) if r.filled), _LINES_LOOKED_AT))
+            for delimiter in _DELIMITERS
+        }
+        delimiter = max(_DELIMITERS, key=regularity)
+        found = [record for record in records[delimiter] if not _is_remark(record, records[delimiter])]
+        if not found:
+            if any(records[delimiter]) or not self._text.is_short:
+                raise InputError(
+                    f"{self.path}: found no row of two or more column names "
+                    "separated by commas, semicolons, tabs or bars"
+                )
+            return delimiter, None
+        return delimiter, found[0]
+
+    def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:
+        if not self.types:
+            return
+        for offset, block in self._text.blocks(piece, self._start, self._record_start, small=small):
+            self._refuse_second_header(offset, block)
+            columns = self._parse(offset, block, names)
+            if _blank_rows(columns).any():
+                # Only the other columns can tell an empty row from an incomplete one.
+                blank = _blank_rows(self._parse(offset, block, self._names))
+                columns = {name: column.filter(as_arrow(~blank)) for name, column in columns.items()}
+            yield Chunk(columns, partial(self._place, offset, block))
+
+    def _record_start(self, text: bytes) -> int | None:
+        """Finds a record's start without knowing whether `text` begins inside quotes.
+
+        A quote beside an ordinary character settles it. After one, an odd run of quotes ends a quoted
+        field or is a stray in a bare field: either way we are outside. Before one, and after a delimiter,
+        it opens a field. If neither occurs we take it that we are outside, and the reader of the text before
+        checks that, because its last quote must be closed.
+        """
+        first = text.find(b'"', 0, LONGEST_RECORD_BYTES)
+        if first < 0:
+            return self._text.after_newline(text)
+        delimiter = re.escape(self._delimiter).encode()
+        ends = delimiter + rb"\r\n"
+        settling = re.compile(rb'[^"%b]"(?:"")*+(?=[^"])|(?=[%b]"[^"%b])' % (ends, ends, ends))
+        settled = settling.search(text, max(0, first - 1), LONGEST_RECORD_BYTES)
+        if settled is None:
+            return self._text.after_newline(text)
+        field = rb'(?:"(?:[^"]|"")*+"|(?!"))[^%b]*+' % ends
+        rest = re.compile(rb"(?:%b%b)*+%b(?:\r\n|\r(?=.)|\n)" % (field, delimiter, field), re.DOTALL)
+        found = rest.match(text, settled.end())
+        return found.end() if found else None
+
+    def _parse(self, offset: int, block: bytes, names: Sequence[str]) -> dict[str, pa.Array]:
+        quoted = b'"' in block
+        syntax = arrow_csv.ParseOptions(
+            delimiter=self._delimiter,
+            quote_char='"' if quoted else False,
+            newlines_in_values=quoted,
+            invalid_row_handler=self._skip_if_blank,
+        )
+        # Arrow accepts a quote that is still open at the end. It would swallow this extra row.
+        extra = "\n" + self._delimiter.join("x" * len(self._names)) + "\n"
+        types = dict.fromkeys([*names, self._names[-1]] if quoted else names, pa.string())
+        try:
+            if not block.isascii():
+                self._text.decode(block, offset)
+            columns = parse_block(block + extra.encode() if quoted else block, self._names, types, syntax)
+        except pa.ArrowInvalid as error:
+            raise self._ragged(offset, block, str(error)) from None
+        if quoted and columns[self._names[-1]][-1:].to_pylist() != ["x"]:
+            raise self._ragged(offset, block, _NOT_CLOSED)
+        return {name: _trimmed(columns[name][:-1] if quoted else columns[name]) for name in names}
+
+    def _skip_if_blank(self, row: arrow_csv.InvalidRow) -> Literal["skip", "error"]:
+        return "error" if row.text.strip(" \t\x1a" + self._delimiter) else "skip"
+
+    def _refuse_second_header(self, offset: int, block: bytes) -> None:
+        at = block.find(self._header_text)
+        while at > 0 and not block.endswith((b"\n", b"\r", b"\xef\xbb\xbf"), 0, at):
+            at = block.find(self._header_text, at + 1)
+        if at >= 0:
+            cause = "the header appears again; pass the files that were joined here separately"
+            raise self._text.error(offset + at, 0, cause)
+
+    def _filled_records(self, offset: int, block: bytes) -> Iterator[_Record]:
+        lines = io.StringIO(self._text.decode(block, offset), newline="")
+        return (record for record in _records(lines, self._delimiter) if record.filled)
+
+    def _place(self, offset: int, block: bytes, row: int) -> str:
+        record = next(islice(self._filled_records(offset, block), row, None))
+        return self._text.place(offset, record.start)
+
+    def _ragged(self, offset: int, block: bytes, otherwise: str) -> InputError:
+        line = 0
+        for record in self._filled_records(offset, block):
+            line = record.start
+            if len(record.fields) != len(self._names):
+                cause = f"{len(record.fields)} fields where the header has {len(self._names)}"
+                return self._text.error(offset, line, f"{cause}; the line is ragged or cut off")
+        return self._text.error(offset, line, _NOT_CLOSED if b'"' in block else otherwise)
+
+
+def _records(lines: Iterable[str], delimiter: str) -> Iterator[_Record]:
+    reader = csv.reader(lines, delimiter=delimiter)
+    start = 0
+    try:
+        for fields in reader:
+            yield _Record(fields, start, reader.line_num)
+            start = reader.line_num
+    except csv.Error:
+        yield _Record(["a field too long for the csv module"], start, reader.line_num)
+
+
+def _is_remark(record: _Record, rows: list[_Record]) -> bool:
+    """Whether a row is a title or a comment: it fills far fewer columns than the table does."""
+    if record.filled < 2:
+        return True
+    usual = Counter(len(row.fields) for row in rows if row.filled > 1).most_common(1)[0][0]
+    return len(record.fields) != usual and (record.fields[0].startswith("#") or 2 * record.filled <= usual)
+
+
+def _trimmed(column: pa.Array) -> pa.Array:
+    return pc.utf8_trim_whitespace(column)
+
+
+def _blank_rows(columns: dict[str, pa.Array]) -> np.ndarray:
+    first, *others = columns.values()
+    blank: np.ndarray = as_numpy(pc.binary_length(first)) == 0
+    for column in others:
+        if blank.any():
+            blank &= as_numpy(pc.binary_length(column)) == 0
+    return blank

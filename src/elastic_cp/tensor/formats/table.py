@@ -1,0 +1,53 @@
+"""What every format offers: named columns, read in chunks that know where their rows came from."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+
+import pyarrow as pa
+
+BATCH_ROWS = 1 << 20
+_PIECES_OF_A_SMALL_FILE = 16
+
+
+@dataclass(frozen=True)
+class Chunk:
+    columns: dict[str, pa.Array]
+    place: Callable[[int], str]
+    """Names a row of the chunk as a user would look for it, such as `line 12`. It may be slow."""
+
+
+class Table(ABC):
+    """One input file. Opening it reads only its header or footer."""
+
+    types: dict[str, pa.DataType]
+    """The columns in order, with the types of their values."""
+    rows: int
+    pieces: int
+
+    typed = True
+    """Whether the file states its types. If not, every column arrives as text."""
+    first_index: int | None = None
+    """In a file of coordinates, the lowest index allowed."""
+    decimal_comma_likely = False
+
+    def __init__(self, path: str) -> None:
+        self.path = path
+
+    @abstractmethod
+    def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:
+        """The named columns of one piece. `small` is for callers that want only the first few rows."""
+
+    def ranges(self) -> dict[str, tuple[int, int]]:
+        """The first label and the count, for the columns whose range the file declares."""
+        return {}
+
+    def exceeds_int64(self, name: str) -> bool:
+        """Whether a uint64 column may hold labels of 2^63 or more."""
+        return False
+
+
+def count_pieces(amount: int, smallest: int, largest: int) -> int:
+    """Cuts even a small file into enough pieces for several readers."""
+    each = min(max(amount // _PIECES_OF_A_SMALL_FILE, smallest), largest)
+    return max(1, -(-amount // each))
