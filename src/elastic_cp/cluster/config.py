@@ -1,0 +1,158 @@
+"""What a node or client must know to join a cluster: the cluster file, and the keys beside it."""
+
+import contextlib
+import functools
+import ssl
+import stat
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from elastic_cp.cluster import files
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.ports import Ledger, Network
+
+FORMAT = 1
+LOCAL_FILE_NAME = "cluster.json"
+DEFAULT_LEDGER_PORT = 7380
+DEFAULT_NODE_PORT = 7400
+KEY_BYTES = 32
+
+
+class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    format: int
+    ledger_hosts: tuple[str, ...] = ()
+    """`host:port` of each etcd member. A local cluster has none."""
+    data_folders: tuple[str, ...] = ()
+    node_port: int = 0
+    """The first of the consecutive ports on which a machine's nodes listen."""
+    local_nodes: int = 0
+
+    def write(self, path: Path) -> None:
+        files.write_durably(path, msgspec.json.format(msgspec.json.encode(self)) + b"\n")
+
+
+class _AnyFormat(msgspec.Struct):
+    format: int
+
+
+@dataclass(frozen=True)
+class Keys:
+    """The paths of a cluster's secrets. A local cluster has only `secret`."""
+
+    folder: Path
+
+    @classmethod
+    def beside(cls, cluster_file: Path) -> "Keys":
+        return cls(cluster_file.with_suffix(".keys"))
+
+    @property
+    def secret(self) -> Path:
+        return self.folder / "secret"
+
+    @property
+    def authority(self) -> Path:
+        return self.folder / "authority.pem"
+
+    @property
+    def certificate(self) -> Path:
+        return self.folder / "certificate.pem"
+
+    @property
+    def private_key(self) -> Path:
+        return self.folder / "private-key.pem"
+
+
+class ClusterConfig:
+    def __init__(self, path: Path, file: ClusterFile, key: bytes) -> None:
+        self.path = path
+        """The cluster file, also for a local cluster."""
+        self.file = file
+        self.key = key
+        self.keys = Keys.beside(path)
+        self.is_local = not file.ledger_hosts
+        self.data_folders = None if self.is_local else file.data_folders
+
+    @classmethod
+    def load(cls, path: Path | str) -> "ClusterConfig":
+        """Takes a local cluster's folder, or a cluster file."""
+        path = Path(path).absolute()
+        try:
+            if path.is_dir():
+                path /= LOCAL_FILE_NAME
+            text = path.read_bytes()
+            found_format = msgspec.json.decode(text, type=_AnyFormat).format
+            if found_format != FORMAT:
+                raise InputError(f"{path} has format {found_format}; this version reads format {FORMAT}")
+            file = msgspec.json.decode(text, type=ClusterFile)
+        except OSError as error:
+            raise InputError(f"there is no cluster at {path}: {error.strerror}") from error
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InputError(f"{path} is not a cluster file: {error}") from error
+        return cls(path, file, _read_key(Keys.beside(path)))
+
+    @property
+    def sqlite_path(self) -> Path:
+        return self.path.with_name("ledger.sqlite")
+
+    @functools.cached_property
+    def caller_tls(self) -> ssl.SSLContext | None:
+        return None if self.is_local else self._tls(ssl.PROTOCOL_TLS_CLIENT)
+
+    @functools.cached_property
+    def server_tls(self) -> ssl.SSLContext | None:
+        return None if self.is_local else self._tls(ssl.PROTOCOL_TLS_SERVER)
+
+    def open_ledger(self) -> Ledger:
+        # Imported here because aiohttp is slow to import, and a local cluster never needs it.
+        if self.caller_tls is None:
+            from elastic_cp.cluster.sqlite_ledger import SqliteLedger
+
+            return SqliteLedger(self.sqlite_path)
+        from elastic_cp.cluster.etcd_ledger import EtcdLedger
+
+        return EtcdLedger(self.file.ledger_hosts, self.caller_tls)
+
+    def _tls(self, side: int) -> ssl.SSLContext:
+        context = ssl.SSLContext(side)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname = False  # The authority signs only for this cluster, so names add nothing.
+        context.verify_mode = ssl.CERT_REQUIRED
+        if side == ssl.PROTOCOL_TLS_SERVER:
+            context.num_tickets = 0  # Sessions are never resumed.
+        try:
+            context.load_verify_locations(self.keys.authority)
+            context.load_cert_chain(self.keys.certificate, self.keys.private_key)
+        except OSError as error:
+            raise InputError(f"cannot use the certificates in {self.keys.folder}: {error}") from error
+        return context
+
+
+def _read_key(keys: Keys) -> bytes:
+    try:
+        key = keys.secret.read_bytes()
+        is_open = keys.folder.stat().st_mode & stat.S_IRWXO
+    except OSError as error:
+        raise InputError(
+            f"cannot read {keys.secret}: {error.strerror}; the keys' folder must lie beside the cluster file"
+        ) from error
+    if is_open:
+        raise InputError(f"{keys.folder} is open to all users; run: chmod -R o-rwx {keys.folder}")
+    if len(key) != KEY_BYTES:
+        raise InputError(f"{keys.secret} is damaged: it has {len(key)} bytes, not {KEY_BYTES}")
+    return key
+
+
+@contextlib.asynccontextmanager
+async def connect(config: ClusterConfig) -> AsyncIterator[tuple[Network, Ledger]]:
+    # Imported here so that a client can start a local cluster before it has imported NumPy.
+    from elastic_cp.cluster.transport import TcpNetwork
+
+    network, ledger = TcpNetwork(config.key, config.caller_tls), config.open_ledger()
+    try:
+        yield network, ledger
+    finally:
+        await network.close()
+        await ledger.close()

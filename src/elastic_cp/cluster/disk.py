@@ -1,0 +1,126 @@
+"""A node's data folder.
+
+lock        held while a node runs here; contains its Member
+files/      what the protocol stores
+scratch/    files that are being written; emptied at each start
+node.log
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import shutil
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from elastic_cp.cluster import files
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.ports import Member
+
+T = TypeVar("T")
+
+CLAIM_PATIENCE_S = 2.0
+"""`occupant` holds the lock for an instant, and a killed node takes a moment to let go."""
+
+
+def claim(folder: Path, member: Member) -> int:
+    """Keeps other nodes out of the folder until the returned descriptor is closed."""
+    files.make_folder(folder)
+    folder.chmod(0o700)
+    lock = files.open_lock(folder / "lock")
+    deadline = time.monotonic() + CLAIM_PATIENCE_S
+    while not files.try_lock(lock):
+        if time.monotonic() > deadline:
+            os.close(lock)
+            raise InputError(f"{folder} is in use by another node")
+        time.sleep(0.01)
+    os.ftruncate(lock, 0)
+    os.write(lock, msgspec.json.encode(member))
+    return lock
+
+
+def occupant(folder: Path) -> Member | None:
+    """The node that runs in the folder now."""
+    try:
+        with open(folder / "lock", "rb") as lock:
+            if files.try_lock(lock.fileno(), fcntl.LOCK_SH):
+                return None
+            return msgspec.json.decode(lock.read(), type=Member)
+    except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
+        return None
+
+
+class FolderDisk:
+    """A Disk. The caller must have claimed the folder."""
+
+    def __init__(self, folder: Path) -> None:
+        self._root = folder / "files"
+        self._scratch = folder / "scratch"
+        self._pool = ThreadPoolExecutor(8, "disk")
+        self._tree_lock = threading.Lock()
+        """Held while names change, so that a folder which one thread can see is already durable."""
+        shutil.rmtree(self._scratch, ignore_errors=True)
+        self._scratch.mkdir(mode=0o700, exist_ok=True)
+        files.make_folder(self._root)
+        # An earlier process may have died between making a name and syncing it.
+        for path, _, _ in os.walk(self._root):
+            files.sync_folder(Path(path))
+
+    async def write(self, name: str, data: bytes) -> None:
+        await self._off_loop(self._write, self._locate(name), data)
+
+    async def read(self, name: str) -> bytes | None:
+        try:
+            return await self._off_loop(self._locate(name).read_bytes)
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+
+    async def list(self, folder: str) -> list[str]:
+        try:
+            return sorted(await self._off_loop(os.listdir, self._locate(folder) if folder else self._root))
+        except (FileNotFoundError, NotADirectoryError):
+            return []
+
+    async def delete(self, name: str) -> None:
+        await self._off_loop(self._delete, self._locate(name))
+
+    def path(self, name: str) -> str:
+        return str(self._locate(name))
+
+    def free_bytes(self) -> int:
+        return shutil.disk_usage(self._root).free
+
+    def _locate(self, name: str) -> Path:
+        parts = name.removesuffix("/").split("/")
+        if "\0" in name or any(part in ("", ".", "..") for part in parts):
+            raise PermissionError(f"{name!r} is not a name inside the node's folder")
+        return self._root.joinpath(*parts)
+
+    async def _off_loop(self, work: Callable[..., T], *arguments: object) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._pool, work, *arguments)
+
+    def _write(self, path: Path, data: bytes) -> None:
+        temporary = files.write_temporary(self._scratch, data)
+        try:
+            with self._tree_lock:
+                files.make_folder(path.parent)
+                temporary.replace(path)
+        except OSError:
+            temporary.unlink()
+            raise
+        files.sync_folder(path.parent)
+
+    def _delete(self, path: Path) -> None:
+        with self._tree_lock, contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+            files.sync_folder(path.parent)

@@ -1,0 +1,107 @@
+"""The ledger of real machines: etcd, through its JSON gateway.
+
+The gateway leaves out fields that have their default value, and writes 64-bit integers as text.
+"""
+
+import base64
+import random
+import ssl
+from collections.abc import Sequence
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from elastic_cp.protocol.ports import Entry, LedgerUnavailable
+
+ATTEMPT_S = 2.0
+"""The first attempt's deadline. Later ones get longer, so that a slow ledger is not taken for a dead one."""
+ROUNDS = 2
+
+
+class Gateway:
+    """Posts to one member after another until one answers, and keeps to that one."""
+
+    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext) -> None:
+        self._addresses = addresses
+        self._tls = tls
+        self._preferred = random.randrange(len(addresses))
+        self._session: aiohttp.ClientSession | None = None
+
+    async def post(self, path: str, request: dict[str, Any]) -> tuple[Any, bool]:
+        """The answer, and whether an earlier attempt may have had an effect, or may have one yet."""
+        body = msgspec.json.encode(request)
+        count, first = len(self._addresses), self._preferred
+        in_doubt = False
+        failures = {}
+        for attempt in range(ROUNDS * count):
+            address = self._addresses[(first + attempt) % count]
+            try:
+                answer = await self._post_once(f"https://{address}/v3/{path}", body, attempt)
+                return answer, in_doubt
+            except (aiohttp.ClientError, OSError, ValueError) as error:
+                in_doubt |= not isinstance(error, aiohttp.ClientConnectorError)
+                failures[address] = f"{address}: {str(error) or 'no answer in time'}"
+                self._preferred = (first + attempt + 1) % count
+        raise LedgerUnavailable(f"the ledger is unavailable ({'; '.join(failures.values())})")
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+
+    async def _post_once(self, url: str, body: bytes, attempt: int) -> Any:
+        if self._session is None:
+            connector = aiohttp.TCPConnector(ssl=self._tls, keepalive_timeout=120)
+            self._session = aiohttp.ClientSession(connector=connector)
+        deadline = aiohttp.ClientTimeout(total=ATTEMPT_S * (1 + attempt / 2))
+        async with self._session.post(url, data=body, timeout=deadline) as response:
+            text = await response.read()
+        if response.status != 200:
+            raise ValueError(text[:200].decode(errors="replace"))
+        return msgspec.json.decode(text)
+
+
+class EtcdLedger:
+    """A Ledger. A key's revision is etcd's `mod_revision`."""
+
+    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext) -> None:
+        self.gateway = Gateway(addresses, tls)
+
+    async def read(self, key: str) -> Entry | None:
+        return (await self._range({"key": _stored(key)})).get(key)
+
+    async def scan(self, prefix: str) -> dict[str, Entry]:
+        # No UTF-8 text contains the byte FF, so it sorts after every key with the prefix.
+        return await self._range({"key": _stored(prefix), "range_end": _stored(prefix) + b"\xff"})
+
+    async def swap(self, key: str, revision: int, value: bytes) -> int | None:
+        """Repeating a swap is safe, since at most one of the attempts can find the revision unchanged."""
+        unchanged = {"key": _stored(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+        put = {"request_put": {"key": _stored(key), "value": value}}
+        answer, in_doubt = await self.gateway.post("kv/txn", {"compare": [unchanged], "success": [put]})
+        if answer.get("succeeded"):
+            return int(answer["header"]["revision"])
+        if in_doubt:
+            raise LedgerUnavailable(f"the ledger's answer to a write of {key} was lost; it may have landed")
+        return None
+
+    async def close(self) -> None:
+        await self.gateway.close()
+
+    async def _range(self, keys: dict[str, bytes]) -> dict[str, Entry]:
+        # etcd answers a read-only transaction outside its log, where a paused member can give stale data.
+        # A write in the branch that is never taken sends the transaction through the log.
+        never_run = {"request_delete_range": {"key": b"unused"}}
+        request = {"success": [{"request_range": keys}], "failure": [never_run]}
+        answer, _ = await self.gateway.post("kv/txn", request)
+        return {
+            base64.b64decode(item["key"])[1:].decode(): Entry(
+                base64.b64decode(item.get("value", "")), int(item["mod_revision"])
+            )
+            for item in answer["responses"][0]["response_range"].get("kvs", ())
+        }
+
+
+def _stored(key: str) -> bytes:
+    """etcd refuses an empty key, which a scan of everything would start from."""
+    return b"/" + key.encode()

@@ -1,0 +1,59 @@
+"""Private folders, durable files and locks, as blocking calls."""
+
+import fcntl
+import os
+import tempfile
+from pathlib import Path
+
+SYNC_EVERY_BYTES = 32 << 20
+"""Bounds the unwritten data that another fsync on the disk, such as the ledger's, can be stuck behind."""
+
+
+def sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def make_folder(folder: Path) -> None:
+    """Creates it and any missing parents, private and durable."""
+    if not folder.is_dir():
+        make_folder(folder.parent)
+        folder.mkdir(mode=0o700, exist_ok=True)
+        sync_folder(folder.parent)
+
+
+def write_temporary(folder: Path, data: bytes) -> Path:
+    """A new private file in `folder` whose contents are durable."""
+    descriptor, name = tempfile.mkstemp(dir=folder, prefix=".writing-")
+    try:
+        with open(descriptor, "wb") as file:
+            view = memoryview(data).cast("B")
+            for start in range(0, max(len(view), 1), SYNC_EVERY_BYTES):
+                file.write(view[start : start + SYNC_EVERY_BYTES])
+                file.flush()
+                os.fsync(descriptor)
+    except BaseException:
+        os.unlink(name)
+        raise
+    return Path(name)
+
+
+def write_durably(path: Path, data: bytes) -> None:
+    write_temporary(path.parent, data).replace(path)
+    sync_folder(path.parent)
+
+
+def open_lock(path: Path) -> int:
+    return os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+
+
+def try_lock(descriptor: int, mode: int = fcntl.LOCK_EX) -> bool:
+    """The lock lasts until the descriptor is closed or the process ends, however it ends."""
+    try:
+        fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

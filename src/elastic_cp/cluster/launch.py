@@ -1,0 +1,95 @@
+"""Starts the parent process that forks a host's nodes, and hears whether they came up.
+
+The parent is a fresh interpreter, so nodes inherit none of the launcher's memory, threads or imports.
+"""
+
+import contextlib
+import os
+import subprocess
+import sys
+import threading
+from collections.abc import Sequence
+from typing import IO
+
+import msgspec
+
+from elastic_cp.errors import ElasticError
+
+DEFAULT_ENTRY = ("-m", "elastic_cp.cluster.parent")
+"""The interpreter's arguments. A test can name a script that calls `parent.main` with a node of its own."""
+
+READY = "ready"
+
+_ONE_THREAD = dict.fromkeys(
+    ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "ARROW_IO_THREADS"), "1"
+)
+
+
+class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
+    id: str
+    machine: str
+    data_dir: str
+    memory_bytes: int
+    works: bool = True
+    listen: str = "127.0.0.1"
+    advertise: str = "127.0.0.1"
+    port: int = 0
+
+
+class Plan(msgspec.Struct, frozen=True, kw_only=True):
+    cluster_file: str
+    nodes: list[NodePlan]
+    tied: bool = False
+    """The nodes end with the launcher, however it ends."""
+    restart: bool = False
+    remove_at_end: str | None = None
+
+
+class Launch:
+    """The parent's input carries the plan and then ties it to us. Its output has one line for each node."""
+
+    def __init__(self, plan: Plan, entry: Sequence[str], errors: IO[bytes] | None = None) -> None:
+        """Given a file for `errors`, the parent leaves this terminal's session."""
+        self._expected = len(plan.nodes)
+        self._lines: list[str] | None = None
+        self._lock = threading.Lock()
+        self.process = subprocess.Popen(
+            [sys.executable, "-P", *entry],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=errors,
+            env=os.environ | _ONE_THREAD,
+            start_new_session=errors is not None,
+            umask=0o077,
+        )
+        assert self.process.stdin is not None and self.process.stdout is not None
+        self._input, self._output = self.process.stdin, self.process.stdout
+        with contextlib.suppress(BrokenPipeError):  # `wait` reports it.
+            self._input.write(msgspec.json.encode(plan) + b"\n")
+            self._input.flush()
+
+    def wait(self) -> None:
+        """Returns when every node listens."""
+        with self._lock:
+            if self._lines is None:
+                with self._output:
+                    self._lines = self._output.read().decode(errors="replace").splitlines()
+        failures = [line for line in self._lines if line != READY]
+        if failures:
+            raise ElasticError(f"a node could not start: {failures[0]}")
+        if len(self._lines) < self._expected:
+            raise ElasticError(f"only {len(self._lines)} of {self._expected} nodes started")
+
+    def detach(self) -> None:
+        """Leaves untied nodes running."""
+        with contextlib.suppress(BrokenPipeError):
+            self._input.close()
+        threading.Thread(target=self.process.wait, name="reaper", daemon=True).start()
+
+    def stop(self) -> None:
+        """Ends tied nodes, and waits for the parent."""
+        # Closing alone would go unnoticed if this process has forked since.
+        with contextlib.suppress(BrokenPipeError), self._input:
+            self._input.write(b"stop")
+        self.process.wait()
+        self._output.close()

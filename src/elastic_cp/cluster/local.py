@@ -1,0 +1,186 @@
+"""A cluster of processes on this host, kept in one folder.
+
+    cluster.json, cluster.keys/, ledger.sqlite, parent.log, nodes/<id>/
+
+Each node has a stand-in machine name, so that copies are placed as on real machines.
+"""
+
+import contextlib
+import fcntl
+import os
+import secrets
+import shutil
+import signal
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from elastic_cp.cluster import disk, files, resources, sqlite_ledger
+from elastic_cp.cluster.config import FORMAT, KEY_BYTES, LOCAL_FILE_NAME, ClusterConfig, ClusterFile, Keys
+from elastic_cp.cluster.launch import DEFAULT_ENTRY, Launch, NodePlan, Plan
+from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.ports import Member
+
+MAX_NODES = 2048
+STOP_PATIENCE_S = 60.0
+SPARE = "spare"
+"""The node that keeps the second copies when only one node works."""
+
+
+def up(folder: Path, nodes: int | None = None, *, entry: Sequence[str] = DEFAULT_ENTRY) -> None:
+    """Starts whichever nodes are not running, detached, and returns when they listen.
+
+    `nodes` defaults to as many as before, or for a new cluster to one a core.
+    """
+    folder = Path(folder).absolute()
+    _check_count(nodes)
+    try:
+        files.make_folder(folder)
+    except OSError as error:
+        raise InputError(f"cannot make the folder {folder}: {error.strerror}") from error
+    with _exclusively(folder):
+        if (folder / LOCAL_FILE_NAME).exists():
+            count = _grow(folder, nodes)
+        else:
+            count = nodes or resources.cores()
+            _create(folder, count)
+        missing = [node for node in _plan_nodes(folder, count) if not disk.occupant(Path(node.data_dir))]
+        if missing:
+            launch = _launch(folder, Plan(cluster_file=str(folder), nodes=missing), entry)
+            try:
+                launch.wait()
+            except BaseException:
+                launch.process.terminate()
+                launch.process.wait()
+                raise
+            finally:
+                launch.detach()
+
+
+def down(folder: Path) -> None:
+    """Stops the nodes and keeps their data. All that counts is durable already, so they are just killed."""
+    folder = _load(folder).path.parent
+    deadline = time.monotonic() + STOP_PATIENCE_S
+    with _exclusively(folder):
+        while members := running(folder):
+            if time.monotonic() > deadline:
+                raise ElasticError(f"{members[0].id} (process {members[0].pid}) does not stop")
+            for member in members:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(member.pid, signal.SIGKILL)
+            time.sleep(0.02)
+
+
+def running(folder: Path) -> list[Member]:
+    config = _load(folder)
+    plans = _plan_nodes(config.path.parent, config.file.local_nodes)
+    return [member for node in plans if (member := disk.occupant(Path(node.data_dir)))]
+
+
+@dataclass(frozen=True)
+class Starting:
+    folder: Path
+    wait: Callable[[], None]
+    """Returns when every node listens."""
+
+
+@contextlib.contextmanager
+def starting(
+    nodes: int, parent_dir: Path | None = None, *, entry: Sequence[str] = DEFAULT_ENTRY
+) -> Iterator[Starting]:
+    """Like `temporary`, but does not wait for the nodes."""
+    _check_count(nodes)
+    try:
+        folder = Path(tempfile.mkdtemp(prefix=".elastic-cp-", dir=parent_dir)).absolute()
+    except OSError as error:
+        raise InputError(f"cannot make a folder in {parent_dir}: {error.strerror}") from error
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(shutil.rmtree, folder, ignore_errors=True)
+        _create(folder, nodes)
+        plans = _plan_nodes(folder, nodes)
+        plan = Plan(cluster_file=str(folder), nodes=plans, tied=True, remove_at_end=str(folder))
+        launch = _launch(folder, plan, entry)
+        cleanup.callback(launch.stop)
+        yield Starting(folder, launch.wait)
+
+
+@contextlib.contextmanager
+def temporary(
+    nodes: int, parent_dir: Path | None = None, *, entry: Sequence[str] = DEFAULT_ENTRY
+) -> Iterator[Path]:
+    """A cluster whose nodes and folder go when the block ends, or when this process is killed."""
+    with starting(nodes, parent_dir, entry=entry) as cluster:
+        cluster.wait()
+        yield cluster.folder
+
+
+def _check_count(nodes: int | None) -> None:
+    if nodes is not None and not 1 <= nodes <= MAX_NODES:
+        raise InputError(f"a local cluster has 1 to {MAX_NODES:,} nodes, not {nodes:,}")
+
+
+def _load(folder: Path) -> ClusterConfig:
+    config = ClusterConfig.load(folder)
+    if not config.is_local:
+        raise InputError(f"{config.path} describes real machines, not a local cluster")
+    return config
+
+
+@contextlib.contextmanager
+def _exclusively(folder: Path) -> Iterator[None]:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _create(folder: Path, nodes: int) -> None:
+    keys = Keys.beside(folder / LOCAL_FILE_NAME)
+    was_interrupted = keys.folder.exists() and not keys.authority.exists()
+    if any(folder.iterdir()) and not was_interrupted:
+        raise InputError(f"{folder} is neither empty nor a local cluster; name a new folder")
+    folder.chmod(0o700)
+    files.make_folder(keys.folder)
+    files.write_durably(keys.secret, secrets.token_bytes(KEY_BYTES))
+    file = ClusterFile(format=FORMAT, local_nodes=nodes)
+    config = ClusterConfig(folder / LOCAL_FILE_NAME, file, keys.secret.read_bytes())
+    sqlite_ledger.create(config.sqlite_path)
+    file.write(config.path)
+
+
+def _grow(folder: Path, nodes: int | None) -> int:
+    config = _load(folder)
+    before = config.file.local_nodes
+    if nodes is None or nodes == before:
+        return before
+    if nodes < before:
+        raise InputError(f"{folder} has {before} nodes, which may hold saved versions; it cannot shrink")
+    ClusterFile(format=FORMAT, local_nodes=nodes).write(config.path)
+    return nodes
+
+
+def _plan_nodes(folder: Path, count: int) -> list[NodePlan]:
+    ids = [f"node-{number}" for number in range(count)]
+    if count == 1 or (folder / "nodes" / SPARE).exists():
+        ids.append(SPARE)
+    memory_bytes = resources.memory_bytes() // count
+    return [
+        NodePlan(
+            id=id,
+            machine=f"local-{id.removeprefix('node-')}",
+            data_dir=str(folder / "nodes" / id),
+            memory_bytes=memory_bytes,
+            works=id != SPARE,
+        )
+        for id in ids
+    ]
+
+
+def _launch(folder: Path, plan: Plan, entry: Sequence[str]) -> Launch:
+    (folder / "parent.log").touch(mode=0o600)
+    with open(folder / "parent.log", "ab") as errors:
+        return Launch(plan, entry, errors)

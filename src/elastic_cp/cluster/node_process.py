@@ -1,0 +1,85 @@
+"""The life of one node's process: claim the folder, listen, build the Host, run the Node."""
+
+import logging
+import logging.handlers
+import os
+import secrets
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Protocol
+
+import uvloop
+
+from elastic_cp.cluster import disk, sockets
+from elastic_cp.cluster.config import ClusterConfig, connect
+from elastic_cp.cluster.launch import NodePlan
+from elastic_cp.cluster.server import serve
+from elastic_cp.cluster.threads import ThreadPools
+from elastic_cp.protocol.ports import Host, Ledger, Member, Network, Request
+
+LOG_BYTES = 2 << 20
+
+log = logging.getLogger(__name__)
+
+
+class Program(Protocol):
+    async def handle(self, request: Request[Any]) -> Any: ...
+
+    async def run(self) -> None: ...
+
+
+MakeNode = Callable[[Host], Program]
+
+
+def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Callable[[], None]) -> None:
+    """There is no orderly shutdown: a node is always stopped as a crash would stop it."""
+    listener = sockets.listen(plan.listen, plan.port)
+    me = Member(
+        id=plan.id,
+        incarnation=secrets.token_hex(8),
+        address=sockets.join_address(plan.advertise, listener.getsockname()[1]),
+        machine=plan.machine,
+        host=socket.gethostname(),
+        pid=os.getpid(),
+        data_dir=plan.data_dir,
+        memory_bytes=plan.memory_bytes,
+        works=plan.works,
+    )
+    disk.claim(Path(me.data_dir), me)
+    _log_to(Path(me.data_dir, "node.log"))
+
+    async def main() -> None:
+        async with connect(config) as (network, ledger):
+            node = make_node(make_host(config, me, network, ledger))
+            async with serve(listener, node.handle, config.key, config.server_tls):
+                log.info("%s (incarnation %s) listens on %s", me.id, me.incarnation, me.address)
+                on_ready()
+                await node.run()
+
+    uvloop.run(main())
+
+
+def make_host(config: ClusterConfig, me: Member, network: Network, ledger: Ledger) -> Host:
+    return Host(
+        me=me,
+        network=network,
+        ledger=ledger,
+        disk=disk.FolderDisk(Path(me.data_dir)),
+        threads=ThreadPools(),
+        data_folders=config.data_folders,
+        wall_clock=time.time,
+    )
+
+
+def _log_to(path: Path) -> None:
+    handler = logging.handlers.RotatingFileHandler(path, maxBytes=LOG_BYTES, backupCount=1, encoding="utf-8")
+    logging.basicConfig(
+        level=logging.INFO,
+        format="%(asctime)s %(levelname)s %(name)s: %(message)s",
+        handlers=[handler],
+        force=True,
+    )
+    logging.captureWarnings(True)
+    logging.raiseExceptions = False  # A full disk must not turn every line into a traceback on stderr.

@@ -1,0 +1,158 @@
+"""Calls over TCP: the calling side. Each peer gets one connection, and a second for urgent requests."""
+
+import asyncio
+import contextlib
+import itertools
+import socket
+import ssl
+from collections.abc import Callable
+from typing import TypeVar, cast
+
+from elastic_cp.cluster import sockets
+from elastic_cp.cluster.connection import HANDSHAKE_S, Connection
+from elastic_cp.cluster.frames import Kind, Message
+from elastic_cp.errors import InputError
+from elastic_cp.protocol import codec
+from elastic_cp.protocol.ports import Refused, Request, Unreachable
+
+T = TypeVar("T")
+
+IDLE_S = 120.0
+SWEEP_S = 2.0
+
+
+class TcpNetwork:
+    """A Network. Without `tls` it is for loopback, which cannot fall silent and so is not watched."""
+
+    def __init__(self, key: bytes, tls: ssl.SSLContext | None = None) -> None:
+        self.silence_s = 4.0
+        self._key = key
+        self._tls = tls
+        self._lines: dict[tuple[str, bool], _Line] = {}
+        self._next_sweep: asyncio.TimerHandle | None = None
+
+    async def call(self, address: str, request: Request[T]) -> T:
+        body = codec.buffers(request)
+        line = self._lines.get((address, request.urgent)) or self._open(address, request.urgent)
+        if self._tls is not None:
+            line.watch(self.silence_s)
+        reply = await line.call(type(request).__name__.encode(), body)
+        if reply is None:
+            gone = isinstance(line.failure, ConnectionRefusedError)
+            raise Unreachable(f"{address} is unreachable: {line.failure}", gone=gone)
+        try:
+            if reply.kind is Kind.REFUSAL:
+                raise Refused(*codec.loads(reply.body, tuple[str, str]))
+            return cast(T, codec.loads(reply.body, request.reply_type))
+        except ValueError as error:
+            raise Refused("internal", f"the reply to {type(request).__name__}: {error}") from error
+
+    async def close(self) -> None:
+        if self._next_sweep is not None:
+            self._next_sweep.cancel()
+            self._next_sweep = None
+        lines = list(self._lines.values())
+        for line in lines:
+            line.close(ConnectionError("the network was closed"))
+        await asyncio.gather(*(line.connecting for line in lines), asyncio.sleep(0), return_exceptions=True)
+
+    def _open(self, address: str, urgent: bool) -> "_Line":
+        try:
+            line = _Line(self._key, self._tls, address, forget=lambda: self._lines.pop((address, urgent)))
+        except (OSError, InputError) as error:
+            raise Unreachable(f"{address} is unreachable: {error}") from error
+        self._lines[address, urgent] = line
+        if self._next_sweep is None:
+            self._next_sweep = asyncio.get_running_loop().call_later(SWEEP_S, self._sweep)
+        return line
+
+    def _sweep(self) -> None:
+        loop = asyncio.get_running_loop()
+        for line in list(self._lines.values()):
+            if line.waiting:
+                if self._tls is not None:
+                    line.watch(self.silence_s)
+            elif loop.time() - line.last_used > IDLE_S:
+                line.close(ConnectionError("the connection was idle"))
+            else:
+                line.stop_watching()
+        self._next_sweep = loop.call_later(SWEEP_S, self._sweep) if self._lines else None
+
+
+class _Line(Connection):
+    """An outgoing connection, and the calls that wait on it."""
+
+    def __init__(self, key: bytes, tls: ssl.SSLContext | None, address: str, forget: Callable[[], object]):
+        super().__init__(key, is_caller=True)
+        host, port = sockets.split_address(address)
+        self._socket = socket.socket(sockets.family_of(host))
+        self._socket.setblocking(False)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._forget = forget
+        self._loop = asyncio.get_running_loop()
+        self._numbers = itertools.count()
+        self._silence_s: float | None = None
+        self.waiting: dict[int, asyncio.Future[Message | None]] = {}
+        self.last_used = self._loop.time()
+        self.failure: BaseException | None = None
+        self.connecting = self._loop.create_task(self._connect(host, port, tls))
+        self.connecting.add_done_callback(self._close_unused_socket)
+        self._loop_owns_socket = False
+
+    async def call(self, method: bytes, body: list[memoryview]) -> Message | None:
+        """The answer, or None if the connection ended first."""
+        number = next(self._numbers)
+        answer: asyncio.Future[Message | None] = self._loop.create_future()
+        self.waiting[number] = answer
+        try:
+            await self.send(number, Kind.REQUEST, method, body)
+            return await answer
+        finally:
+            del self.waiting[number]
+            self.last_used = self._loop.time()
+
+    def watch(self, silence_s: float) -> None:
+        if silence_s != self._silence_s:
+            self._silence_s = silence_s
+            with contextlib.suppress(OSError):  # The loop has closed it, and is about to say so.
+                sockets.watch(self._socket, silence_s)
+
+    def stop_watching(self) -> None:
+        """Probing idle connections would cost a large cluster 100,000 packets a second."""
+        if self._silence_s is not None:
+            self._silence_s = None
+            with contextlib.suppress(OSError):
+                sockets.stop_probing(self._socket)
+
+    def on_message(self, message: Message) -> None:
+        if message.kind not in (Kind.REPLY, Kind.REFUSAL):
+            raise ValueError("a server sent something other than an answer")
+        answer = self.waiting.get(message.call)
+        if answer is not None and not answer.done():
+            answer.set_result(message)
+
+    def on_close(self, reason: BaseException) -> None:
+        self.failure = reason
+        self._forget()
+        self.connecting.cancel()
+        for answer in self.waiting.values():
+            if not answer.done():
+                answer.set_result(None)
+
+    async def _connect(self, host: str, port: int, tls: ssl.SSLContext | None) -> None:
+        try:
+            await self._loop.sock_connect(self._socket, (host, port))
+            self._loop_owns_socket = True
+            await self._loop.create_connection(
+                lambda: self,
+                sock=self._socket,
+                ssl=tls,
+                server_hostname="" if tls else None,
+                ssl_handshake_timeout=HANDSHAKE_S if tls else None,
+            )
+        except OSError as error:
+            self.close(error)
+
+    def _close_unused_socket(self, _: object) -> None:
+        if not self._loop_owns_socket:
+            self._socket.close()
