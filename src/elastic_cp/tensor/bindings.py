@@ -27,6 +27,11 @@ def plain(array: Array) -> Array:
     return array if array.flags.c_contiguous and array.flags.aligned else array.copy()
 
 
+def address(array: Array) -> int:
+    """Valid only while the caller keeps the array."""
+    return array.ctypes.data
+
+
 def _convert(argument: object) -> object:
     if isinstance(argument, np.ndarray):
         return plain(argument).ctypes

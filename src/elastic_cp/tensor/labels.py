@@ -147,14 +147,15 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
             return False
         return Labels.from_arrow(integers).as_text().equals(self)
 
-    def pointer(self) -> object:
+    def pointer(self) -> ctypes.c_void_p:
         """A `Labels *` for native code, which keeps its arrays alive."""
         values, text = plain(self.values), self.text
         if text is not None:
             text = plain(text) if len(text) else np.zeros(1, np.uint8)  # NULL would mean integers
         native = _NativeLabels(len(self), values.ctypes.data, None if text is None else text.ctypes.data)
-        native.arrays = (values, text)
-        return ctypes.byref(native)
+        pointer = ctypes.c_void_p(ctypes.addressof(native))
+        pointer.keeps = (native, values, text)  # type: ignore[attr-defined]
+        return pointer
 
     def _number(self) -> tuple[Array, Array]:
         codes, firsts = np.empty(len(self), np.uint32), np.empty(len(self), np.int64)

@@ -63,11 +63,20 @@ INLINE uint64_t hash_text(Text text) {
     return hash_integer(hash ^ last);
 }
 
+#ifndef MAP_POPULATE
+#define MAP_POPULATE 0
+#endif
+
 /* Zeroed memory straight from the system, because malloc may keep what is freed. NULL if there is none. */
-static inline void *map_pages(size_t bytes) {
-    void *pages = mmap(NULL, bytes ? bytes : 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+static inline void *map_with(size_t bytes, int flags) {
+    void *pages = mmap(NULL, bytes ? bytes : 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
     return pages == MAP_FAILED ? NULL : pages;
 }
+
+static inline void *map_pages(size_t bytes) { return map_with(bytes, 0); }
+
+/* For memory that will all be written: one call costs less than a fault for each page. */
+static inline void *map_filled_pages(size_t bytes) { return map_with(bytes, MAP_POPULATE); }
 
 static inline void unmap_pages(void *pages, size_t bytes) {
     if (pages) munmap(pages, bytes ? bytes : 1);

@@ -31,7 +31,7 @@ static Status make_room(Table *table) {
     if (needed * (table->slot_count < CACHED_SLOTS ? 8 : 2) <= table->slot_count) return OK;
 
     uint64_t slot_count = table->slot_count * (table->slot_count < CACHED_SLOTS ? 4 : 2);
-    Slot *slots = map_pages(slot_count * sizeof(Slot));
+    Slot *slots = map_filled_pages(slot_count * sizeof(Slot));
     if (!slots) return NO_MEMORY;
     for (Slot *old = table->slots; old < table->slots + table->slot_count; old++) {
         if (!old->number) continue;

@@ -1,0 +1,84 @@
+/* Least-significant-digit passes, whose cost does not depend on skew, sort by the top bits of the keys.
+ * Keys that still tie, which are few, are then sorted by their next bits in the same way. */
+#include "radix.h"
+
+enum { MAX_DIGIT_BITS = 10, MAX_PASSES = 4, FEW_KEYS = 40 };
+
+INLINE bool is_less(const uint64_t *a, const uint64_t *b, int words) {
+    for (int w = 0; w < words - 1; w++)
+        if (a[w] != b[w]) return a[w] < b[w];
+    return a[words - 1] < b[words - 1];
+}
+
+INLINE void insertion_sort(uint64_t *keys, int64_t count, int words) {
+    for (int64_t i = 1; i < count; i++) {
+        uint64_t key[MAX_WORDS], *hole = keys + i * words;
+        for (int w = 0; w < words; w++) key[w] = hole[w];
+        for (; hole > keys && is_less(key, hole - words, words); hole -= words)
+            for (int w = 0; w < words; w++) hole[w] = hole[w - words];
+        for (int w = 0; w < words; w++) hole[w] = key[w];
+    }
+}
+
+INLINE void move_by_digit(const uint64_t *from, uint64_t *to, int64_t count, int words, int word, int shift,
+                          int bits) {
+    size_t next[1 << MAX_DIGIT_BITS], mask = ((size_t)1 << bits) - 1, total = 0;
+    memset(next, 0, (mask + 1) * sizeof *next);
+    for (int64_t i = 0; i < count; i++) next[from[i * words + word] >> shift & mask]++;
+    for (size_t digit = 0; digit <= mask; digit++) {
+        size_t here = next[digit];
+        next[digit] = total;
+        total += here;
+    }
+    for (int64_t i = 0; i < count; i++) {
+        uint64_t *place = to + words * next[from[i * words + word] >> shift & mask]++;
+        for (int w = 0; w < words; w++) place[w] = from[i * words + w];
+    }
+}
+
+/* Kept apart from the recursion, so that its counts are on the stack only once. */
+__attribute__((noinline)) static void radix_pass(const uint64_t *from, uint64_t *to, int64_t count, int words,
+                                                 int word, int shift, int bits) {
+    if (words == 1) move_by_digit(from, to, count, 1, 0, shift, bits);
+    else if (words == 2) move_by_digit(from, to, count, 2, word, shift, bits);
+    else move_by_digit(from, to, count, words, word, shift, bits);
+}
+
+/* The keys agree in the words before `word`, and in its top `done` bits. */
+static uint64_t *sort_from(const KeyShape *shape, uint64_t *keys, uint64_t *spare, int64_t count, int word,
+                           int done) {
+    int words = shape->words;
+    for (; word < words && done == shape->sorted_bits[word]; word++) done = 0;
+    if (word == words) return keys;
+    if (count <= FEW_KEYS) {
+        insertion_sort(keys, count, words);
+        return keys;
+    }
+
+    int digit_bits = smaller(MAX_DIGIT_BITS, bits_for(count));
+    int bits = smaller(shape->sorted_bits[word] - done, MAX_PASSES * digit_bits);
+    int lowest = 64 - done - bits, shift = lowest;
+    for (int passes = (bits + digit_bits - 1) / digit_bits; passes > 0; passes--) {
+        int width = (64 - done - shift) / passes;
+        radix_pass(keys, spare, count, words, word, shift, width);
+        shift += width;
+        uint64_t *sorted = spare;
+        spare = keys;
+        keys = sorted;
+    }
+
+    done += bits;
+    if (done == shape->sorted_bits[word] && word == words - 1) return keys;
+    for (int64_t start = 0, end; start < count; start = end) {
+        uint64_t *ties = keys + start * words;
+        for (end = start + 1; end < count && !((keys[end * words + word] ^ ties[word]) >> lowest);) end++;
+        if (end - start == 1) continue;
+        uint64_t *sorted = sort_from(shape, ties, spare + start * words, end - start, word, done);
+        if (sorted != ties) memcpy(ties, sorted, (end - start) * words * sizeof *ties);
+    }
+    return keys;
+}
+
+uint64_t *sort_keys(const KeyShape *shape, uint64_t *keys, uint64_t *spare, int64_t count) {
+    return sort_from(shape, keys, spare, count, 0, 0);
+}
