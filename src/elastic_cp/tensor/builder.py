@@ -217,10 +217,10 @@ def _spread(draft: Block, rows: list[Array | None], sizes: tuple[int, ...]) -> B
         lengths = np.zeros(sizes[slice_mode], np.int64)
         lengths[rows[slice_mode]] = np.diff(starts)
         starts = offsets_of(lengths)
-    indices = draft.indices.astype(_index_type(sizes, slice_mode), copy=False)
+    indices: Array = draft.indices.astype(_index_type(sizes, slice_mode), copy=False)
     for column, of_mode in enumerate(rows[:slice_mode] + rows[slice_mode + 1 :]):
         if of_mode is not None:
-            new_index = of_mode.astype(indices.dtype)
+            new_index: Array = of_mode.astype(indices.dtype)
             for start in range(0, len(indices), _ENTRIES_AT_ONCE):
                 some = indices[start : start + _ENTRIES_AT_ONCE, column]
                 some[:] = new_index[some]
