@@ -5,6 +5,7 @@ from typing import Protocol
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
+from elastic_cp.model.poisson import PoissonReplica
 from elastic_cp.model.problem import Problem
 
 
@@ -28,4 +29,6 @@ class Replica(Protocol):
 
 def make_replica(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
+    if problem.settings.loss == "poisson":
+        return PoissonReplica(problem, index, block, margins)
     raise NotImplementedError

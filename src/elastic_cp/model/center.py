@@ -1,0 +1,74 @@
+"""The center's rows: where they start, and how an owner applies a step to them."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.exchange import Proposal, Rule
+from elastic_cp.model.problem import Problem
+
+WARM_SMOOTHING = 0.002
+"""This much of the margins is mixed into a warm start, since EM cannot raise an entry from zero."""
+
+
+def uniform_rows(hashes: Array, seed: int, rank: int) -> Array:
+    """Uniform float32 numbers in [0, 1): a row for each hash, which depends on it and the seed alone."""
+    keys = np.random.default_rng(seed % 2**64).integers(0, 2**64, rank, dtype=np.uint64)
+    bits = hashes[:, None] ^ keys
+    for multiplier in (0xBF58476D1CE4E5B9, 0x94D049BB133111EB):  # SplitMix64's mixing function
+        bits ^= bits >> np.uint64(30)
+        bits *= np.uint64(multiplier)
+    return (bits >> np.uint64(40)).astype(np.float32) * np.float32(2**-24)
+
+
+def initial_rows(problem: Problem, mode: int, margins: Array, hashes: Array, earlier: Array | None) -> Array:
+    """The first center for some rows of a mode. `earlier` has a row of NaN for each new label."""
+    rank = problem.settings.rank
+    if mode == problem.slice_mode:
+        return np.repeat((margins / rank).astype(np.float32)[:, None], rank, axis=1)
+    shares = (margins / problem.totals.absolute).astype(np.float32)[:, None]
+    if earlier is not None:
+        known = np.where(np.isnan(earlier), shares, earlier)
+        return np.asarray((1 - WARM_SMOOTHING) * known + WARM_SMOOTHING * shares, np.float32)
+    seed = problem.settings.seed * len(problem.shape) + mode
+    return np.asarray(shares * (0.2 + 1.6 * uniform_rows(hashes, seed, rank)), np.float32)
+
+
+def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Sequence[Proposal]) -> Array:
+    """Applies one step to some rows of a mode. Writes none of its inputs."""
+    if not proposals:
+        return center
+    if problem.settings.loss == "poisson":
+        return _merge_counts(problem, rule, mode, center, proposals)
+    if problem.is_private(mode):
+        return proposals[0].rows
+    moved = center.copy()
+    for proposal in proposals:
+        moved += np.asarray(rule.rate * proposal.share, np.float32) * (proposal.rows - center)
+    return moved
+
+
+def _merge_counts(
+    problem: Problem, rule: Rule, mode: int, center: Array, proposals: Sequence[Proposal]
+) -> Array:
+    """The proposed counts take the place of those that the center held for their blocks."""
+    is_slice_mode = mode == problem.slice_mode
+    if is_slice_mode and problem.is_private(mode):
+        return proposals[0].rows
+    counts = proposals[0].rows.copy()
+    for proposal in proposals[1:]:
+        counts += proposal.rows
+    assert rule.mass is not None
+    before, after = (1.0, 1.0) if is_slice_mode else rule.mass.astype(np.float64) + 1e-35
+    if rule.full:
+        kept = np.asarray(1 - rule.rate)
+    else:
+        replaced = np.sum([proposal.share for proposal in proposals], axis=0)
+        kept = np.maximum(before - rule.rate * replaced, 0) / after
+    ridge = problem.settings.ridge if is_slice_mode else 0.0
+    counts *= np.asarray(rule.rate / after, np.float32)
+    if kept.any():
+        # With a ridge, a row of the slice mode stands for more counts than it holds.
+        counts += kept.astype(np.float32) * (center + 2 * ridge * center * center if ridge else center)
+    return np.asarray(counts * (2 / (1 + np.sqrt(1 + 8 * ridge * counts)))) if ridge else counts

@@ -1,0 +1,72 @@
+/* The library's entry points. */
+#include "poisson.h"
+
+#ifdef __x86_64__
+#include <xmmintrin.h>
+
+/* Subnormal numbers are slow, and products of small entries would make many. */
+static unsigned flush_subnormals(void) {
+    unsigned flags = _mm_getcsr();
+    _mm_setcsr(flags | 0x8040);
+    return flags;
+}
+static void restore_flags(unsigned flags) { _mm_setcsr(flags); }
+#else
+static unsigned flush_subnormals(void) { return 0; }
+static void restore_flags(unsigned flags) { (void)flags; }
+#endif
+
+int64_t poisson_most_lanes(void) {
+#ifdef __x86_64__
+    if (__builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
+        __builtin_cpu_supports("avx512vl"))
+        return 16;
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return 8;
+#endif
+    return 4;
+}
+
+static const struct kernel *kernel_for(const struct state *s) {
+#ifdef __x86_64__
+    if (s->lanes == 16) return &kernel_avx512;
+    if (s->lanes == 8) return &kernel_avx2;
+#endif
+    return &kernel_portable;
+}
+
+/* Visits whole slices, from the cursor on, until they hold `entries` nonzeros. Returns how many they held. */
+int64_t poisson_advance(struct state *s, int64_t entries) {
+    const struct kernel *kernel = kernel_for(s);
+    unsigned flags = flush_subnormals();
+    int64_t done = 0;
+    while (done < entries) {
+        if (s->cursor >= s->slices) s->cursor = 0;
+        done += s->starts[s->cursor + 1] - s->starts[s->cursor];
+        do kernel->visit(s, s->cursor++); /* Empty slices go along, so that a pass reaches the last ones. */
+        while (s->cursor < s->slices && s->starts[s->cursor + 1] == s->starts[s->cursor]);
+        if (s->in_batch >= s->batch) kernel->end_batch(s);
+    }
+    restore_flags(flags);
+    return done;
+}
+
+void poisson_end_batch(struct state *s) {
+    unsigned flags = flush_subnormals();
+    kernel_for(s)->end_batch(s);
+    restore_flags(flags);
+}
+
+double poisson_loss(struct state *s, int64_t first, int64_t end, double guard) {
+    const struct kernel *kernel = kernel_for(s);
+    unsigned flags = flush_subnormals();
+    double loss = 0;
+    for (int64_t slice = first; slice < end; slice++) loss += kernel->loss(s, slice, guard);
+    restore_flags(flags);
+    return loss;
+}
+
+/* NumPy is several times slower at this when rows are short. */
+void poisson_column_sums(const float *restrict rows, int64_t count, int64_t rank, double *restrict sums) {
+    for (int64_t row = 0; row < count; row++)
+        for (int64_t r = 0; r < rank; r++) sums[r] += rows[row * rank + r];
+}

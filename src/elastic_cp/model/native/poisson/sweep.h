@@ -1,0 +1,294 @@
+/* The kernel's body, built once for each instruction set.
+ *
+ * `n` is the number of vectors in a row. The entry points pass it as a constant for common ranks, so that
+ * the loops over it unroll and a row stays in registers. */
+#include <math.h>
+#include <string.h>
+
+#include "poisson.h"
+#include "vector.h"
+
+#define EACH(v) _Pragma("GCC unroll 8") for (int v = 0; v < n; v++)
+
+enum { MOST_VECTORS = MOST_WIDTH / LANES, SPILL_ENTRIES = 1 << 18 };
+
+INLINE int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
+
+INLINE int64_t index_at(const void *indices, int wide, int64_t place) {
+    return wide ? ((const uint32_t *)indices)[place] : ((const uint16_t *)indices)[place];
+}
+
+INLINE double value_at(const struct state *s, int64_t entry) {
+    switch (s->value_type) {
+    case UINT8: return ((const uint8_t *)s->values)[entry];
+    case UINT16: return ((const uint16_t *)s->values)[entry];
+    case FLOAT32: return ((const float *)s->values)[entry];
+    default: return ((const double *)s->values)[entry];
+    }
+}
+
+INLINE void read_amounts(const struct state *s, int64_t first, int count) {
+    float *restrict amounts = s->amounts;
+    const float scale = 1 / s->unit;
+    if (s->value_type == UINT8 && first + count + LANES <= s->starts[s->slices]) {
+        /* The usual case, in whole vectors: the excess is cleared below. */
+        const uint8_t *restrict values = (const uint8_t *)s->values + first;
+        for (int e = 0; e < count; e += LANES)
+            for (int lane = 0; lane < LANES; lane++) amounts[e + lane] = values[e + lane] * scale;
+    } else {
+        for (int e = 0; e < count; e++) amounts[e] = value_at(s, first + e) * scale;
+    }
+    *(vector *)(amounts + count) = splat(0);
+}
+
+INLINE void multiply_rows(const struct state *s, int64_t first, int count, int n, int modes, int wide) {
+    const vector *rows[MOST_MODES];
+    for (int m = 0; m < modes; m++) rows[m] = (const vector *)s->rows + s->first_row[m] * n;
+    const void *indices = s->indices;
+    vector *product = (vector *)s->products;
+    for (int64_t e = first; e < first + count; e++, product += n) {
+        vector p[MOST_VECTORS];
+        const vector *row = rows[0] + index_at(indices, wide, e * modes) * n;
+        EACH(v) p[v] = row[v];
+        for (int m = 1; m < modes; m++) {
+            row = rows[m] + index_at(indices, wide, e * modes + m) * n;
+            EACH(v) p[v] *= row[v];
+        }
+        EACH(v) product[v] = p[v];
+    }
+}
+
+/* Buffers the values of some entries, and the products of their shared rows. Entries are then taken LANES
+ * at a time: those past the end have no amount, so their stale products count for nothing. */
+INLINE void gather(const struct state *s, int64_t first, int count, int n) {
+    read_amounts(s, first, count);
+    if (s->modes == 3 && !s->wide_indices) multiply_rows(s, first, count, n, 3, 0);
+    else if (s->modes == 2) multiply_rows(s, first, count, n, 2, s->wide_indices);
+    else multiply_rows(s, first, count, n, s->modes, s->wide_indices);
+}
+
+/* The model at LANES buffered entries. */
+INLINE vector predict(const vector *products, const vector *own, int n) {
+    vector terms[LANES];
+#pragma GCC unroll 16
+    for (int e = 0; e < LANES; e++) {
+        terms[e] = products[e * n] * own[0];
+        EACH(v) if (v) terms[e] += products[e * n + v] * own[v];
+    }
+    return sum_each(terms);
+}
+
+/* Each buffered value over the model there. The guards keep a ratio finite. */
+INLINE void find_ratios(const struct state *s, int count, const vector *own, int n) {
+    const vector *products = (const vector *)s->products, *amounts = (const vector *)s->amounts;
+    vector *ratios = (vector *)s->ratios;
+    for (int group = 0; group * LANES < count; group++) {
+        vector guard = amounts[group] * 1e-30f + 1e-37f;
+        ratios[group] = amounts[group] / (predict(products + group * LANES * n, own, n) + guard);
+    }
+}
+
+INLINE void add_growth(const struct state *s, int count, vector *growth, int n) {
+    const vector *products = (const vector *)s->products;
+    const float *ratios = s->ratios;
+    vector even[MOST_VECTORS], odd[MOST_VECTORS]; /* Two sums, to hide an addition's latency. */
+    EACH(v) even[v] = odd[v] = splat(0);
+    for (int e = 0; e < count; e += 2) {
+        EACH(v) even[v] += ratios[e] * products[e * n + v];
+        EACH(v) odd[v] += ratios[e + 1] * products[(e + 1) * n + v];
+    }
+    EACH(v) growth[v] += even[v] + odd[v];
+}
+
+INLINE void add_counts(const struct state *s, int64_t first, int count, const vector *own, int n, int modes,
+                       int wide) {
+    vector *counts[MOST_MODES];
+    for (int m = 0; m < modes; m++) counts[m] = (vector *)s->counts + s->first_row[m] * n;
+    const void *indices = s->indices;
+    const vector *products = (const vector *)s->products;
+    const float *ratios = s->ratios;
+    for (int e = 0; e < count; e++) {
+        vector part[MOST_VECTORS];
+        EACH(v) part[v] = products[e * n + v] * ratios[e];
+        for (int m = 0; m < modes; m++) {
+            vector *row = counts[m] + index_at(indices, wide, (first + e) * modes + m) * n;
+            EACH(v) row[v] += part[v] * own[v];
+        }
+    }
+}
+
+static TARGET void spill(struct state *s) {
+    for (int64_t i = 0, size = s->first_row[s->modes] * s->width; i < size; i++) {
+        s->spilled[i] += s->counts[i];
+        s->counts[i] = 0;
+    }
+    s->unspilled = 0;
+}
+
+/* Shares each buffered value among the components, and adds the parts to its rows' counts. */
+INLINE void scatter(struct state *s, int64_t first, int count, const vector *own, int n) {
+    if (s->modes == 3 && !s->wide_indices) add_counts(s, first, count, own, n, 3, 0);
+    else if (s->modes == 2) add_counts(s, first, count, own, n, 2, s->wide_indices);
+    else add_counts(s, first, count, own, n, s->modes, s->wide_indices);
+    s->in_batch += count;
+    s->unspilled += count;
+    if (s->unspilled > SPILL_ENTRIES + 16 * s->first_row[s->modes]) spill(s);
+}
+
+INLINE float total(const vector *row, int n) {
+    vector lanes = splat(0);
+    EACH(v) lanes += row[v];
+    return sum(lanes);
+}
+
+INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int n) {
+    const float *row = s->slice_rows + slice * s->rank;
+    vector padded[MOST_VECTORS];
+    if (s->rank != n * LANES) {
+        padded[n - 1] = splat(0);
+        row = memcpy(padded, row, s->rank * sizeof(float));
+    }
+    EACH(v) own[v] = ((const vector *)row)[v] * ((const vector *)s->exposure)[v];
+}
+
+INLINE void write_own_row(const struct state *s, int64_t slice, const vector *own, int n) {
+    float *row = s->slice_counts + slice * s->rank;
+    vector padded[MOST_VECTORS], *out = s->rank == n * LANES ? (vector *)row : padded;
+    vector least = splat(s->drop_negligible ? total(own, n) * s->slice_floor * 10 : 0);
+    EACH(v) out[v] = (vector)((mask)(own[v] * (float)s->unit) & ~(own[v] < least));
+    if (out == padded) memcpy(row, padded, s->rank * sizeof(float));
+}
+
+/* Minimises row - counts * log(row) + ridge * row^2, entry by entry. */
+static TARGET __attribute__((noinline)) vector shrink(vector counts, double ridge) {
+    for (int lane = 0; lane < LANES; lane++) counts[lane] *= 2 / (1 + sqrt(1 + 8 * ridge * counts[lane]));
+    return counts;
+}
+
+/* Takes EM steps on a slice's own row until it settles. `before` is the row before the last step. */
+INLINE void fit_own_row(struct state *s, int64_t first, int64_t end, vector *own, vector *before, int n) {
+    float mass = total(own, n);
+    for (int step = 0; step < s->most_inner; step++) {
+        /* An entry at zero could never grow again. Padding has no exposure, and stays at zero. */
+        vector least = splat(mass * s->slice_floor + 1e-12f), growth[MOST_VECTORS];
+        EACH(v) {
+            before[v] = larger((vector)((mask)least & (((const vector *)s->exposure)[v] > 0)), own[v]);
+            growth[v] = splat(0);
+        }
+        for (int64_t piece = first; piece < end; piece += s->buffered) {
+            int count = smaller(end - piece, s->buffered);
+            if (step == 0 || end - first > s->buffered) gather(s, piece, count, n);
+            find_ratios(s, count, before, n);
+            add_growth(s, count, growth, n);
+        }
+        vector change = splat(0);
+        EACH(v) {
+            own[v] = before[v] * growth[v];
+            if (s->ridge > 0) own[v] = shrink(own[v], s->ridge * s->unit);
+            change += magnitude(own[v] - before[v]);
+        }
+        s->inner_steps += end - first;
+        mass = total(own, n);
+        if (sum(change) <= mass * (float)s->tolerance) break;
+    }
+}
+
+INLINE void visit_slice(struct state *s, int64_t slice, int n) {
+    int64_t first = s->starts[slice], end = s->starts[slice + 1];
+    vector own[MOST_VECTORS], before[MOST_VECTORS];
+    read_own_row(s, slice, own, n);
+    EACH(v) before[v] = own[v];
+    fit_own_row(s, first, end, own, before, n);
+    write_own_row(s, slice, own, n);
+    if (!s->counts) return;
+    for (int64_t piece = first; piece < end; piece += s->buffered) {
+        int count = smaller(end - piece, s->buffered);
+        if (end - first > s->buffered) {
+            gather(s, piece, count, n);
+            find_ratios(s, count, before, n);
+        }
+        scatter(s, piece, count, before, n);
+    }
+}
+
+/* The sum of a slice's fitted row and its ridge penalty, less the sum of value * log(model + guard). */
+INLINE double slice_loss(struct state *s, int64_t slice, double guard, int n) {
+    int64_t first = s->starts[slice], end = s->starts[slice + 1];
+    vector own[MOST_VECTORS], before[MOST_VECTORS];
+    read_own_row(s, slice, own, n);
+    fit_own_row(s, first, end, own, before, n);
+    double loss = 0;
+    for (int r = 0; r < s->rank && s->most_inner; r++) {
+        double count = own[r / LANES][r % LANES] * s->unit;
+        loss += count + s->ridge * count * count;
+    }
+    for (int64_t piece = first; piece < end; piece += s->buffered) {
+        int count = smaller(end - piece, s->buffered);
+        if (!s->most_inner || end - first > s->buffered) gather(s, piece, count, n);
+        for (int e = 0; e < count; e += LANES)
+            *(vector *)(s->ratios + e) = predict((const vector *)s->products + e * n, own, n);
+        for (int e = 0; e < count; e++) loss -= value_at(s, piece + e) * log(s->ratios[e] + guard);
+    }
+    return loss;
+}
+
+static TARGET void visit(struct state *s, int64_t slice) {
+    switch (s->width / LANES) {
+    case 1: visit_slice(s, slice, 1); break;
+    case 2: visit_slice(s, slice, 2); break;
+    case 3: visit_slice(s, slice, 3); break;
+    case 4: visit_slice(s, slice, 4); break;
+    case 8: visit_slice(s, slice, 8); break;
+    default: visit_slice(s, slice, s->width / LANES);
+    }
+}
+
+static TARGET double loss(struct state *s, int64_t slice, double guard) {
+    switch (s->width / LANES) {
+    case 1: return slice_loss(s, slice, guard, 1);
+    case 2: return slice_loss(s, slice, guard, 2);
+    case 4: return slice_loss(s, slice, guard, 4);
+    default: return slice_loss(s, slice, guard, s->width / LANES);
+    }
+}
+
+/* Folds the mini-batch's counts into the running average, and rebuilds the replica from it:
+ *     replica = prior + trust * (average - weight * prior),  trust = 1 / (1 + pull + anchor / prior).
+ * Columns are scaled to sum to sqrt(rows), which keeps products of seven rows within float32. */
+static TARGET void end_batch(struct state *s) {
+    const int n = s->width / LANES;
+    double passes = (double)s->in_batch / s->starts[s->slices], taken = -expm1(-passes / s->memory);
+    if (s->in_batch > s->unspilled) {
+        spill(s);
+        float *emptied = s->counts;
+        s->counts = s->spilled;
+        s->spilled = emptied;
+    }
+    s->weight += taken * (1 - s->weight);
+    const float keep = 1 - taken, add = s->in_batch ? taken / passes : 0, weight = s->weight;
+    const float stiffness = 1 + s->pull, anchor = s->anchor + 1e-30f;
+    s->in_batch = s->unspilled = 0;
+
+    vector *rows = (vector *)s->rows, *counts = (vector *)s->counts, *average = (vector *)s->average;
+    const vector *prior = (const vector *)s->prior;
+    for (int m = 0; m < s->modes; m++) {
+        int64_t first = s->first_row[m] * n, end = s->first_row[m + 1] * n, size = (end - first) / n;
+        vector mass[MOST_VECTORS];
+        for (int v = 0; v < n; v++) mass[v] = splat(1e-25f);
+        for (int64_t row = first; row < end; row += n) {
+            for (int64_t i = row; i < row + n; i++) {
+                average[i] = keep * average[i] + add * counts[i];
+                counts[i] = splat(0);
+                vector trust = (prior[i] + 1e-30f) / (stiffness * prior[i] + anchor);
+                rows[i] = prior[i] + trust * (average[i] - weight * prior[i]);
+                mass[i - row] += rows[i];
+            }
+        }
+        vector least = splat(s->row_floor / sqrt(size));
+        for (int v = 0; v < n; v++) mass[v] = sqrtf(size) / mass[v];
+        for (int64_t row = first; row < end; row += n)
+            for (int v = 0; v < n; v++) rows[row + v] = larger(least, rows[row + v] * mass[v]);
+    }
+}
+
+const struct kernel KERNEL = {visit, loss, end_batch};

@@ -1,0 +1,68 @@
+"""Follows the center's loss on the workers' probes, and tells progress from a stall, an end or a divergence.
+
+A round ends when half of the blocks have probed afresh. Its loss adds up every block's latest probe. Changes
+are measured as parts of the gain, which is how far the best loss so far is below the null model's.
+"""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+
+from elastic_cp.model.exchange import Report
+
+STALL = 0.003
+"""A round that gains less has stalled."""
+SETTLED = 0.001
+"""If the gap to the optimum falls as 1/rounds, it is twice what the last third of the rounds gained."""
+DIVERGENCE = 0.5
+LEAST_WINDOW = 2
+
+
+class Progress:
+    def __init__(self, blocks: int, losses: list[float]) -> None:
+        self.losses = losses
+        """Of the rounds so far."""
+        self._latest = np.full((blocks, 2), np.nan)
+        self._probed_in = np.full(blocks, -1)
+        self._null = math.nan
+
+    def record(self, reports: Mapping[int, Report]) -> bool:
+        """Returns whether these reports end a round."""
+        for block, report in reports.items():
+            if report.probe is not None:
+                self._latest[block] = report.probe.loss, report.probe.null
+                self._probed_in[block] = len(self.losses)
+        fresh = np.count_nonzero(self._probed_in == len(self.losses))
+        if 2 * fresh < len(self._probed_in) or self._probed_in.min() < 0:
+            return False
+        loss, self._null = self._latest.sum(axis=0).tolist()
+        self.losses.append(loss)
+        return True
+
+    def restart(self) -> None:
+        """Forgets the rounds so far, when later losses will not be comparable with theirs."""
+        self.losses = []
+        self._probed_in[:] = -1
+
+    @property
+    def gain(self) -> float:
+        """Never zero, also where the null model is exact."""
+        return abs(self._null - min(self.losses)) + 1e-5 * abs(self._null) + 1e-300
+
+    def diverged(self) -> bool:
+        lost = self.losses[-1] - min(self.losses)
+        return lost > DIVERGENCE * self.gain and self.losses[-1] > self.losses[0] + 0.01 * abs(self._null)
+
+    def stalled(self, below: float = STALL) -> bool:
+        return len(self.losses) > 2 and self.losses[-2] - self.losses[-1] < below * self.gain
+
+    def settled(self) -> bool:
+        """Whether the last third of the rounds gained next to nothing, with every block heard from twice."""
+        if len(self.losses) < LEAST_WINDOW + 2:
+            return False
+        start = len(self.losses) - 1 - max(LEAST_WINDOW, len(self.losses) // 3)
+        # A straggler's probe shows only what happened before its period began.
+        if self._probed_in.min() <= start + 1:
+            return False
+        return min(self.losses[: start + 1]) - min(self.losses[start + 1 :]) < SETTLED * self.gain

@@ -1,0 +1,34 @@
+"""Each method's tuned settings. docs/algorithm.md says how they were found."""
+
+from typing import NamedTuple
+
+from elastic_cp.model.problem import Settings
+
+
+class Tuning(NamedTuple):
+    passes: float
+    """The shortest period, in passes over a block. For `sync` it is the mini-batch."""
+    most_passes: float
+    """The longest period, for when exchanges are slow."""
+    least_step: float
+    """A stall halves the step, down to this."""
+    most_pull: float = 0.0
+    """A stall raises the spring's strength, up to this."""
+
+
+_POISSON = {
+    "elastic": Tuning(2, 8, 1 / 4, 0.5),
+    "average": Tuning(2, 8, 1 / 16),
+    "tied": Tuning(1, 1, 1 / 16),
+    "sync": Tuning(1, 1, 1),
+}
+_OTHER_LOSSES = {
+    "elastic": Tuning(1, 4, 1 / 16, 2.0),
+    "average": Tuning(1, 4, 1 / 16),
+    "tied": Tuning(1, 1, 1 / 16),
+    "sync": Tuning(1, 1, 1 / 16),
+}
+
+
+def tuning_for(settings: Settings) -> Tuning:
+    return (_POISSON if settings.loss == "poisson" else _OTHER_LOSSES)[settings.method]

@@ -1,0 +1,208 @@
+"""Runs a whole fit in one process, with no network and a virtual clock."""
+
+import heapq
+import itertools
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.baseline import baseline
+from elastic_cp.model.block import Block
+from elastic_cp.model.center import initial_rows, merge
+from elastic_cp.model.controller import Controller
+from elastic_cp.model.exchange import Plan, Verdict
+from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.model.replica import make_replica
+
+
+def narrowest(values):
+    for kind in (np.uint8, np.uint16, np.float32):
+        with np.errstate(invalid="ignore", over="ignore"):
+            if np.array_equal(values.astype(kind), values):
+                return values.astype(kind)
+    return values.astype(np.float64)
+
+
+class Partitioned:
+    """Distinct coordinates, cut into the blocks of a grid. `rows[mode][layer]` lists a layer's indices."""
+
+    def __init__(self, coords, values, shape, grid, slice_mode=0, ranges=False):
+        self.shape, self.grid, self.slice_mode = tuple(map(int, shape)), tuple(grid), slice_mode
+        wide = np.abs(values.astype(np.float64))
+        total = float(values.sum(dtype=np.float64))
+        self.totals = Totals(len(values), total, float(wide.sum()), float(wide @ wide), float(wide.max()))
+        self.margins = [np.bincount(coords[:, mode], wide, size) for mode, size in enumerate(self.shape)]
+        self.hashes, self.rows, places = [], [], []
+        owner = np.zeros(len(values), np.int64)
+        for mode, (size, layers) in enumerate(zip(self.shape, grid, strict=True)):
+            hashes = np.random.default_rng(mode).integers(0, 2**64, size, dtype=np.uint64)
+            layer = np.arange(size) * layers // size if ranges else (hashes % layers).astype(np.int64)
+            by_hash = np.argsort(hashes)
+            rows = [by_hash[layer[by_hash] == number] for number in range(layers)]
+            place = np.empty(size, np.uint32)
+            for members in rows:
+                place[members] = np.arange(len(members))
+            self.hashes.append(hashes)
+            self.rows.append(rows)
+            places.append(place[coords[:, mode]])
+            owner = owner * layers + layer[coords[:, mode]]
+        self.layers = list(itertools.product(*map(range, grid)))
+        own = places.pop(slice_mode)
+        order = np.argsort(owner * self.shape[slice_mode] + own, kind="stable")
+        cuts = np.cumsum(np.bincount(owner, minlength=len(self.layers)))[:-1]
+        self.blocks = []
+        for layers, members in zip(self.layers, np.split(order, cuts), strict=True):
+            sizes = tuple(len(self.rows[mode][layer]) for mode, layer in enumerate(layers))
+            starts = np.cumsum([0, *np.bincount(own[members], minlength=sizes[slice_mode])])
+            indices = np.stack([place[members] for place in places], axis=1)
+            indices = indices.astype(np.uint16 if indices.max(initial=0) < 2**16 else np.uint32)
+            self.blocks.append(Block(sizes, slice_mode, starts, indices, narrowest(values[members])))
+
+    def problem(self, settings, warm=False):
+        return Problem(
+            settings=settings,
+            shape=self.shape,
+            grid=self.grid,
+            slice_mode=self.slice_mode,
+            totals=self.totals,
+            warm=warm,
+        )
+
+    def block_margins(self, index):
+        return [self.margins[mode][self.rows[mode][layer]] for mode, layer in enumerate(self.layers[index])]
+
+
+@dataclass
+class Job:
+    """A job in virtual time. A period takes its thread's CPU time, or `entry_s` a nonzero if that is given."""
+
+    tensor: Partitioned
+    settings: object
+    earlier: list | None = None
+    """For a warm start: normalised factors, by index."""
+    exchange_s: float = 0.01
+    entry_s: float | None = None
+    slowdowns: dict = field(default_factory=dict)
+    threads: int = 1
+
+    def __post_init__(self):
+        tensor = self.tensor
+        self.problem = tensor.problem(self.settings, warm=self.earlier is not None)
+        self.center = [
+            [self._initial(mode, rows) for rows in layers] for mode, layers in enumerate(tensor.rows)
+        ]
+        self.now = 0.0
+        self.exchanges = self.passes = 0.0
+        """Means over the workers."""
+        self.setbacks = 0
+        self.verdict = Verdict.CONTINUE
+        self.saved = (self.center, None)
+        self.restore()
+
+    def _initial(self, mode, rows):
+        tensor = self.tensor
+        earlier = None if self.earlier is None or mode == tensor.slice_mode else self.earlier[mode][rows]
+        return initial_rows(
+            self.problem, mode, tensor.margins[mode][rows], tensor.hashes[mode][rows], earlier
+        )
+
+    def _map(self, function, items):
+        with ThreadPoolExecutor(self.threads) as pool:
+            return list(pool.map(function, items))
+
+    def _make_replica(self, index):
+        return make_replica(self.problem, index, self.tensor.blocks[index], self.tensor.block_margins(index))
+
+    def _read(self, index):
+        factors = [self.center[mode][layer].view() for mode, layer in enumerate(self.tensor.layers[index])]
+        for rows in factors:
+            rows.flags.writeable = False
+        return factors
+
+    def restore(self):
+        """Starts an epoch from the latest center that the controller allowed to be saved."""
+        self.center, memory = self.saved
+        self.controller = Controller(self.problem, memory, self.setbacks)
+        self.replicas = self._map(self._make_replica, range(self.problem.blocks))
+        self._idle, self._plan, self._arrivals = range(self.problem.blocks), self.controller.plan, []
+
+    def _train(self, index):
+        plan, slowdown = self._plan, self.slowdowns.get(index, 1)
+        if plan.seconds is not None and self.entry_s is None:
+            plan = msgspec.structs.replace(plan, seconds=plan.seconds / slowdown)
+        elif plan.seconds is not None:
+            pass_s = max(1, len(self.tensor.blocks[index].values)) * plan.sample * self.entry_s * slowdown
+            plan = msgspec.structs.replace(plan, seconds=None, passes=min(plan.passes, plan.seconds / pass_s))
+        started = time.thread_time()
+        proposals, report = self.replicas[index].train(plan, self._read(index), lambda: False)
+        seconds = time.thread_time() - started if self.entry_s is None else report.entries * self.entry_s
+        report = msgspec.structs.replace(report, seconds=seconds * slowdown)
+        return self.now + report.seconds + self.exchange_s, index, proposals, report
+
+    def step(self):
+        for arrival in self._map(self._train, self._idle):
+            heapq.heappush(self._arrivals, arrival)
+        ready, proposals, reports, seal_at = {}, {}, {}, math.inf
+        while self._arrivals and self._arrivals[0][0] <= seal_at:
+            self.now, index, proposals[index], reports[index] = heapq.heappop(self._arrivals)
+            ready[index] = self.now
+            seal_at = self.controller.seal_at(ready, self.now)
+        self.now = max(self.now, seal_at)
+        decision = self.controller.step(reports, self.now)
+        self.exchanges += len(reports) / self.problem.blocks
+        self.passes += sum(report.entries for report in reports.values()) / self.problem.totals.nnz
+        if decision.verdict is Verdict.DIVERGED:
+            self.setbacks += 1
+            self.restore()
+            return
+        self.center = self._merged(decision.rule, proposals)
+        self._idle, self._plan, self.verdict = list(reports), decision.plan, decision.verdict
+        if decision.may_save:
+            self.saved = (self.center, self.controller.memory())
+
+    def _merged(self, rule, proposals):
+        center = []
+        for mode, layers in enumerate(self.center):
+            offered = [[] for _ in layers]
+            for index in sorted(proposals):
+                if proposals[index][mode] is not None:
+                    offered[self.tensor.layers[index][mode]].append(proposals[index][mode])
+            center.append(
+                [merge(self.problem, rule, mode, *pair) for pair in zip(layers, offered, strict=True)]
+            )
+        return center
+
+    def run(self, most_exchanges=1000):
+        while self.verdict is Verdict.CONTINUE:
+            if self.exchanges >= most_exchanges:
+                self.controller.stop()
+            self.step()
+        return self
+
+    def factors(self):
+        """The center, with rows in the order of the tensor's indices."""
+        return [
+            np.concatenate(layers)[np.argsort(np.concatenate(rows))]
+            for layers, rows in zip(self.center, self.tensor.rows, strict=True)
+        ]
+
+    def fit(self, refit=False):
+        """The center's share of deviance explained; with `refit`, as if the job were stopped now."""
+
+        def loss(index):
+            factors, replica, mode = self._read(index), self.replicas[index], self.problem.slice_mode
+            if refit and self.problem.is_private(mode):
+                plan = Plan(refit=True, probe=False)
+                factors[mode] = self._make_replica(index).train(plan, factors, lambda: False)[0][mode].rows
+            return replica.score(factors).loss
+
+        def bounds(index):
+            return baseline(self.problem, index, self.tensor.blocks[index], self.tensor.block_margins(index))
+
+        terms = self._map(bounds, range(self.problem.blocks))
+        null, saturated = sum(term.null for term in terms), sum(term.saturated for term in terms)
+        return (null - sum(self._map(loss, range(self.problem.blocks)))) / (null - saturated)
