@@ -55,7 +55,7 @@ class Lottery:
     def draw(self, rows: np.ndarray, rng: np.random.Generator) -> np.ndarray:
         """One outcome for each element of `rows`, from that row's distribution."""
         tickets = rng.integers(self._tickets_a_row, size=len(rows), dtype=np.int32)
-        return self._table.take(rows * self._tickets_a_row + tickets)
+        return np.asarray(self._table.take(rows * self._tickets_a_row + tickets))
 
 
 @dataclass(frozen=True)
@@ -196,7 +196,7 @@ class StandIn:
 
 
 def _field(cells: np.ndarray, shift: int, bits: int) -> np.ndarray:
-    return (cells >> shift) & ((1 << bits) - 1)
+    return np.asarray((cells >> shift) & ((1 << bits) - 1))
 
 
 def _reach(stations: int, rng: np.random.Generator) -> np.ndarray:
