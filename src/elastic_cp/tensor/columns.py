@@ -1,8 +1,7 @@
-"""Which columns of a file are the modes and the value, and whether several files agree on that."""
+"""Which columns of a file are the modes and the value, and what kind of labels each mode has."""
 
 import re
-from collections.abc import Iterator, Sequence
-from itertools import islice
+from collections.abc import Iterator
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,17 +12,21 @@ from elastic_cp.tensor.arrays import decoded, is_text, text_array
 from elastic_cp.tensor.cells import empty_cells
 from elastic_cp.tensor.formats.delimited import UNNAMED
 from elastic_cp.tensor.formats.table import Table
-from elastic_cp.tensor.source import DateOrder, InputFile, InputOptions, Mode, Schema, Unrepeated
-from elastic_cp.tensor.timestamps import TIME_PARTS, holds_timestamps, shown_date_order, zone_named
+from elastic_cp.tensor.source import DateOrder, InputOptions, Mode, Schema, Unrepeated
+from elastic_cp.tensor.timestamps import (
+    TIME_PARTS,
+    holds_dates,
+    holds_timestamps,
+    shown_date_order,
+    zone_named,
+)
 
 MODE_COUNTS = range(2, 9)
 _VALUE_NAMES = ("value", "count")
 _LARGEST_SIZE = 2**31 - 1
 
-_REPEAT_SHARE = 0.05
+REPEAT_SHARE = 0.05
 """A column is nearly unique if fewer of its rows than this repeat a label."""
-_ROWS_TO_JUDGE = 100
-_ROWS_TO_JUDGE_WITH_VALUES = 10_000
 _ROWS_TO_CONFIRM = 2_000_000
 _WITNESSES = 32
 
@@ -34,10 +37,10 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     if not table.rows:
         return None
     asked = [_split_mode(table, text) for text in options.modes or ()]
-    value = _value_column(table, options.value, [column for column, _ in asked])
+    value = _value_column(table, options.value, [table.find(column) for column, _ in asked])
     if not asked:
-        asked = [(name, None) for name in table.types if name != value]
-    sample = _first_rows(table, list(dict.fromkeys(column for column, _ in asked)))
+        asked = [(name, None) for name in table.types if not value or name != table.find(value)]
+    sample = _first_rows(table, list(dict.fromkeys(table.find(column) for column, _ in asked)))
     if sample is None:
         return None
     if not options.modes:
@@ -54,71 +57,43 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     ranges = table.ranges()
     modes = []
     for position, ((column, part), name) in enumerate(zip(asked, _mode_names(asked), strict=True)):
+        own = table.find(column)
+        if part is None and (
+            pa.types.is_date(table.types[own]) or (not table.typed and holds_dates(sample[own]))
+        ):
+            part = "date"
         if part is None:
-            mode = _label_mode(table, name, column, ranges.get(column))
+            mode = _label_mode(table, name, own, ranges.get(own), sample[own])
         else:
-            mode = _time_mode(
-                name, column, part, options.date_order or _date_order(table, column, sample[column])
-            )
+            mode = _time_mode(name, part, options.date_order or _date_order(table, own, sample[own]))
+        mode = replace(mode, column=None if column == name else column)
         mode = _with_size(table, mode, options.shape[position] if options.shape else 0)
         if not options.modes and mode.declared is None and table.first_index is None:
-            mode = replace(mode, unrepeated=_unrepeated(table, column, sample[column]))
+            mode = replace(mode, unrepeated=_unrepeated(table, own, sample[own]))
         modes.append(mode)
     return Schema(modes=tuple(modes), value=value)
-
-
-def merge_schemas(found: Sequence[tuple[InputFile, Schema]]) -> Schema:
-    """One schema for all files, with the first file's order of modes.
-
-    Nearly unique columns are refused here, since only all files together can tell a trip's number from a
-    rider who travels once a day.
-    """
-    if not found:
-        raise InputError("the input has no entries")
-    first_file, first = found[0]
-    for file, schema in found:
-        if _columns(schema) != _columns(first):
-            raise InputError(
-                f"{first_file.path} and {file.path} have different columns: "
-                f"{_describe(first)} against {_describe(schema)}"
-            )
-    modes = []
-    for mode in first.modes:
-        views = [(file, next(m for m in schema.modes if m.name == mode.name)) for file, schema in found]
-        _refuse_nearly_unique(views, first)
-        modes.append(_merge_mode(views))
-    return Schema(modes=tuple(modes), value=first.value)
-
-
-def require_column(table: Table, name: str) -> None:
-    if name not in table.types:
-        raise InputError(f"{table.path}: no column is named {name!r}; it has {', '.join(table.types)}")
 
 
 def _split_mode(table: Table, text: str) -> tuple[str, str | None]:
     text = text if text in table.types else text.strip()
     column, colon, part = text.rpartition(":")
     if text in table.types or not colon:
-        require_column(table, text)
         return text, None
-    require_column(table, column)
     if part not in TIME_PARTS:
         raise InputError(f"--modes {text}: after the colon comes one of {', '.join(TIME_PARTS)}")
     return column, part
 
 
 def _value_column(table: Table, asked: str | None, modes: list[str]) -> str | None:
-    if asked is not None:
-        require_column(table, asked)
-        if asked in modes:
-            raise InputError(f"{asked!r} cannot be both a mode and the value")
+    if asked and table.find(asked) in modes:
+        raise InputError(f"{asked!r} cannot be both a mode and the value")
     names = [asked] if asked else [n for n in table.types if n.lower() in _VALUE_NAMES and n not in modes]
     if len(names) > 1:
         raise InputError(
             f"{table.path}: both {names[0]!r} and {names[1]!r} could be the value; choose with --value"
         )
     for name in names:
-        kind = table.types[name]
+        kind = table.types[table.find(name)]
         numeric = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean)
         if not any(test(kind) for test in (*numeric, is_text, pa.types.is_null)):
             raise InputError(f"{table.path}, column {name!r}: values must be numbers, not {kind}")
@@ -158,12 +133,28 @@ def _refuse_unfit_defaults(table: Table, names: list[str], sample: dict[str, pa.
             raise InputError(
                 f"{table.path}: a column has no name; name it, or leave it out with --modes {others}"
             )
+        if not table.typed and _holds_fractions(sample[name]):
+            raise InputError(
+                f"{table.path}: column {name!r} holds fractions, which are rarely labels. "
+                "If it is the value, name it with --value; otherwise choose the modes with --modes"
+            )
         if holds_timestamps(sample[name]):
             advice = ",".join(f"{other}:hour-of-week" if other == name else other for other in names)
             raise InputError(
                 f"{table.path}: column {name!r} holds raw timestamps, which make a poor mode. Take a part of "
                 f"them ({', '.join(TIME_PARTS)}), as in --modes {advice}; or name the column to keep it raw"
             )
+
+
+def _all_match(texts: pa.Array, pattern: str) -> bool:
+    """Whether the first cells are empty or match, and some match."""
+    cells = [cell for cell in texts[:1000].to_pylist() if cell]
+    return bool(cells) and all(map(re.compile(pattern).fullmatch, cells))
+
+
+def _holds_fractions(texts: pa.Array) -> bool:
+    numbers = _all_match(texts, r"[-+]?[0-9]*[.,]?[0-9]+([eE][-+]?[0-9]+)?")
+    return numbers and not _all_match(texts, r"[-+]?[0-9]+([.,]0+|[eE][0-9]+)?")
 
 
 def _mode_names(asked: list[tuple[str, str | None]]) -> list[str]:
@@ -179,10 +170,17 @@ def _mode_names(asked: list[tuple[str, str | None]]) -> list[str]:
     return names
 
 
-def _label_mode(table: Table, name: str, column: str, declared: tuple[int, int] | None) -> Mode:
+def _label_mode(
+    table: Table, name: str, column: str, declared: tuple[int, int] | None, sample: pa.Array
+) -> Mode:
     kind = table.types[column]
-    text = Mode(name=name, kind="text", label_type="string", column=None if column == name else column)
-    if not table.typed or pa.types.is_null(kind):
+    text = Mode(name=name, kind="text", label_type="string")
+    if not table.typed:
+        style = (
+            "7" if _all_match(sample, "-?[0-9]+") else "7.0" if _all_match(sample, r"-?[0-9]+\.0+") else None
+        )
+        return replace(text, label_type="auto", number_style=style)
+    if pa.types.is_null(kind):
         return replace(text, label_type="auto")
     if kind == pa.uint64() and table.exceeds_int64(column):
         return replace(text, label_type="uint64")
@@ -190,8 +188,6 @@ def _label_mode(table: Table, name: str, column: str, declared: tuple[int, int] 
         return replace(text, kind="integer", label_type=str(kind), declared=declared)
     if pa.types.is_floating(kind) or (pa.types.is_decimal(kind) and kind.scale == 0 and kind.precision <= 18):
         return replace(text, kind="integer", label_type="int64", declared=declared)
-    if pa.types.is_date(kind):
-        return replace(text, label_type="date32")
     spelled = (is_text, pa.types.is_binary, pa.types.is_timestamp, pa.types.is_time, pa.types.is_decimal)
     if any(test(kind) for test in spelled):
         return text
@@ -201,8 +197,8 @@ def _label_mode(table: Table, name: str, column: str, declared: tuple[int, int] 
     )
 
 
-def _time_mode(name: str, column: str, part: str, order: DateOrder | None) -> Mode:
-    mode = Mode(name=name, kind="text", label_type="date32", column=column, time_part=part, date_order=order)
+def _time_mode(name: str, part: str, order: DateOrder | None) -> Mode:
+    mode = Mode(name=name, kind="text", label_type="date32", time_part=part, date_order=order)
     count = TIME_PARTS[part]
     return mode if count is None else replace(mode, kind="integer", label_type="int64", declared=(0, count))
 
@@ -246,7 +242,7 @@ def _unrepeated(table: Table, column: str, sample: pa.Array) -> Unrepeated | Non
         # Both rows of a repeat must fall in the sample, so its share of repeats shrinks with its size.
         distinct = pc.unique(cells.cast(pa.string()) if is_text(cells.type) else cells)
         share = (1 - len(distinct) / len(cells)) * max(1, table.rows / len(cells))
-        return distinct if share < _REPEAT_SHARE else None
+        return distinct if share < REPEAT_SHARE else None
 
     if distinct_if_rare(decoded(sample)) is None:
         return None
@@ -255,59 +251,3 @@ def _unrepeated(table: Table, column: str, sample: pa.Array) -> Unrepeated | Non
         return None
     smallest = distinct.take(pc.bottom_k_unstable(distinct, _WITNESSES))
     return Unrepeated(rows=table.rows, smallest=tuple(map(str, smallest.to_pylist())))
-
-
-def _refuse_nearly_unique(views: list[tuple[InputFile, Mode]], schema: Schema) -> None:
-    evidence = [mode.unrepeated for _, mode in views if mode.unrepeated is not None]
-    enough = _ROWS_TO_JUDGE if schema.value is None else _ROWS_TO_JUDGE_WITH_VALUES
-    if len(evidence) < len(views) or sum(found.rows for found in evidence) < enough:
-        return
-    # Labels that recur from file to file also recur among each file's smallest.
-    witnesses = [label for found in evidence for label in found.smallest]
-    if len(set(witnesses)) < (1 - _REPEAT_SHARE) * len(witnesses):
-        return
-    file, mode = views[0]
-    others = ",".join(other.source for other in schema.modes if other.name != mode.name)
-    raise InputError(
-        f"{file.path}: column {mode.source!r} is nearly unique by row, so it has no pattern to find. "
-        f"Leave it out with --modes {others}; or name it in --modes to keep it, or in --value"
-    )
-
-
-def _columns(schema: Schema) -> tuple[set[tuple[str, str]], str | None]:
-    return {(mode.name, mode.source) for mode in schema.modes}, schema.value
-
-
-def _describe(schema: Schema) -> str:
-    value = f"value {schema.value}" if schema.value else "no value"
-    return f"({', '.join(mode.source for mode in schema.modes)}; {value})"
-
-
-def _merge_mode(views: list[tuple[InputFile, Mode]]) -> Mode:
-    def agreed(what: str, stated: list[tuple[InputFile, object]]) -> None:
-        stated = [(file, fact) for file, fact in stated if fact is not None]
-        for file, fact in islice(stated, 1, None):
-            if fact != stated[0][1]:
-                raise InputError(
-                    f"{stated[0][0].path} and {file.path} disagree on the {what} of {modes[0].source!r}: "
-                    f"{stated[0][1]} against {fact}"
-                )
-
-    modes = [mode for _, mode in views]
-    families = {"auto": None, "string": "text", "date32": "dates", "bool": "booleans"}
-    agreed("type", [(file, families.get(mode.label_type, "integers")) for file, mode in views])
-    agreed("first index and size", [(file, mode.declared) for file, mode in views])
-    agreed("order of day and month", [(file, mode.date_order) for file, mode in views])
-    declared = next((mode.declared for mode in modes if mode.declared), None)
-    types = {mode.label_type for mode in modes}
-    kind = "integer" if declared or all(mode.kind == "integer" for mode in modes) else "text"
-    if len(types) == 1:
-        (label_type,) = types
-    elif kind == "integer":
-        label_type = "int64"
-    else:
-        label_type = "string" if "string" in types else "auto"
-    order = next((mode.date_order for mode in modes if mode.date_order), None)
-    return replace(
-        modes[0], kind=kind, label_type=label_type, declared=declared, date_order=order, unrepeated=None
-    )

@@ -8,8 +8,9 @@ import pyarrow as pa
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor import cells
+from elastic_cp.tensor.agreement import merge_schemas
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.columns import choose_schema, merge_schemas, require_column
+from elastic_cp.tensor.columns import choose_schema
 from elastic_cp.tensor.files import unchanged
 from elastic_cp.tensor.formats import open_table
 from elastic_cp.tensor.formats.table import BATCH_ROWS, Chunk, Table
@@ -41,11 +42,11 @@ def read_piece(
         table = open_table(file.path)
         if not table.rows:
             return
-        for name in names:
-            require_column(table, name)
-        for chunk in table.chunks(piece, names):
-            for start in range(0, len(chunk.columns[names[0]]), BATCH_ROWS):
-                yield _Rows(table, chunk, start).batch(schema, options, first_bad)
+        own = {name: table.find(name) for name in names}
+        for chunk in table.chunks(piece, list(dict.fromkeys(own.values()))):
+            named = Chunk({name: chunk.columns[own[name]] for name in names}, chunk.place)
+            for start in range(0, len(named.columns[names[0]]), BATCH_ROWS):
+                yield _Rows(table, named, start).batch(schema, options, first_bad)
 
 
 class _Rows:

@@ -60,8 +60,10 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     time_part: str | None = None
     """What is taken from a column of timestamps, such as `hour-of-week`."""
     date_order: DateOrder | None = None
+    number_style: Literal["7", "7.0"] | None = None
+    """How one text file writes labels that are all whole numbers."""
     unrepeated: Unrepeated | None = None
-    """Evidence from one file, which `merge_schemas` weighs and removes."""
+    """Like `number_style`, evidence from one file, which `merge_schemas` weighs and removes."""
 
     @property
     def source(self) -> str:

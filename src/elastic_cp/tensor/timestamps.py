@@ -78,9 +78,19 @@ def holds_timestamps(column: pa.Array) -> bool:
     if not is_text(column.type):
         return bool(pa.types.is_timestamp(column.type))
     cells = [cell for cell in pc.extract_regex(column.cast(pa.string()), _STAMP).to_pylist() if cell]
-    if not cells or not cells[0]["hour"]:
-        return False
-    return any(_day_number(cells[0]["day"], order) is not None for order in ("dmy", "mdy"))
+    return bool(cells and cells[0]["hour"]) and _is_day(cells[0]["day"])
+
+
+def holds_dates(texts: pa.Array) -> bool:
+    """Whether the first cells are all dates. Without a full year or a month's name they could be codes."""
+    cells = set(filter(None, texts[:100].to_pylist()))
+    return bool(cells) and all(
+        re.search(r"\b[12][0-9]{3}\b|[A-Za-z]{3}", cell) and _is_day(cell) for cell in cells
+    )
+
+
+def _is_day(text: str) -> bool:
+    return any(_day_number(text, order) is not None for order in ("dmy", "mdy"))
 
 
 def shown_date_order(column: pa.Array) -> DateOrder | None:

@@ -6,7 +6,7 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
-from itertools import islice
+from itertools import dropwhile, islice
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -73,15 +73,13 @@ class DelimitedTable(Table):
             for delimiter in _DELIMITERS
         }
         delimiter = max(_DELIMITERS, key=regularity)
-        found = [record for record in records[delimiter] if not _is_remark(record, records[delimiter])]
-        if not found:
-            if any(records[delimiter]) or not self._text.is_short:
-                raise InputError(
-                    f"{self.path}: found no row of two or more column names "
-                    "separated by commas, semicolons, tabs or bars"
-                )
-            return delimiter, None
-        return delimiter, found[0]
+        header = _below_titles(records[delimiter])
+        if header is None and (records[delimiter] or not self._text.is_short):
+            raise InputError(
+                f"{self.path}: found no row of two or more column names "
+                "separated by commas, semicolons, tabs or bars"
+            )
+        return delimiter, header
 
     def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:
         if not self.types:
@@ -178,12 +176,18 @@ def _records(lines: Iterable[str], delimiter: str) -> Iterator[_Record]:
         yield _Record(["a field too long for the csv module"], start, reader.line_num)
 
 
-def _is_remark(record: _Record, rows: list[_Record]) -> bool:
-    """Whether a row is a title or a comment: it fills far fewer columns than the table does."""
-    if record.filled < 2:
-        return True
-    usual = Counter(len(row.fields) for row in rows if row.filled > 1).most_common(1)[0][0]
-    return len(record.fields) != usual and (record.fields[0].startswith("#") or 2 * record.filled <= usual)
+def _below_titles(records: list[_Record]) -> _Record | None:
+    """The header. A title of one cell is plain to see; a wider one only above a row of words over numbers."""
+
+    def has_numbers(record: _Record) -> bool:
+        return any(field.strip()[:1].isdigit() for field in record.fields)
+
+    rows = [record for record in records if record.filled > 1]
+    if not rows:
+        return None
+    usual = Counter(row.filled for row in rows).most_common(1)[0][0]
+    full, *below = dropwhile(lambda row: row.filled != usual, rows)
+    return full if not has_numbers(full) and below and all(map(has_numbers, below)) else rows[0]
 
 
 def _trimmed(column: pa.Array) -> pa.Array:

@@ -6,6 +6,8 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
+from elastic_cp.errors import InputError
+
 BATCH_ROWS = 1 << 20
 _PIECES_OF_A_SMALL_FILE = 16
 
@@ -37,6 +39,13 @@ class Table(ABC):
     @abstractmethod
     def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:
         """The named columns of one piece. `small` is for callers that want only the first few rows."""
+
+    def find(self, name: str) -> str:
+        """The file's own spelling of a column's name, which may differ in case."""
+        alike = [name] if name in self.types else [own for own in self.types if own.lower() == name.lower()]
+        if len(alike) != 1:
+            raise InputError(f"{self.path}: no column is named {name!r}; it has {', '.join(self.types)}")
+        return alike[0]
 
     def ranges(self) -> dict[str, tuple[int, int]]:
         """The first label and the count, for the columns whose range the file declares."""

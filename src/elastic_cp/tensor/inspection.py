@@ -1,0 +1,290 @@
+"""What a fit would see in the input, found on this machine before anyone waits for it."""
+
+import math
+import os
+import threading
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from itertools import repeat
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor import files as input_files
+from elastic_cp.tensor.grid import choose_grid
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.reading import FirstBad, merge_schemas, read_piece, read_schema
+from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
+from elastic_cp.tensor.survey import (
+    Survey,
+    estimate_needs,
+    heaviest_shares,
+    merge_surveys,
+    survey,
+)
+
+ROWS_READ = 100_000_000
+"""A larger input is sampled, by whole pieces. Only the columns of its long modes are read to the end."""
+COUNTED_LABELS = 1 << 16
+"""A mode with more labels than this is estimated from a sketch."""
+BUSY_PART = 0.05
+_MOST_THREADS = 16
+_BUSIEST_SHOWN = 3
+_SKETCH_HASHES = 1 << 16
+
+
+class ModeFacts(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    column: str
+    label_type: str
+    size: int
+    size_exact: bool
+    """If not, a long mode's size is right to about 1%, and a short mode may have labels that were not read."""
+    busiest_share: float
+    """Of all rows, held by the busiest label."""
+    busy_share: float | None
+    """Of all rows, held by the busiest 5% of labels. None if there are too many labels to count."""
+    skew_exact: bool
+    busiest: tuple[str, ...]
+    """Empty for the longest mode, whose labels may name people."""
+
+
+class FileFacts(msgspec.Struct, frozen=True, kw_only=True):
+    path: str
+    size_bytes: int
+    rows: int
+    rows_exact: bool
+
+
+class Inspection(msgspec.Struct, frozen=True, kw_only=True):
+    modes: tuple[ModeFacts, ...]
+    value: str | None
+    """The column of values. Without one, each row counts 1."""
+    value_range: tuple[float, float]
+    """Among the rows read."""
+    rows: int
+    """Repeated cells are not yet summed, so this bounds the number of nonzeros."""
+    rows_read: int
+    dropped: int
+    """Incomplete rows among those read."""
+    complete: bool
+    """Whether every row was read and checked. If so, `rows`, `dropped` and `rows_by_day` are exact."""
+    files: tuple[FileFacts, ...]
+    rows_by_day: dict[str, int]
+    """By local ISO date, among the rows read. Empty if no mode comes from a timestamp or a date."""
+    rank: int
+    memory_bytes: int
+    """An estimate for the tensor and its factors over all nodes, without the processes themselves."""
+    version_bytes: int
+    """An estimate for one copy of one saved version."""
+
+
+def inspect(
+    patterns: Sequence[str],
+    options: InputOptions,
+    rank: int = 32,
+    loss: str = "poisson",
+    *,
+    rows_read: int = ROWS_READ,
+) -> Inspection:
+    """Reads up to about `rows_read` rows, and raises the errors that a fit would raise for them."""
+    first_bad = loss_named(loss).first_bad
+    files = input_files.list_files(patterns, None)
+    for pattern in patterns:
+        if not any(input_files.matches(os.path.abspath(pattern), file.path) for file in files):
+            raise InputError(f"{pattern}: matches no table")
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    with ThreadPoolExecutor(min(cores, _MOST_THREADS)) as pool:
+        _refuse_twins(files, pool)
+        schemas = zip(files, pool.map(lambda file: read_schema(file, options), files), strict=True)
+        schema = merge_schemas([(file, schema) for file, schema in schemas if schema is not None])
+        pieces = [(file, piece) for file in files if file.rows for piece in range(file.pieces)]
+        share = min(1, rows_read / sum(file.rows for file in files))
+        chosen = np.linspace(0, len(pieces), math.ceil(len(pieces) * share), endpoint=False).astype(int)
+        census = _Census(schema, options, first_bad, rows_read)
+        list(pool.map(lambda index: census.read(*pieces[index]), chosen))
+        if not census.complete(files):
+            list(pool.map(lambda task: census.sketch(*task), pieces))
+    return census.report(files, rank, cores)
+
+
+def _refuse_twins(files: list[InputFile], pool: Executor) -> None:
+    for suspects in input_files.suspected_twins(files):
+        seen: dict[str, InputFile] = {}
+        for file, digest in zip(
+            suspects, pool.map(input_files.full_hash, suspects, repeat(None)), strict=True
+        ):
+            if seen.setdefault(digest, file) is not file:
+                raise input_files.twins_error(seen[digest], file)
+
+
+class _LabelCounts:
+    """Exact rows for each label until the labels are too many, and their lowest hashes, which count them."""
+
+    def __init__(self) -> None:
+        self.labels: Labels | None = None
+        self.rows: np.ndarray = np.empty(0)
+        self.overflowed = False
+        self._lowest_hashes: np.ndarray = np.empty(0, np.uint64)
+        self._lock = threading.Lock()
+
+    def add(self, column: pa.Array) -> None:
+        if self.overflowed:
+            self.sketch(Labels.from_arrow(column))
+            return
+        labels, codes = Labels.from_arrow(column).encode()
+        self.sketch(labels)
+        rows = np.bincount(codes)
+        with self._lock:
+            if self.overflowed:
+                return
+            self.labels, codes = Labels.concatenate(
+                [self.labels, labels] if self.labels else [labels]
+            ).encode()
+            self.rows = np.bincount(codes, np.concatenate([self.rows, rows]))
+            self.overflowed = len(self.labels) > COUNTED_LABELS
+
+    def sketch(self, labels: Labels) -> None:
+        hashes, lowest = labels.hashes(), self._lowest_hashes
+        if len(lowest) == _SKETCH_HASHES:
+            hashes = hashes[hashes < lowest[-1]]
+        with self._lock:
+            merged = np.sort(np.concatenate([self._lowest_hashes, hashes]))
+            self._lowest_hashes = merged[np.append(True, merged[1:] != merged[:-1])][:_SKETCH_HASHES]
+
+    def distinct(self) -> int:
+        if len(self._lowest_hashes) < _SKETCH_HASHES:
+            return len(self._lowest_hashes)
+        return round((_SKETCH_HASHES - 1) * 2.0**64 / float(self._lowest_hashes[-1]))
+
+    def by_label(self) -> Counter[str]:
+        labels = self.labels.as_text().to_list() if self.labels else []
+        return Counter(dict(sorted(zip(labels, map(int, self.rows), strict=True))))
+
+
+class _Census:
+    """What the reading threads have seen so far, in memory that does not grow with the rows."""
+
+    def __init__(self, schema: Schema, options: InputOptions, first_bad: FirstBad, rows_a_piece: int) -> None:
+        self._schema, self._options, self._first_bad = schema, options, first_bad
+        self._rows_a_piece = rows_a_piece
+        timed = [mode for mode in schema.modes if mode.time_part][:1]
+        days = [replace(mode, kind="text", time_part="date", declared=None) for mode in timed]
+        self._with_days = replace(schema, modes=(*schema.modes, *days))
+        self._counts = [_LabelCounts() for _ in self._with_days.modes]
+        self._surveys: list[Survey] = []
+        self._rows: Counter[str] = Counter()
+        self._pieces: Counter[str] = Counter()
+        self._dropped = 0
+        self._value_range = math.inf, -math.inf
+        self._lock = threading.Lock()
+
+    def read(self, file: InputFile, piece: int) -> None:
+        rows = 0
+        for batch in read_piece(file, piece, self._with_days, self._options, self._first_bad):
+            if rows > self._rows_a_piece:
+                return  # A compressed file is one piece, however long.
+            rows += len(batch.values)
+            self._add(batch)
+        with self._lock:
+            self._rows[file.path] += rows
+            self._pieces[file.path] += 1
+
+    def sketch(self, file: InputFile, piece: int) -> None:
+        """A sample cannot count a long mode: in files sorted by rider, it never meets a rider twice."""
+        long = [
+            (mode, counts)
+            for mode, counts in zip(self._schema.modes, self._counts, strict=False)
+            if counts.overflowed and not mode.declared
+        ]
+        if not long:
+            return
+        schema = Schema(modes=tuple(mode for mode, _ in long), value=None)
+        for batch in read_piece(file, piece, schema, self._options, self._first_bad):
+            for (_, counts), column in zip(long, batch.labels, strict=True):
+                counts.sketch(Labels.from_arrow(column))
+
+    def complete(self, files: list[InputFile]) -> bool:
+        return all(map(self._was_read, files))
+
+    def _add(self, batch: Batch) -> None:
+        with self._lock:
+            self._dropped += batch.dropped
+        if not len(batch.values):
+            return
+        for counts, column in zip(self._counts, batch.labels, strict=True):
+            counts.add(column)
+        seen = survey(Batch(batch.labels[: len(self._schema.modes)], batch.values), self._schema)
+        low, high = float(batch.values.min()), float(batch.values.max())
+        with self._lock:
+            self._surveys = [merge_surveys([*self._surveys, seen])]
+            self._value_range = min(self._value_range[0], low), max(self._value_range[1], high)
+
+    def report(self, files: list[InputFile], rank: int, blocks: int) -> Inspection:
+        if not self._surveys:
+            raise InputError("the input has no entries")
+        (seen,) = self._surveys
+        file_facts = tuple(map(self._file_facts, files))
+        complete = self.complete(files)
+        rows = max(seen.rows, sum(file.rows for file in file_facts))
+        shares = heaviest_shares(seen, rows)
+        modes = [
+            _mode_facts(*parts, complete=complete)
+            for parts in zip(self._schema.modes, self._counts, shares, strict=False)
+        ]
+        longest = max(range(len(modes)), key=lambda position: modes[position].size)
+        modes[longest] = replace(modes[longest], busiest=())
+        grid = choose_grid(seen, rows, self._schema, blocks, rank, None, "hash")
+        needs = estimate_needs([mode.size for mode in modes], rows, rank, grid)
+        days = self._counts[-1].by_label() if len(self._counts) > len(modes) else {}
+        return Inspection(
+            modes=tuple(modes),
+            value=self._schema.value,
+            value_range=self._value_range,
+            rows=rows,
+            rows_read=seen.rows,
+            dropped=self._dropped,
+            complete=complete,
+            files=file_facts,
+            rows_by_day=dict(days),
+            rank=rank,
+            memory_bytes=needs.memory_bytes_per_block * grid.blocks,
+            version_bytes=needs.disk_bytes,
+        )
+
+    def _was_read(self, file: InputFile) -> bool:
+        return not file.rows or self._pieces[file.path] == file.pieces
+
+    def _file_facts(self, file: InputFile) -> FileFacts:
+        read = self._was_read(file)
+        rows = self._rows[file.path] if read else file.rows
+        return FileFacts(path=file.path, size_bytes=file.size, rows=rows, rows_exact=read)
+
+
+def _mode_facts(mode: Mode, counts: _LabelCounts, share: float, *, complete: bool) -> ModeFacts:
+    busy_share, busiest = None, []
+    counted = not counts.overflowed
+    size = mode.declared[1] if mode.declared else len(counts.rows) if counted else counts.distinct()
+    if counted:
+        shares = np.sort(counts.rows)[::-1] / counts.rows.sum()
+        share, busy_share = float(shares[0]), float(shares[: math.ceil(BUSY_PART * size)].sum())
+        busiest = [label for label, _ in counts.by_label().most_common(_BUSIEST_SHOWN)]
+    label_type = mode.label_type
+    if label_type == "auto":
+        label_type = "int64" if counts.labels and counts.labels.all_plain_integers() else "string"
+    return ModeFacts(
+        name=mode.name,
+        column=mode.source,
+        label_type=label_type,
+        size=size,
+        size_exact=bool(mode.declared) or (counted and complete),
+        busiest_share=share,
+        busy_share=busy_share,
+        skew_exact=counted and complete,
+        busiest=tuple(busiest),
+    )
