@@ -1,0 +1,252 @@
+"""What a client does to a cluster. State comes from the ledger and goes to it; the leader is only nudged."""
+
+import asyncio
+import itertools
+import secrets
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol import messages as m
+from elastic_cp.protocol import packing, placement
+from elastic_cp.protocol.book import Book
+from elastic_cp.protocol.peers import ask
+from elastic_cp.protocol.ports import Ledger, Member, Network, Refused, Request
+from elastic_cp.protocol.records import (
+    SUCCEEDED,
+    Event,
+    Folder,
+    Inputs,
+    JobRecord,
+    Roster,
+    Spec,
+    Stored,
+    Upload,
+    WarmStart,
+)
+from elastic_cp.protocol.store import replicate
+from elastic_cp.protocol.tasks import Scope, every, now
+from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.source import InputFile
+
+T = TypeVar("T")
+
+LEDGER_PATIENCE_S = 30.0
+ASK_TIMEOUT_S = 2.0
+LISTING_TIMEOUT_S = 60.0
+PUT_TIMEOUT_S = 600.0
+LARGEST_UPLOAD_BYTES = 1 << 30
+
+
+class Control:
+    def __init__(self, network: Network, ledger: Ledger, wall_clock: Callable[[], float] = time.time) -> None:
+        self.network = network
+        self.book = Book(ledger, LEDGER_PATIENCE_S)
+        self.wall_clock = wall_clock
+
+    async def submit(
+        self,
+        spec: Spec,
+        uploads: Sequence[InputFile] = (),
+        warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None = None,
+    ) -> str:
+        """Returns the job's id.
+
+        `uploads` are files of this machine to send, in place of letting the nodes list `spec.inputs`.
+        `warm_start` is the names of an earlier result's modes, and its rows for those worth sending.
+        """
+        for file in uploads:
+            if file.size > LARGEST_UPLOAD_BYTES:
+                raise InputError(
+                    f"{file.path}: the nodes cannot see this file, and at {file.size:,} bytes it is over the 1 GiB "
+                    "that can be sent to them; split it, or put it in one of the cluster's data folders"
+                )
+        submitted_at = self.wall_clock()
+        job = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(submitted_at))}-{secrets.token_hex(3)}"
+        sending = bool(uploads or warm_start)
+        record = JobRecord(id=job, submitted_at=submitted_at, spec=spec, uploading=sending)
+        await self.book.create_job(self._noted(record, "submitted"))
+        if sending:
+            try:
+                await self._send_files(job, uploads, warm_start)
+            except (ElasticError, OSError, asyncio.CancelledError):
+                await self.delete(job)
+                raise
+        await self._ask_leader(m.Nudge(job))
+        return job
+
+    async def job(self, job: str) -> JobRecord:
+        return _existing(job, await self.book.job(job))
+
+    async def jobs(self) -> list[JobRecord]:
+        return [record for record in await self.book.jobs() if not record.deleted]
+
+    async def inputs(self, record: JobRecord) -> Inputs | None:
+        """None until the files have been listed."""
+        return await self.book.inputs(record)
+
+    async def cancel(self, job: str) -> JobRecord:
+        """Stops a job, keeping its saved versions. A job that has ended stays as it is."""
+
+        def change(record: JobRecord) -> JobRecord:
+            return record if record.ended else self._noted(record.given_up("cancelled", None), "cancelled")
+
+        return await self.update(job, change)
+
+    async def restart(self, job: str) -> JobRecord:
+        """Starts a job again from its input, giving up its saved versions. Their numbers are not used again."""
+
+        def change(record: JobRecord) -> JobRecord:
+            if record.state in SUCCEEDED or record.uploading:
+                why = "its files never arrived" if record.uploading else "it has a result"
+                raise InputError(f"job {job} is not restarted, since {why}; submit a new job")
+            fresh = replace(record, state="queued", reason=None, bad_input=False, setbacks=0, seconds={})
+            fresh = replace(fresh, run=record.run + 1, epoch=record.epoch + 1, layout=None, manifests=(), holds={})
+            return self._noted(fresh, "restarted from the input")
+
+        return await self.update(job, change)
+
+    async def delete(self, job: str) -> None:
+        """Every node removes the job's files when it next hears from the leader, however late that is."""
+
+        def change(record: JobRecord) -> JobRecord:
+            return JobRecord(
+                id=job, submitted_at=record.submitted_at, spec=None, state="cancelled", run=record.run, epoch=record.epoch
+            )
+
+        await self.book.erase_inputs(await self.update(job, change))
+
+    async def update(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
+        record = await self.book.update_job(job, lambda record: change(_existing(job, record)))
+        await self._ask_leader(m.Nudge(job))
+        return record
+
+    async def progress(self, job: str) -> m.Progress | None:
+        return await self._ask_leader(m.GetProgress(job))
+
+    async def nodes(self) -> list[m.NodeStatus]:
+        """As the leader sees them. While there is none, each node of the roster is asked itself."""
+        if (listed := await self._ask_leader(m.ListNodes())) is not None:
+            return listed
+        roster = await self.book.roster()
+        members = list(roster.members.values())
+        answers = await every(ask(self.network, member.address, m.Probe(), ASK_TIMEOUT_S) for member in members)
+        return [
+            m.NodeStatus(member, answer == member, drained=roster.is_drained(member))
+            for member, answer in zip(members, answers, strict=True)
+        ]
+
+    async def alive(self) -> list[Member]:
+        return [node.member for node in await self.nodes() if node.alive]
+
+    async def wait_for_nodes(self, count: int, timeout_s: float) -> None:
+        """Until the leader has heard from this many."""
+        deadline = now() + timeout_s
+        while (heard := sum(node.alive for node in await self._ask_leader(m.ListNodes()) or ())) < count:
+            if now() > deadline:
+                raise ElasticError(f"only {heard} of {count} nodes joined within {timeout_s:.0f} s")
+            await asyncio.sleep(0.01 + count / 4000)
+
+    async def sees(self, patterns: Sequence[str]) -> bool:
+        """Whether any node may read, and finds, a file for these patterns."""
+        request = m.ListInputs(tuple(patterns))
+
+        async def finds(member: Member) -> bool:
+            try:
+                return bool(await ask(self.network, member.address, request, LISTING_TIMEOUT_S))
+            except InputError:
+                return False
+
+        one_a_machine = [nodes[0] for nodes in placement.by_machine(await self.alive())]
+        return any(await every(map(finds, one_a_machine[:1]))) or any(await every(map(finds, one_a_machine[1:])))
+
+    async def drain(self, name: str, *, undo: bool = False) -> None:
+        """Moves work and copies off a node or a machine, or lets it have them again."""
+
+        def change(roster: Roster) -> Roster:
+            _named(roster, name)
+            others = tuple(other for other in roster.drained if other != name)
+            return replace(roster, drained=others if undo else (*others, name))
+
+        await self.book.update_roster(change)
+        await self._ask_leader(m.Nudge(None))
+
+    async def forget(self, name: str) -> None:
+        """Removes a node or a machine that will not come back, so that nothing waits for it."""
+        gone = _named(await self.book.roster(), name)
+        if any(member.id in gone for member in await self.alive()):
+            raise InputError(f"{name} is running; drain it and stop it first")
+
+        def change(roster: Roster) -> Roster:
+            members = {node: member for node, member in roster.members.items() if node not in gone}
+            return Roster(members, tuple(other for other in roster.drained if other != name))
+
+        await self.book.update_roster(change)
+        await self._ask_leader(m.Nudge(None))
+
+    async def _send_files(
+        self,
+        job: str,
+        files: Sequence[InputFile],
+        warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
+    ) -> None:
+        members = [node.member for node in await self.nodes() if node.alive and not node.drained]
+        if not members:
+            raise ElasticError("no node of the cluster is running")
+        keepers, rota = placement.keepers(members), itertools.cycle(placement.spread(members))
+
+        async def send(name: str, data: bytes) -> Stored:
+            checksum, member, scope = packing.checksum(data), next(rota), Scope()
+
+            async def put(keeper: m.Keeper) -> None:
+                request = m.Put(keeper.incarnation, name, checksum, data)
+                try:
+                    await asyncio.wait_for(self.network.call(keeper.address, request), PUT_TIMEOUT_S)
+                except TimeoutError:
+                    raise Refused("disk", "no answer") from None
+
+            try:
+                holders = await replicate(put, list(map(m.Keeper.of, [member, *keepers[member.id]])), 2, scope)
+            except Refused as refusal:
+                raise ElasticError(f"the cluster could not keep a file on two machines ({refusal})") from None
+            finally:
+                scope.close()
+            return Stored(checksum, len(data), holders)
+
+        uploads = []
+        for index, file in enumerate(files):
+            name = f"{packing.upload_path(job)}/{index}-{Path(file.path).name}"
+            data = Path(file.path).read_bytes()
+            if (len(data), Path(file.path).stat().st_mtime_ns) != (file.size, file.mtime_ns):
+                raise InputError(f"{file.path}: the file changed while it was being sent")
+            uploads.append(Upload(file, name, await send(name, data)))
+        warm = None
+        if warm_start:
+            path = f"{job}/warm"
+            stored = await send(f"{path}/0", packing.pack(dict(warm_start[1])))
+            warm = WarmStart(tuple(warm_start[0]), Folder(path, (stored,)))
+        await self.update(job, lambda old: replace(old, uploading=False, uploads=tuple(uploads), warm_start=warm))
+
+    async def _ask_leader(self, request: Request[T]) -> T | None:
+        seat, _ = await self.book.seat()
+        return await ask(self.network, seat.leader.address, request, ASK_TIMEOUT_S) if seat else None
+
+    def _noted(self, record: JobRecord, text: str) -> JobRecord:
+        return record.with_event(Event(self.wall_clock(), "note", text))
+
+
+def _existing(job: str, record: JobRecord | None) -> JobRecord:
+    if record is None or record.deleted:
+        raise InputError(f"there is no job {job}" if record is None else f"job {job} was deleted")
+    return record
+
+
+def _named(roster: Roster, name: str) -> set[str]:
+    nodes = {member.id for member in roster.members.values() if name in (member.id, member.machine)}
+    if not nodes:
+        raise InputError(f"the cluster has no node or machine named {name}")
+    return nodes

@@ -1,0 +1,303 @@
+"""One job from the queue to its end, as a series of epochs.
+
+Each epoch starts from the ledger alone and has a fixed crew. Whatever goes wrong in it, the answer is the
+same: raise the epoch, and return every shard to the latest saved version.
+"""
+
+import asyncio
+import logging
+import math
+from collections import Counter, defaultdict
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.controller import Controller
+from elastic_cp.model.exchange import Plan
+from elastic_cp.protocol import listing, loading, restoring
+from elastic_cp.protocol import messages as m
+from elastic_cp.protocol.crew import Cluster, Crew, Pen, Recover, Stall, Superseded, some
+from elastic_cp.protocol.membership import SUSPECT_AFTER_S, TICK_S
+from elastic_cp.protocol.ports import Member, Refused
+from elastic_cp.protocol.records import JobRecord, Layout
+from elastic_cp.protocol.steps import Diverged, Steps
+from elastic_cp.protocol.tasks import Signal, every, first
+from elastic_cp.protocol.versions import Versions
+
+MOST_SETBACKS = 8
+MOST_INTERNAL_ERRORS = 3
+CUT_SHOWN_AFTER_S = 0.5
+RETRY_STALL_S = 5.0
+BATCH_FAILURES_S = 0.1
+"""Failures come in groups, and one epoch can mend them all."""
+LONGEST_BATCH_S = 2.0
+
+log = logging.getLogger(__name__)
+
+
+class Coordinator:
+    def __init__(self, cluster: Cluster, record: JobRecord) -> None:
+        self.admitted = asyncio.Event()
+        """Set when it is the job's turn."""
+        if record.state != "queued" and record.layout is not None:
+            self.admitted.set()
+        self._cluster = cluster
+        self._pen = Pen(cluster, record)
+        self._newest = record
+        self._learned = Signal()
+        self._crew: Crew | None = None
+        self._fit: tuple[Controller, Steps, Versions] | None = None
+        self._waiting = False
+        self._errors = 0
+
+    def is_busy(self) -> bool:
+        """Whether the job is using the cluster, so that the next must wait."""
+        blocked = self._waiting or (self._crew is not None and self._crew.obstacle is not None and self._fit)
+        return self.admitted.is_set() and not blocked
+
+    def learn(self, record: JobRecord) -> None:
+        self._newest = record
+        self._learned.notify()
+
+    async def ready(self, request: m.Ready) -> Plan | None:
+        if self._crew is None or self._fit is None or request.epoch != self._crew.epoch:
+            raise Refused("stale", f"epoch {request.epoch.number} has ended")
+        return await self._fit[1].ready(request)
+
+    def roles(self) -> dict[str, set[str]]:
+        roles = defaultdict(set)
+        if crew := self._crew:
+            for node in crew.blocks:
+                roles[node.id].add("worker")
+            for shard, node in enumerate(crew.owners):
+                if crew.sharding and not crew.sharding.is_private(shard):
+                    roles[node.id].add("owner")
+        return roles
+
+    def progress(self) -> m.Progress:
+        if self._crew is None or self._fit is None:
+            return m.Progress(phase=self._pen.phase, done=self._pen.done)
+        controller, steps, _ = self._fit
+        return m.Progress(
+            phase=self._pen.phase,
+            exchanges=sum(steps.sequences) / len(steps.sequences),
+            bytes_exchanged=steps.bytes_exchanged,
+            controller=controller.status(),
+            stragglers=tuple(sorted({self._crew.blocks[block].id for block in controller.stragglers()})),
+        )
+
+    async def run(self) -> None:
+        """Returns when the job has ended or is no longer this coordinator's."""
+        try:
+            await first(self._run_epochs(), self._until_superseded())
+        except Superseded:
+            if record := await self._cluster.book.job(self._pen.record.id):
+                self._cluster.learn(record)
+            await asyncio.sleep(TICK_S)
+
+    async def _until_superseded(self) -> None:
+        run = self._pen.record.run
+        await self._learned.until(lambda: self._newest.ended or self._newest.run != run)
+
+    async def _run_epochs(self) -> None:
+        pen, members = self._pen, self._cluster.members
+        reason = None if pen.record.state == "queued" else "the coordinator was lost"
+        while True:
+            try:
+                await self._raise_epoch(reason)
+                await members.changed.until(members.settled)
+                self._crew = crew = Crew(self._cluster, pen)
+                generation = members.generation
+                await first(self._run_epoch(crew), self._watch(crew))
+                return
+            except Stall as stall:
+                self._crew, self._waiting = None, True
+                await pen.set_state("stalled", reason := str(stall))
+                if generation == members.generation:
+                    await members.changed.wait(RETRY_STALL_S)
+            except Recover as recover:
+                reason = str(recover) or None
+            except Diverged:
+                reason = None
+                await self._set_back()
+            except InputError as error:
+                await self._fail(str(error), bad_input=True)
+            except Refused as refusal:
+                reason = await self._explain(refusal)
+            except Superseded:
+                raise
+            except Exception as error:
+                log.exception("job %s hit an internal error", pen.record.id)
+                reason = await self._explain(Refused("internal", repr(error)))
+            finally:
+                self._fit = None
+            if pen.record.ended:
+                return
+            if pen.record.layout:
+                pen.enter("recover")
+
+    async def _raise_epoch(self, reason: str | None) -> None:
+        cluster, pen = self._cluster, self._pen
+
+        def change(record: JobRecord) -> JobRecord:
+            record = replace(record, epoch=record.epoch + 1, coordinator=cluster.host.me.id, term=cluster.term)
+            if reason is None or reason == record.reason or record.state == "queued":
+                return record
+            return pen.noted(replace(record, state="stalled", reason=reason), f"stalled: {reason}", failure=True)
+
+        await pen.write(change)
+        if reason is not None:
+            await asyncio.sleep(BATCH_FAILURES_S)
+            members = cluster.members
+            for _ in range(math.ceil(LONGEST_BATCH_S / TICK_S)):
+                if not members.silent_for(members.interval_s + 2 * TICK_S):
+                    break
+                await asyncio.sleep(TICK_S)
+
+    async def _run_epoch(self, crew: Crew) -> None:
+        pen = self._pen
+        await crew.open()
+        if pen.record.layout is None:
+            pen.enter("list")
+            inputs = await listing.fixed_inputs(crew)
+            if not self.admitted.is_set():
+                # The wait may be long, so the crew is chosen afresh after it.
+                crew.go_on("queued")
+                self._waiting = False
+                await self.admitted.wait()
+                pen.skip_time()
+                raise Recover
+            self._waiting = False
+            await loading.load(crew, inputs)
+        else:
+            await restoring.restore_blocks(crew, pen.record.layout)
+        layout = pen.record.layout
+        assert layout is not None
+        await restoring.serve(crew, layout)
+        self._waiting = False
+        crew.go_on("running")
+        pen.enter("train")
+        await self._train(crew, layout)
+
+    async def _train(self, crew: Crew, layout: Layout) -> None:
+        record = self._pen.record
+        memory = record.latest.controller if record.latest else None
+        controller = self._cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
+        steps = Steps(crew, layout, controller)
+        versions = Versions(crew, layout, steps)
+        self._fit = (controller, steps, versions)
+
+        async def keep_time() -> None:
+            if (limit_s := crew.spec.time_limit_s) is not None:
+                await asyncio.sleep(limit_s - self._pen.seconds())
+                controller.stop()
+
+        background = every(
+            [
+                steps.run(versions.wants_pin, versions.take),
+                keep_time(),
+                restoring.copy_blocks(crew, layout),
+                self._rebalance(crew, versions),
+            ]
+        )
+        await first(versions.run(), background)
+
+    async def _rebalance(self, crew: Crew, versions: Versions) -> None:
+        """When nodes are drained, or new ones could ease the busiest, changes the crew just after a save."""
+        members = self._cluster.members
+
+        def worth_it() -> bool:
+            usable, layout = members.usable(), self._pen.record.layout
+            if any(map(members.roster.is_drained, crew.members)):
+                return len({member.machine for member in usable}) >= 2
+            best = math.ceil(len(crew.blocks) / max(1, sum(member.works for member in usable)))
+            movable = layout is not None and layout.blocks is not None
+            return movable and len(usable) > len(crew.members) and best < max(Counter(crew.blocks).values())
+
+        generation = None
+        while True:
+            await members.changed.wait(1.0)
+            if generation != (generation := (members.generation, self._pen.record.serial)) and worth_it():
+                versions.hurry()
+                await versions.saved.wait()
+                await self._pen.write(lambda record: self._pen.noted(record, "moving work to other nodes"))
+                raise Recover
+
+    async def _watch(self, crew: Crew) -> None:
+        """Ends the epoch when one of its nodes is lost, and shows in the ledger whatever holds the job up."""
+
+        async def end_on_loss() -> None:
+            members, aside = self._cluster.members, set(filter(self._cluster.members.is_aside, crew.members))
+            while True:
+                if cuts := self._cuts(crew, members.patience_s):
+                    members.set_aside_one_end(cuts, self._cluster.host.me)
+                    raise Recover(self._cut_reason(crew, cuts))
+                if lost := [node for node in crew.members if not members.is_alive(node)]:
+                    raise Recover(f"lost {_described(crew, lost)}")
+                if flaky := [node for node in crew.members if members.is_aside(node) and node not in aside]:
+                    raise Recover(f"set aside {_described(crew, flaky)}")
+                await members.changed.wait(TICK_S)
+
+        async def show_state() -> None:
+            while True:
+                reason = self._holdup(crew)
+                if crew.state == "queued" or (reason is None and crew.state != "stalled"):
+                    await self._pen.set_state(crew.state)
+                elif reason is not None:
+                    await self._pen.set_state("stalled", reason)
+                await crew.changed.wait(TICK_S)
+
+        await every([end_on_loss(), show_state()])
+
+    def _holdup(self, crew: Crew) -> str | None:
+        late = [node for node in self._cluster.members.silent_for(SUSPECT_AFTER_S) if node.id in crew.by_id]
+        if late:
+            return f"no answer from {_described(crew, late)}"
+        if cuts := self._cuts(crew, CUT_SHOWN_AFTER_S):
+            return self._cut_reason(crew, cuts)
+        return crew.obstacle or (self._fit[2].overdue() if self._fit else None)
+
+    def _cuts(self, crew: Crew, lasting_s: float) -> list[tuple[Member, Member]]:
+        cuts = self._cluster.members.cuts(lasting_s)
+        return [pair for pair in cuts if all(node.id in crew.by_id for node in pair)]
+
+    @staticmethod
+    def _cut_reason(crew: Crew, cuts: list[tuple[Member, Member]]) -> str:
+        callers, callees = (list(dict.fromkeys(ends)) for ends in zip(*cuts, strict=True))
+        return f"{some([node.id for node in callers])} cannot reach {_described(crew, callees)}"
+
+    async def _explain(self, refusal: Refused) -> str:
+        """A node refused: fails the job if that is the input's fault or a bug that keeps coming back."""
+        if refusal.code == "input":
+            await self._fail(str(refusal), bad_input=True)
+        elif refusal.code == "internal":
+            self._errors += 1
+            if self._errors >= MOST_INTERNAL_ERRORS:
+                await self._fail(f"internal error: {refusal}", bad_input=False)
+        elif refusal.code == "disk":
+            self._waiting = True
+            await self._pen.set_state("stalled", reason := f"files cannot be saved on two machines ({refusal})")
+            await self._cluster.members.changed.wait(RETRY_STALL_S)
+            return reason
+        return str(refusal)
+
+    async def _set_back(self) -> None:
+        def change(record: JobRecord) -> JobRecord:
+            record = replace(record, setbacks=record.setbacks + 1)
+            return self._pen.noted(record, "the fit diverged; going back to the latest version with a smaller step")
+
+        if self._pen.record.setbacks >= MOST_SETBACKS:
+            await self._fail("the fit keeps diverging, even with the smallest step", bad_input=False)
+        else:
+            await self._pen.write(change)
+
+    async def _fail(self, reason: str, *, bad_input: bool) -> None:
+        def change(record: JobRecord) -> JobRecord:
+            return self._pen.noted(record.given_up("failed", reason, bad_input=bad_input), f"failed: {reason}")
+
+        await self._pen.write(change)
+
+
+def _described(crew: Crew, nodes: list[Member]) -> str:
+    shards = [shard for shard, owner in enumerate(crew.owners) if owner in nodes]
+    return some([node.id for node in nodes]) + (f" (shard {some(shards)})" if shards else "")

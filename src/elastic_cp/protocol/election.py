@@ -1,0 +1,119 @@
+"""Finding the leader, and becoming it.
+
+The leader rewrites its seat in the ledger twice a second. A node takes the seat only if its heartbeats go
+unanswered and it sees the seat's revision stand still for a lease, by its own clock. Two nodes may both
+believe that they lead; the epoch in each job's record keeps that harmless.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from elastic_cp.protocol.book import Book
+from elastic_cp.protocol.leader import Leader
+from elastic_cp.protocol.messages import Heartbeat, Pulse
+from elastic_cp.protocol.peers import Peers
+from elastic_cp.protocol.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.records import Seat
+from elastic_cp.protocol.tasks import Signal, first, now
+
+RENEW_EVERY_S = 0.5
+LEASE_IF_GONE_S = 1.25
+"""When the leader's process is known to be gone, the lease only has to rule out a misleading refusal."""
+LOOK_EVERY_S = 0.25
+FIRST_PULSE = Pulse(interval_s=0.5, patience_s=4.0, successor=True, fit_to_lead=True, catalog="")
+
+log = logging.getLogger(__name__)
+
+
+class Election:
+    def __init__(self, me: Member, book: Book, peers: Peers, make_leader: Callable[[Seat], Leader]) -> None:
+        self.seat: Seat | None = None
+        self.leader: Leader | None = None
+        """Set while this node leads."""
+        self.catalog_changed = Signal()
+        self._me = me
+        self._book = book
+        self._peers = peers
+        self._make_leader = make_leader
+        self._pulse = FIRST_PULSE
+        self._prompted = Signal()
+
+    @property
+    def catalog(self) -> str:
+        return self._pulse.catalog
+
+    def look_again(self) -> None:
+        self._prompted.notify()
+
+    async def run(self) -> None:
+        watched, watched_since = -1, now()
+        while True:
+            self.seat, revision = await self._book.seat()
+            if revision != watched:
+                watched, watched_since = revision, now()
+            if self.seat is not None and self.seat.leader == self._me:
+                await self._lead(self.seat, revision)
+                continue
+            if now() - watched_since >= await self._follow(self.seat):
+                await self._book.claim_seat(Seat(self._me, self.seat.term + 1 if self.seat else 1), revision)
+            else:
+                # Every read is a write to etcd's log, so most nodes wait for a new leader to call them.
+                await self._prompted.wait(LOOK_EVERY_S if self._pulse.successor else self._pulse.patience_s)
+
+    async def _follow(self, seat: Seat | None) -> float:
+        """Sends heartbeats while they are answered. Returns the lease that the leader then deserves."""
+        if seat is None or seat.leader.id == self._me.id:
+            return 0.0
+        try:
+            while (await self._beat(seat.leader)).fit_to_lead:
+                await self._prompted.wait(self._pulse.interval_s)
+        except Unreachable as error:
+            if error.gone:
+                return LEASE_IF_GONE_S
+        except Refused:
+            return LEASE_IF_GONE_S
+        except TimeoutError:
+            pass
+        return self._pulse.patience_s * 2 / 3
+
+    async def _beat(self, leader: Member) -> Pulse:
+        # A slow answer is not given up on at once: a busy machine may need this long to connect.
+        async with asyncio.timeout(self._pulse.patience_s / 3):
+            pulse = await self._peers.call(leader.address, Heartbeat(self._me, self._peers.unreachable()))
+        changed = pulse.catalog != self._pulse.catalog
+        self._pulse = pulse
+        self._peers.silence_s = pulse.patience_s * 3 / 4
+        if changed:
+            self.catalog_changed.notify()
+        return pulse
+
+    async def _lead(self, seat: Seat, revision: int) -> None:
+        log.info("leading in term %d", seat.term)
+        self.leader = self._make_leader(seat)
+        try:
+            await first(self.leader.run(), self._renew(self.leader, seat, revision), self._follow_myself())
+        finally:
+            self.leader = None
+        log.info("no longer leading")
+
+    async def _follow_myself(self) -> None:
+        while True:
+            try:
+                await asyncio.sleep((await self._beat(self._me)).interval_s)
+            except TimeoutError:
+                continue
+
+    async def _renew(self, leader: Leader, seat: Seat, revision: int) -> None:
+        """Returns when another node has the seat."""
+        while True:
+            await asyncio.sleep(RENEW_EVERY_S)
+            # A leader that most nodes cannot reach leaves its seat open to them.
+            renewed = await self._book.claim_seat(seat, revision) if leader.hears_most() else None
+            if renewed is not None:
+                revision = renewed
+                leader.renewed_at = now()
+                continue
+            found, revision = await self._book.seat()
+            if found != seat:
+                return

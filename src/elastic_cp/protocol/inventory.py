@@ -1,0 +1,118 @@
+"""Which live nodes hold which files, and replacing the copies that are lost.
+
+The holders in the ledger say where a file was made durable. What a node has now is asked of the node, and
+every read checks the checksum, so an old or empty disk can only look like a missing copy.
+"""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol import placement
+from elastic_cp.protocol.messages import Copy, ListFolders, Located
+from elastic_cp.protocol.peers import Caller, ask
+from elastic_cp.protocol.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.records import Folder, JobRecord
+from elastic_cp.protocol.tasks import every
+
+COPY_TIMEOUT_S = 300.0
+
+
+@dataclass(frozen=True)
+class Inventory:
+    holders: dict[str, list[Member]]
+    """By file name."""
+
+    @classmethod
+    async def take(
+        cls, caller: Caller, members: Sequence[Member], paths: Iterable[str], timeout_s: float
+    ) -> "Inventory":
+        """Nodes that do not answer in time count as holding nothing."""
+        request = ListFolders(tuple(paths))
+        holders = defaultdict(list)
+        if request.paths:
+            replies = await every(ask(caller, member.address, request, timeout_s) for member in members)
+            for member, reply in zip(members, replies, strict=True):
+                for path, names in (reply or {}).items():
+                    for name in names:
+                        holders[f"{path}/{name}"].append(member)
+        return cls(dict(holders))
+
+    def of(self, name: str) -> list[Member]:
+        return self.holders.get(name, [])
+
+    def locate(self, folder: Folder, index: int) -> Located:
+        name = folder.name(index)
+        return Located(name, folder.files[index].checksum, tuple(member.address for member in self.of(name)))
+
+    def missing(self, folder: Folder) -> list[int]:
+        return [index for index in range(len(folder.files)) if not self.of(folder.name(index))]
+
+
+async def repair(
+    caller: Caller, folders: Sequence[Folder], alive: Sequence[Member], usable: Sequence[Member], timeout_s: float
+) -> tuple[dict[str, Folder], bool]:
+    """Brings every file to its number of copies on usable machines.
+
+    Returns the folders by path with their holders as they now are, and whether no copy is wanting.
+    """
+    inventory = await Inventory.take(caller, alive, (folder.path for folder in folders), timeout_s)
+    keepers, copies = placement.keepers(usable), placement.copy_count(usable)
+    complete = True
+
+    async def mend(folder: Folder, index: int) -> tuple[str, ...]:
+        nonlocal complete
+        found = list(inventory.of(folder.name(index)))
+        kept = [member for member in found if member.id in keepers]
+        start = index % len(usable)
+        nearby = keepers[kept[0].id] if kept else []
+        for target in itertools.islice(itertools.chain(nearby, usable[start:], usable[:start]), 64):
+            machines = {member.machine for member in kept}
+            if len(machines) >= copies or not found:
+                break
+            if target.machine not in machines and await _copy(caller, target, inventory.locate(folder, index)):
+                kept.append(target)
+                found.append(target)
+        if len({member.machine for member in kept}) >= copies:
+            return tuple(member.id for member in found)
+        complete = False
+        return tuple(dict.fromkeys([*(member.id for member in found), *folder.files[index].holders]))
+
+    mended = {}
+    for folder in folders:
+        holders = await every(mend(folder, index) for index in range(len(folder.files)))
+        files = (replace(file, holders=ids) for file, ids in zip(folder.files, holders, strict=True))
+        mended[folder.path] = Folder(folder.path, tuple(files))
+    return mended, complete
+
+
+def with_holders(record: JobRecord, mended: dict[str, Folder]) -> JobRecord:
+    """The record with the holders of those folders that it still keeps. The same object if none changed."""
+    if all(mended.get(folder.path, folder) == folder for folder in record.folders()):
+        return record
+
+    def fresh(folder: Folder) -> Folder:
+        return mended.get(folder.path, folder)
+
+    layout, warm = record.layout, record.warm_start
+    if layout:
+        layout = replace(layout, dictionaries=fresh(layout.dictionaries), blocks=layout.blocks and fresh(layout.blocks))
+    return replace(
+        record,
+        layout=layout,
+        manifests=tuple(replace(manifest, shards=fresh(manifest.shards)) for manifest in record.manifests),
+        warm_start=warm and replace(warm, rows=fresh(warm.rows)),
+    )
+
+
+async def _copy(caller: Caller, target: Member, file: Located) -> bool:
+    try:
+        async with asyncio.timeout(COPY_TIMEOUT_S):
+            await caller.call(target.address, Copy(file))
+    except (Refused, Unreachable, TimeoutError):
+        return False
+    return True

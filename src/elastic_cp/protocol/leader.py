@@ -1,0 +1,230 @@
+"""The node that watches the others, starts queued jobs, and coordinates them."""
+
+import asyncio
+import logging
+from typing import Any
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol import inventory, packing, placement
+from elastic_cp.protocol import messages as m
+from elastic_cp.protocol.book import Book
+from elastic_cp.protocol.coordinator import Coordinator
+from elastic_cp.protocol.crew import Cluster
+from elastic_cp.protocol.membership import TICK_S, Membership
+from elastic_cp.protocol.numerics import Numerics
+from elastic_cp.protocol.peers import Peers
+from elastic_cp.protocol.ports import Host, Member, Refused, Request, Unreachable
+from elastic_cp.protocol.records import ACTIVE, SUCCEEDED, JobRecord, Roster
+from elastic_cp.protocol.tasks import Scope, Signal, every, now
+
+SUCCESSORS = 4
+RESCAN_EVERY_S = 5.0
+"""Clients nudge the leader after they write, so this only covers a lost nudge."""
+REPAIR_AFTER_S = 2.0
+REPAIR_AGAIN_S = 30.0
+
+log = logging.getLogger(__name__)
+
+
+def retention(record: JobRecord) -> m.Retention:
+    if record.state in SUCCEEDED:
+        before = f"{record.id}/~"  # Above every name: a finished job needs none of its uploads.
+    elif record.ended or record.latest is None:
+        before = packing.folder_path(m.Epoch(record.id, record.epoch + record.ended), 0, "")
+    else:
+        before = record.latest.shards.path
+    return m.Retention(
+        open_from=record.epoch + record.ended,
+        idle=record.state not in ACTIVE,
+        before=before,
+        keep=tuple(folder.path for folder in record.folders()),
+        deleted=record.deleted,
+    )
+
+
+class Leader:
+    REQUESTS = (m.Heartbeat, m.Sweep, m.Nudge, m.ListNodes, m.GetProgress, m.Ready)
+
+    def __init__(self, host: Host, book: Book, peers: Peers, numerics: Numerics, term: int) -> None:
+        self.renewed_at = now()
+        self._members = Membership(now())
+        self._cluster = Cluster(host, book, peers, self._members, numerics, term, self._learn)
+        self._scope = Scope()
+        self._records: dict[str, JobRecord] = {}
+        self._retentions: dict[str, m.Retention] = {}
+        self._catalog = 0
+        self._coordinators: dict[str, Coordinator] = {}
+        self._jobs_changed = Signal()
+        self._successors: set[str] = set()
+        self._repaired_generation = -1
+
+    def hears_most(self) -> bool:
+        return self._members.hears_most()
+
+    async def run(self) -> None:
+        try:
+            self._members.adopt(await self._cluster.book.roster())
+            await every([self._watch(), self._keep_roster(), self._rescan(), self._schedule(), self._repair()])
+        finally:
+            self._scope.close()
+
+    async def handle(self, request: Request[Any]) -> Any:
+        match request:
+            case m.Heartbeat():
+                return self._pulse(request)
+            case m.Ready():
+                if coordinator := self._coordinators.get(request.epoch.job):
+                    return await coordinator.ready(request)
+                raise Refused("stale", "the job is not coordinated here")
+            case m.Sweep():
+                return {job: self._retentions[job] for job in request.jobs if job in self._retentions}
+            case m.Nudge(job=None):
+                return self._members.adopt(await self._cluster.book.roster())
+            case m.Nudge(job=str(job)):
+                if record := await self._cluster.book.job(job):
+                    self._learn(record)
+                return None
+            case m.ListNodes():
+                return self._list_nodes()
+            case m.GetProgress():
+                coordinator = self._coordinators.get(request.job)
+                return coordinator.progress() if coordinator else None
+
+    def _pulse(self, heartbeat: m.Heartbeat) -> m.Pulse:
+        members = self._members
+        members.hear(heartbeat.member, heartbeat.unreachable)
+        return m.Pulse(
+            interval_s=members.interval_s,
+            patience_s=members.patience_s,
+            successor=len(members.nodes) <= 32 or heartbeat.member.id in self._successors,
+            fit_to_lead=now() - self.renewed_at < members.patience_s,
+            catalog=f"{self._cluster.term}.{self._catalog}",
+        )
+
+    def _list_nodes(self) -> list[m.NodeStatus]:
+        roles = [coordinator.roles() for coordinator in self._coordinators.values()]
+        repaired = self._repaired_generation == self._members.generation
+        listed = []
+        for node, presence in sorted(self._members.nodes.items()):
+            held = {role for by_node in roles for role in by_node.get(node, ()) if presence.alive}
+            drained = self._members.roster.is_drained(presence.member)
+            released = drained and repaired and not held
+            if node == self._cluster.host.me.id:
+                held.add("coordinator")
+            listed.append(m.NodeStatus(presence.member, bool(presence.alive), tuple(sorted(held)), drained, released))
+        return listed
+
+    def _learn(self, record: JobRecord) -> None:
+        """Takes in a record that was just read or written. Reads may overtake each other."""
+        known = self._records.get(record.id)
+        if known is not None and known.serial >= record.serial:
+            return
+        self._records[record.id] = record
+        if (kept := retention(record)) != self._retentions.get(record.id):
+            self._retentions[record.id] = kept
+            self._catalog += 1
+        if coordinator := self._coordinators.get(record.id):
+            coordinator.learn(record)
+        self._jobs_changed.notify()
+
+    async def _watch(self) -> None:
+        """Gives up on silent nodes, and probes late ones: a process that is gone need not be waited for."""
+        probing: set[Member] = set()
+
+        async def probe(member: Member) -> None:
+            try:
+                async with asyncio.timeout(self._members.patience_s):
+                    if await self._cluster.peers.call(member.address, m.Probe()) != member:
+                        self._members.gone(member)
+            except Unreachable as error:
+                if error.gone:
+                    self._members.gone(member)
+            finally:
+                await asyncio.sleep(self._members.interval_s)
+                probing.discard(member)
+
+        late = [presence.member for presence in self._members.nodes.values() if presence.alive is None]
+        while True:
+            for member in late:
+                if member not in probing:
+                    probing.add(member)
+                    self._scope.spawn(probe(member))
+            await asyncio.sleep(TICK_S)
+            self._members.tick(now())
+            late = self._members.silent_for(self._members.interval_s + 2 * TICK_S)
+
+    async def _keep_roster(self) -> None:
+        """Records who has joined, so that the next leader waits for them and clients can find them."""
+        while True:
+            generation, alive = self._members.generation, self._members.alive()
+            others = [member for member in alive if member.machine != self._cluster.host.me.machine]
+            self._successors = {member.id for member in placement.spread(others)[:SUCCESSORS]}
+
+            def enrol(roster: Roster, alive: list[Member] = alive) -> Roster:
+                members = roster.members | {member.id: member for member in alive}
+                return roster if members == roster.members else replace(roster, members=members)
+
+            self._members.adopt(await self._cluster.book.update_roster(enrol))
+            if generation == self._members.generation:
+                await self._members.changed.wait(RESCAN_EVERY_S)
+            await asyncio.sleep(len(alive) / 1000)
+
+    async def _rescan(self) -> None:
+        while True:
+            for record in await self._cluster.book.jobs():
+                self._learn(record)
+            await asyncio.sleep(RESCAN_EVERY_S)
+
+    async def _schedule(self) -> None:
+        """Every job that is not over has a coordinator. One job works at a time; a stalled one yields."""
+        while True:
+            waiting = [record for record in self._records.values() if not record.ended and not record.uploading]
+            waiting.sort(key=lambda record: (record.submitted_at, record.id))
+            for record in waiting:
+                if record.id not in self._coordinators:
+                    self._coordinators[record.id] = coordinator = Coordinator(self._cluster, record)
+                    self._scope.spawn(self._coordinate(record.id, coordinator))
+            coordinators = [self._coordinators[record.id] for record in waiting]
+            if not any(coordinator.is_busy() for coordinator in coordinators):
+                for coordinator in [each for each in coordinators if not each.admitted.is_set()][:1]:
+                    coordinator.admitted.set()
+            await self._jobs_changed.wait(1.0)
+
+    async def _coordinate(self, job: str, coordinator: Coordinator) -> None:
+        try:
+            await coordinator.run()
+        except Exception:
+            log.exception("the coordinator of job %s failed", job)
+            await asyncio.sleep(1.0)
+        finally:
+            del self._coordinators[job]
+            self._jobs_changed.notify()
+
+    async def _repair(self) -> None:
+        """Replaces lost copies of every job's files, when nodes have come or gone and when a job has ended."""
+        members = self._members
+        repaired: dict[str, tuple[int, bool]] = {}
+        while True:
+            await asyncio.sleep(REPAIR_AFTER_S)
+            generation, complete = members.generation, True
+            if not members.settled() or not members.usable():
+                continue
+            for record in list(self._records.values()):
+                if record.folders() and repaired.get(record.id) != (generation, record.ended):
+                    if await self._repair_job(record):
+                        repaired[record.id] = (generation, record.ended)
+                    else:
+                        complete = False
+            if complete:
+                self._repaired_generation = generation
+            elif generation == members.generation:
+                await members.changed.wait(REPAIR_AGAIN_S)
+
+    async def _repair_job(self, record: JobRecord) -> bool:
+        members = self._members
+        mended, complete = await inventory.repair(
+            self._cluster.peers, record.folders(), members.alive(), members.usable(), members.patience_s
+        )
+        self._learn(await self._cluster.book.update_job(record.id, lambda old: inventory.with_holders(old, mended)))
+        return complete

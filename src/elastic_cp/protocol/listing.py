@@ -1,0 +1,112 @@
+"""Fixes a job's list of input files, with their fingerprints and their schema."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol import messages as m
+from elastic_cp.protocol import placement
+from elastic_cp.protocol.crew import Crew, Stall, some
+from elastic_cp.protocol.ports import Member
+from elastic_cp.protocol.records import Inputs, Source
+from elastic_cp.tensor import files, reading
+from elastic_cp.tensor.source import InputFile
+
+
+async def fixed_inputs(crew: Crew) -> Inputs:
+    record, book = crew.pen.record, crew.cluster.book
+    if inputs := await book.inputs(record):
+        return inputs
+    sources = [Source(upload.file, upload=upload) for upload in record.uploads] or await _list(crew)
+    await _refuse_twins(crew, sources)
+
+    shares = defaultdict(list)
+    for index, source in enumerate(sources):
+        able = readers(crew, source)
+        shares[able[index % len(able)]].append(source)
+    described = await crew.each(shares, lambda node: m.Describe(tuple(shares[node]), crew.spec.options))
+    found = [
+        (source.file, schema)
+        for node, schemas in described.items()
+        for source, schema in zip(shares[node], schemas, strict=True)
+        if schema is not None
+    ]
+    if not found:
+        raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
+    schema = reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path))
+    names = tuple(mode.name for mode in schema.modes)
+    if record.warm_start and sorted(record.warm_start.modes) != sorted(names):
+        raise InputError(
+            f"the warm start has the modes {', '.join(record.warm_start.modes)}, "
+            f"but the input has {', '.join(names)}"
+        )
+    return await book.fix_inputs(record, Inputs(tuple(sources), schema))
+
+
+def readers(crew: Crew, source: Source) -> Sequence[Member]:
+    """The crew's nodes that can read a file. If there is none, the job stalls."""
+    if source.upload:
+        able = [node for node in crew.inventory.of(source.upload.name) if node.id in crew.by_id]
+        places = source.upload.stored.holders
+    elif source.machines is None:
+        return crew.workers
+    else:
+        able = [node for node in crew.members if node.machine in source.machines]
+        places = tuple(source.machines)
+    if not able:
+        raise Stall(f"no usable node can read {source.file.path}, which is on {some(places)}")
+    return able
+
+
+async def _list(crew: Crew) -> list[Source]:
+    members = crew.cluster.members
+    one_a_machine = [nodes[0] for nodes in placement.by_machine(members.alive())]
+    listings = await crew.each(one_a_machine, lambda _: m.ListInputs(crew.spec.inputs))
+    copies: dict[str, dict[str, InputFile]] = defaultdict(dict)
+    for node, listing in listings.items():
+        for file in listing:
+            copies[file.path][node.machine] = file
+    sources = [_source(copies[path], len(listings)) for path in sorted(copies)]
+
+    unmatched = [
+        pattern
+        for pattern in crew.spec.inputs
+        if pattern not in copies and not any(files.matches(pattern, path) for path in copies)
+    ]
+    # Where every machine that answers sees the very same files, they lie on a shared path.
+    shared = not unmatched and all(source.machines is None for source in sources)
+    known = {presence.member.machine for presence in members.nodes.values()}
+    absent = sorted(known - {node.machine for node in listings})
+    if absent and not shared and not placement.share_a_host([p.member for p in members.nodes.values()]):
+        raise Stall(f"waiting for {some(absent)}, which may hold input files")
+    if unmatched:
+        raise InputError(f"{unmatched[0]}: no table file is there, on any machine")
+    return sources
+
+
+def _source(copies: dict[str, InputFile], machines: int) -> Source:
+    (machine, file), *others = copies.items()
+    for other_machine, other in others:
+        if replace(other, mtime_ns=file.mtime_ns) != file:
+            raise InputError(
+                f"{file.path} differs between {machine} and {other_machine}. If it is being written, wait; "
+                "if they are different parts of the input, give them different names"
+            )
+    if len(copies) == machines and all(other == file for _, other in others):
+        return Source(file)
+    return Source(file, {machine: copy.mtime_ns for machine, copy in copies.items()})
+
+
+async def _refuse_twins(crew: Crew, sources: list[Source]) -> None:
+    by_path = {source.file.path: source for source in sources}
+    for suspects in files.suspected_twins([source.file for source in sources]):
+        hashes = []
+        for file in suspects:
+            source = by_path[file.path]
+            hashes.append(await crew.call(readers(crew, source)[0], m.HashInput(source)))
+        for (a, a_hash), (b, b_hash) in itertools.combinations(zip(suspects, hashes, strict=True), 2):
+            if a_hash == b_hash:
+                raise files.twins_error(a, b)

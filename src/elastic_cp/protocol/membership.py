@@ -1,0 +1,176 @@
+"""The leader's view of which nodes are alive.
+
+Silence is measured on a clock that runs only while the leader itself does, so a paused or starved leader
+blames nobody. A wrong verdict costs time, never safety.
+"""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from elastic_cp.protocol.ports import Member
+from elastic_cp.protocol.records import Roster
+from elastic_cp.protocol.tasks import Signal
+
+TICK_S = 0.25
+SUSPECT_AFTER_S = 3.0
+PATIENCE_S = 4.0
+PATIENCE_PER_NODE_S = 1 / 128
+CONGESTED_SHARE = 0.1
+"""When more of the nodes than this are late together, the cause is more likely load than death."""
+CONGESTED_PATIENCE = 3.0
+FLAKY_LOSSES = 3
+FLAKY_WINDOW_S = 120.0
+SET_ASIDE_S = 30.0
+LONGEST_SET_ASIDE_S = 600.0
+
+
+@dataclass
+class Presence:
+    member: Member
+    heard_at: float
+    alive: bool | None
+    """None for a node from the roster that this leader has not heard from yet."""
+    unreachable: dict[str, float] = field(default_factory=dict)
+    """The addresses that the node cannot reach, and since when."""
+    losses: list[float] = field(default_factory=list)
+    aside_until: float = 0.0
+    aside_for_s: float = SET_ASIDE_S
+    retired: set[str] = field(default_factory=set)
+    """Earlier incarnations, whose late heartbeats mean nothing."""
+
+
+class Membership:
+    def __init__(self, now: float) -> None:
+        self.nodes: dict[str, Presence] = {}
+        self.roster = Roster()
+        self.changed = Signal()
+        self.generation = 0
+        """Rises whenever the nodes that are alive or usable change."""
+        self.clock = 0.0
+        self._ticked_at = now
+
+    @property
+    def interval_s(self) -> float:
+        return 0.5 if len(self.nodes) <= 256 else 1.0
+
+    @property
+    def patience_s(self) -> float:
+        return PATIENCE_S + PATIENCE_PER_NODE_S * len(self.nodes)
+
+    def adopt(self, roster: Roster) -> None:
+        """Takes in the ledger's roster: nodes to expect, to forget and to drain."""
+        if roster == self.roster:
+            return
+        for node in self.roster.members.keys() - roster.members.keys():
+            if node in self.nodes and not self.nodes[node].alive:
+                del self.nodes[node]
+        for node, member in roster.members.items():
+            self.nodes.setdefault(node, Presence(member, self.clock, alive=None))
+        self.roster = roster
+        self._change()
+
+    def hear(self, member: Member, unreachable: tuple[str, ...]) -> None:
+        presence = self.nodes.setdefault(member.id, Presence(member, self.clock, alive=None))
+        if presence.member.incarnation != member.incarnation:
+            if presence.alive and member.incarnation in presence.retired:
+                return
+            presence.retired.add(presence.member.incarnation)
+            self._lose(presence)
+            presence.member = member
+        presence.heard_at = self.clock
+        presence.unreachable = {peer: presence.unreachable.get(peer, self.clock) for peer in unreachable}
+        if not presence.alive:
+            presence.alive = True
+            self._change()
+
+    def gone(self, member: Member) -> None:
+        """The member's process is known to have ended."""
+        presence = self.nodes.get(member.id)
+        if presence is not None and presence.member == member:
+            self._lose(presence)
+
+    def tick(self, now: float) -> None:
+        self.clock += min(now - self._ticked_at, 2 * TICK_S)
+        self._ticked_at = now
+        late = self.silent_for(SUSPECT_AFTER_S)
+        congested = len(late) > max(2, CONGESTED_SHARE * len(self.nodes))
+        patience_s = self.patience_s * (CONGESTED_PATIENCE if congested else 1)
+        for presence in self.nodes.values():
+            if presence.alive is not False and self.clock - presence.heard_at > patience_s:
+                self._lose(presence)
+            if 0 < presence.aside_until <= self.clock:
+                presence.aside_until = 0.0
+                self._change()
+
+    def silent_for(self, seconds: float) -> list[Member]:
+        """Nodes that are late but not yet given up."""
+        since = self.clock - seconds
+        return [p.member for p in self.nodes.values() if p.alive is not False and p.heard_at < since]
+
+    def settled(self) -> bool:
+        """Whether every node of the roster has been heard from or given up."""
+        return all(presence.alive is not None for presence in self.nodes.values())
+
+    def hears_most(self) -> bool:
+        heard = sum(bool(presence.alive) for presence in self.nodes.values())
+        return not self.settled() or 2 * heard >= len(self.nodes)
+
+    def is_alive(self, member: Member) -> bool:
+        presence = self.nodes.get(member.id)
+        return presence is not None and bool(presence.alive) and presence.member == member
+
+    def is_aside(self, member: Member) -> bool:
+        return member.id in self.nodes and self.nodes[member.id].aside_until > 0
+
+    def alive(self) -> list[Member]:
+        return [self.nodes[node].member for node in sorted(self.nodes) if self.nodes[node].alive]
+
+    def usable(self) -> list[Member]:
+        """Nodes that may be given work and copies. Those set aside count only if too few others remain."""
+        allowed = [member for member in self.alive() if not self.roster.is_drained(member)]
+        trusted = [member for member in allowed if not self.is_aside(member)]
+        enough = len({member.machine for member in trusted}) >= 2 and any(member.works for member in trusted)
+        return trusted if enough else allowed
+
+    def cuts(self, lasting_s: float) -> list[tuple[Member, Member]]:
+        """Pairs of live nodes of which the first has been unable to reach the second for this long."""
+        complaints = [
+            (presence.member, address)
+            for presence in self.nodes.values()
+            if presence.alive
+            for address, since in presence.unreachable.items()
+            if self.clock - since >= lasting_s
+        ]
+        if not complaints:
+            return []
+        by_address = {member.address: member for member in self.alive()}
+        return [(member, by_address[address]) for member, address in complaints if address in by_address]
+
+    def set_aside_one_end(self, cuts: list[tuple[Member, Member]], spare: Member) -> None:
+        """Sets aside the nodes that take part in the most cuts, other than `spare`, until none is left."""
+        while cuts:
+            ends = Counter(end for pair in cuts for end in reversed(pair) if end != spare)
+            ((worst, _),) = ends.most_common(1)
+            self._set_aside(self.nodes[worst.id])
+            cuts = [pair for pair in cuts if worst not in pair]
+
+    def _set_aside(self, presence: Presence) -> None:
+        presence.aside_until = self.clock + presence.aside_for_s
+        presence.aside_for_s = min(2 * presence.aside_for_s, LONGEST_SET_ASIDE_S)
+        self._change()
+
+    def _lose(self, presence: Presence) -> None:
+        if presence.alive is False:
+            return
+        if presence.alive:
+            recent = [time for time in presence.losses if self.clock - time < FLAKY_WINDOW_S]
+            presence.losses = [*recent, self.clock]
+            if len(presence.losses) >= FLAKY_LOSSES:
+                self._set_aside(presence)
+        presence.alive = False
+        presence.unreachable = {}
+        self._change()
+
+    def _change(self) -> None:
+        self.generation += 1
+        self.changed.notify()

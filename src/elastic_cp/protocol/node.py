@@ -1,0 +1,184 @@
+"""One node: answers requests in whatever roles it has been given, and follows or leads the cluster."""
+
+import asyncio
+import functools
+import logging
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeAlias, TypeVar
+
+from elastic_cp.protocol import messages as m
+from elastic_cp.protocol import rendering
+from elastic_cp.protocol.book import Book
+from elastic_cp.protocol.election import Election
+from elastic_cp.protocol.leader import Leader
+from elastic_cp.protocol.loader import Loader
+from elastic_cp.protocol.numerics import GENERALIZED_CP, Numerics
+from elastic_cp.protocol.peers import Peers
+from elastic_cp.protocol.ports import Host, Member, Refused, Request, Unreachable
+from elastic_cp.protocol.reader import Reader
+from elastic_cp.protocol.records import Seat
+from elastic_cp.protocol.serving import Serving
+from elastic_cp.protocol.session import HeldBlock, Session
+from elastic_cp.protocol.store import Store
+from elastic_cp.protocol.tasks import every
+from elastic_cp.protocol.worker import Working
+
+T = TypeVar("T")
+Handler: TypeAlias = Callable[[Any], Coroutine[Any, Any, Any]]
+
+SWEEP_EVERY_S = 60.0
+"""Catches files that arrived after the sweep that should have taken them."""
+
+log = logging.getLogger(__name__)
+
+
+class Roles:
+    """A node's roles in one epoch of one job, and how each request to them is made safe to repeat."""
+
+    def __init__(self, session: Session, reader: Reader) -> None:
+        self.session = session
+        loader, serving, working = Loader(session, reader), Serving(session), Working(session)
+        self._repeatable: dict[type, Handler] = {
+            m.Confirm: self._confirm,
+            m.SurveyPiece: loader.survey_piece,
+            m.Deliver: loader.deliver,
+            m.Offers: loader.take_offers,
+            m.Stage: serving.stage,
+            m.Read: serving.read,
+            m.ReadPinned: serving.read_pinned,
+            m.Apply: serving.apply,
+        }
+        # Each runs once for each value of the named fields.
+        self._once: dict[type, tuple[Handler, tuple[str, ...]]] = {
+            m.Prepare: (loader.prepare, ()),
+            m.Shuffle: (loader.shuffle, ("bundle",)),
+            m.CountLabels: (loader.count_labels, ()),
+            m.SendOffers: (loader.send_offers, ()),
+            m.SaveDictionaries: (loader.save_dictionaries, ()),
+            m.Build: (loader.build, ()),
+            m.MeasureBaseline: (loader.measure_baseline, ()),
+            m.FetchBlocks: (working.fetch_blocks, ()),
+            m.SaveBlocks: (working.save_blocks, ("attempt",)),
+            m.Serve: (serving.serve, ()),
+            m.Work: (working.work, ("block",)),
+            m.SaveShards: (serving.save, ("step", "attempt")),
+            m.ScoreBlock: (working.score, ("step", "block")),
+        }
+
+    async def handle(self, request: Request[Any]) -> Any:
+        kind = type(request)
+        if kind is m.Stage:  # It never waits, and is the most frequent: spare it a task.
+            return await self._repeatable[kind](request)
+        if kind in self._repeatable:
+            return await self.session.scope.run(self._repeatable[kind](request))
+        handler, fields = self._once[kind]
+        name = (kind, *(getattr(request, field) for field in fields))
+        return await self.session.scope.once(name, lambda: handler(request))
+
+    async def _confirm(self, _: m.Confirm) -> None:
+        pass
+
+
+class Node:
+    def __init__(self, host: Host, numerics: Numerics = GENERALIZED_CP) -> None:
+        self._host = host
+        self._numerics = numerics
+        self._book = Book(host.ledger)
+        self._peers = Peers(host, self.handle)
+        self._store = Store(host, self._peers)
+        self._reader = Reader(host, self._store)
+        self._election = Election(host.me, self._book, self._peers, self._make_leader)
+        self._roles: dict[str, Roles] = {}
+        self._open_from: dict[str, int] = {}
+        self._handlers: dict[type, Handler] = {
+            m.Probe: self._probe,
+            m.Open: self._open,
+            m.Put: self._store.put,
+            m.Get: self._store.get,
+            m.Copy: self._store.copy,
+            m.ListFolders: self._store.list_folders,
+            m.ListInputs: self._reader.list_inputs,
+            m.Describe: self._reader.describe,
+            m.HashInput: self._reader.hash_input,
+            m.Render: functools.partial(rendering.render, host, self._store),
+        }
+
+    async def run(self) -> None:
+        try:
+            await every([self._election.run(), self._keep_sweeping()])
+        finally:
+            for roles in self._roles.values():
+                roles.session.scope.close()
+
+    async def handle(self, request: Request[T]) -> T:
+        reply: T = await self._handler_for(request)(request)
+        return reply
+
+    def _handler_for(self, request: Request[Any]) -> Handler:
+        if handler := self._handlers.get(type(request)):
+            return handler
+        if isinstance(request, Leader.REQUESTS):
+            if self._election.leader is None:
+                raise Refused("stale", f"{self._host.me.id} does not lead")
+            return self._election.leader.handle
+        epoch: m.Epoch = request.epoch  # type: ignore[attr-defined]
+        roles = self._roles.get(epoch.job)
+        if roles is None or roles.session.epoch != epoch or roles.session.scope.closed:
+            raise Refused("stale", f"{self._host.me.id} is not in epoch {epoch.number}")
+        return roles.handle
+
+    def _make_leader(self, seat: Seat) -> Leader:
+        return Leader(self._host, self._book, self._peers, self._numerics, seat.term)
+
+    async def _probe(self, _: m.Probe) -> Member:
+        self._election.look_again()
+        return self._host.me
+
+    async def _open(self, request: m.Open) -> m.Opened:
+        job, number = request.epoch.job, request.epoch.number
+        if request.incarnation != self._host.me.incarnation or number < self._open_from.get(job, 0):
+            raise Refused("stale", f"{self._host.me.id} cannot open epoch {number}")
+        self._open_from[job] = number
+        roles = self._roles.get(job)
+        if roles is None or roles.session.epoch != request.epoch:
+            blocks: dict[int, HeldBlock] = {}
+            if roles is not None:
+                roles.session.scope.close()
+                if roles.session.opened.layout_epoch == request.layout_epoch:
+                    blocks = dict(roles.session.blocks)
+            session = Session(request, self._host, self._peers, self._store, self._numerics, blocks)
+            roles = self._roles[job] = Roles(session, self._reader)
+        return m.Opened(tuple(roles.session.blocks), self._host.disk.free_bytes())
+
+    async def _keep_sweeping(self) -> None:
+        swept = None
+        while True:
+            if swept == self._election.catalog:
+                await self._election.catalog_changed.wait(SWEEP_EVERY_S)
+            catalog = self._election.catalog
+            try:
+                await self._sweep()
+                swept = catalog
+            except (Refused, Unreachable, TimeoutError, OSError) as error:
+                log.debug("could not sweep: %s", error)
+                swept = None
+                await asyncio.sleep(1)
+
+    async def _sweep(self) -> None:
+        """Lets go of the files and the memory that no job needs any longer."""
+        jobs = tuple(sorted({*self._roles, *await self._host.disk.list("")}))
+        if not jobs:
+            return
+        if self._election.seat is None:
+            raise Unreachable("there is no leader")
+        async with asyncio.timeout(10):
+            retentions = await self._peers.call(self._election.seat.leader.address, m.Sweep(jobs))
+        for job, retention in retentions.items():
+            self._open_from[job] = max(self._open_from.get(job, 0), retention.open_from)
+            roles = self._roles.get(job)
+            if roles is not None and roles.session.epoch.number < retention.open_from:
+                roles.session.scope.close()
+                if retention.idle:
+                    del self._roles[job]
+        for job, retention in retentions.items():
+            await self._store.sweep(job, retention)

@@ -1,0 +1,50 @@
+"""The format of the files that nodes store, and the names of their folders."""
+
+import struct
+from typing import TypeVar
+
+import pyarrow as pa
+import xxhash
+
+from elastic_cp.errors import ElasticError
+from elastic_cp.protocol import codec
+from elastic_cp.protocol.messages import Epoch
+
+T = TypeVar("T")
+
+FORMAT = 1
+MAGIC = b"ECPF"
+HEADER = struct.Struct("<4sIQ")
+"""The magic, the format number, and the size before compression."""
+LAST_STEP = 10**10 - 1
+
+
+def pack(value: object) -> bytes:
+    plain = codec.dumps(value)
+    return b"".join((HEADER.pack(MAGIC, FORMAT, len(plain)), pa.Codec("zstd", 1).compress(plain)))
+
+
+def unpack(data: bytes, kind: type[T]) -> T:
+    magic, number, size = HEADER.unpack_from(data)
+    if (magic, number) != (MAGIC, FORMAT):
+        raise ElasticError(f"a stored file has format {number}; this release reads format {FORMAT}")
+    plain = pa.Codec("zstd").decompress(memoryview(data)[HEADER.size :], size, asbytes=True)
+    value: T = codec.loads(plain, kind)
+    return value
+
+
+def checksum(data: bytes) -> int:
+    return xxhash.xxh3_64_intdigest(data)
+
+
+def folder_path(epoch: Epoch, step: int, kind: str) -> str:
+    """Paths sort by epoch and step, so that "older than a committed manifest" is a comparison of paths.
+
+    Files that may be committed at any time in their epoch take LAST_STEP.
+    """
+    return f"{epoch.job}/{epoch.number:06d}-{step:010d}-{kind}"
+
+
+def upload_path(job: str) -> str:
+    """Sorts above every path from `folder_path`."""
+    return f"{job}/upload"

@@ -1,0 +1,68 @@
+"""A node's access to input files: those under its data folders, and those that a client uploaded."""
+
+import contextlib
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.losses import loss_named
+from elastic_cp.protocol import messages as m
+from elastic_cp.protocol.ports import Host
+from elastic_cp.protocol.records import Source
+from elastic_cp.protocol.store import Store
+from elastic_cp.tensor import files, reading
+from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
+
+
+class Reader:
+    def __init__(self, host: Host, store: Store) -> None:
+        self._host = host
+        self._store = store
+
+    async def list_inputs(self, request: m.ListInputs) -> list[InputFile]:
+        return await self._host.threads.quick(
+            lambda: files.list_files(request.patterns, self._host.data_folders)
+        )
+
+    async def describe(self, request: m.Describe) -> list[Schema | None]:
+        def schema_of(source: Source) -> Schema | None:
+            with self._opened(source) as file:
+                return reading.read_schema(file, request.options)
+
+        for source in request.sources:
+            await self.check_upload(source)
+        return await self._host.threads.quick(lambda: [schema_of(source) for source in request.sources])
+
+    async def hash_input(self, request: m.HashInput) -> str:
+        def whole_hash() -> str:
+            with self._opened(request.source) as file:
+                return files.full_hash(file, None)
+
+        return await self._host.threads.compute(whole_hash)
+
+    async def check_upload(self, source: Source) -> None:
+        """The readers go to the disk directly, so a damaged upload has to be caught first."""
+        if source.upload:
+            await self._store.get(m.Get(source.upload.name, source.upload.stored.checksum))
+
+    def batches(
+        self, source: Source, piece: int, schema: Schema, options: InputOptions, loss: str
+    ) -> Iterator[Batch]:
+        """Blocks on the disk: call it from a thread."""
+        with self._opened(source) as file:
+            yield from reading.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
+
+    @contextlib.contextmanager
+    def _opened(self, source: Source) -> Iterator[InputFile]:
+        """The source as a file of this machine. Errors name it as the user knows it."""
+        if source.upload is None:
+            files.check_allowed(source.file.path, self._host.data_folders)
+            mtime_ns = (source.machines or {}).get(self._host.me.machine, source.file.mtime_ns)
+            yield replace(source.file, mtime_ns=mtime_ns)
+            return
+        path = self._host.disk.path(source.upload.name)
+        try:
+            yield files.list_files([path], None)[0]
+        except InputError as error:
+            raise InputError(str(error).replace(path, source.file.path)) from None

@@ -1,0 +1,256 @@
+"""What the ledger holds: one record a job, each job's list of inputs, the leader's seat and the roster."""
+
+from typing import Literal
+
+import msgspec
+
+from elastic_cp.model.exchange import Baseline, Score
+from elastic_cp.model.problem import Problem, Settings
+from elastic_cp.protocol.ports import Member
+from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.source import InputFile, InputOptions, Schema
+
+State = Literal["queued", "loading", "running", "stalled", "converged", "stopped", "failed", "cancelled"]
+ACTIVE: tuple[State, ...] = ("loading", "running", "stalled")
+SUCCEEDED: tuple[State, ...] = ("converged", "stopped")
+
+
+class Stored(msgspec.Struct, frozen=True, array_like=True):
+    """A file that never changes, and the ids of the nodes known to have made it durable."""
+
+    checksum: int
+    size: int
+    holders: tuple[str, ...]
+
+
+class Folder(msgspec.Struct, frozen=True):
+    """Files that are kept or deleted together. File i is `<path>/<i>` on its holders' disks."""
+
+    path: str
+    files: tuple[Stored, ...]
+
+    def name(self, index: int) -> str:
+        return f"{self.path}/{index}"
+
+
+class Upload(msgspec.Struct, frozen=True):
+    """An input file that the client sent, because the nodes cannot see it."""
+
+    file: InputFile
+    """As the client sees it."""
+    name: str
+    stored: Stored
+
+
+class WarmStart(msgspec.Struct, frozen=True):
+    modes: tuple[str, ...]
+    """The names of all modes of the earlier result."""
+    rows: Folder
+    """One file: `EarlierRows` by mode name."""
+
+
+class Spec(msgspec.Struct, frozen=True, kw_only=True):
+    """What the user asked for."""
+
+    inputs: tuple[str, ...]
+    """Absolute files, folders or globs."""
+    options: InputOptions
+    settings: Settings
+    grid: tuple[int, ...] | None = None
+    partition: Literal["hash", "ranges"] = "hash"
+    owners: int | None = None
+    time_limit_s: float | None = None
+    notes: dict[str, str] = {}
+    """The client's own, such as where a warm start came from."""
+
+
+class Source(msgspec.Struct, frozen=True):
+    """One input file and where it can be read."""
+
+    file: InputFile
+    machines: dict[str, int] | None = None
+    """The machines that have it, with its modification time on each. None: all see the same file."""
+    upload: Upload | None = None
+
+
+class Inputs(msgspec.Struct, frozen=True):
+    """The list of files, fixed when the job is accepted. Too large for the job's record, and never changed."""
+
+    sources: tuple[Source, ...]
+    schema: Schema
+
+
+class Layout(msgspec.Struct, frozen=True, kw_only=True):
+    """What loading decided and found."""
+
+    epoch: int
+    """In which it was loaded. Blocks and versions mean something only under this layout."""
+    schema: Schema
+    """With each `auto` label type resolved."""
+    grid: Grid
+    sharding: Sharding
+    problem: Problem
+    baseline: Baseline
+    repeats: int
+    dropped: int
+    layer_sizes: tuple[tuple[int, ...], ...]
+    """By mode, then layer."""
+    dictionaries: Folder
+    blocks: Folder | None = None
+    """Absent until the copies are made, and always where the nodes share one host."""
+
+    def fit(self, loss: float) -> float:
+        """The share of deviance explained. A tensor that the null model fits exactly has none to explain."""
+        deviance = self.baseline.null - self.baseline.saturated
+        return (self.baseline.null - loss) / deviance if deviance > 1e-12 * abs(self.baseline.null) else 0.0
+
+
+class Norms(msgspec.Struct, frozen=True):
+    """The sums and the sums of squares of a factor's columns."""
+
+    sums: tuple[float, ...]
+    squares: tuple[float, ...]
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+    """A saved version. It is scored before it is committed."""
+
+    version: int
+    epoch: int
+    step: int
+    shards: Folder
+    sequences: tuple[int, ...]
+    """Each block's last applied exchange."""
+    score: Score
+    norms: tuple[Norms, ...]
+    """By mode."""
+    controller: bytes
+    bytes_exchanged: int
+
+    @property
+    def exchanges(self) -> float:
+        """The mean per worker."""
+        return sum(self.sequences) / len(self.sequences)
+
+
+class Version(msgspec.Struct, frozen=True, array_like=True):
+    """A line of the job's history, which outlives the version's files."""
+
+    version: int
+    loss: float
+    fit: float
+    seconds: float
+    """Of fitting, loading left out."""
+    exchanges: float
+    bytes_exchanged: int
+
+
+class Event(msgspec.Struct, frozen=True, array_like=True):
+    time: float
+    kind: Literal["note", "failure"]
+    text: str
+
+
+class Hold(msgspec.Struct, frozen=True):
+    """Keeps a version's files while it is exported."""
+
+    version: int
+    until: float
+
+
+class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """Everything about a job that must be consistent. Every write swaps on the record's revision."""
+
+    id: str
+    submitted_at: float
+    spec: Spec | None
+    """None once the job is deleted. The record stays, so that a returning node learns of the deletion."""
+    state: State = "queued"
+    reason: str | None = None
+    bad_input: bool = False
+    """Whether a failure was the input's fault."""
+    uploading: bool = False
+    uploads: tuple[Upload, ...] = ()
+    warm_start: WarmStart | None = None
+    run: int = 0
+    """Restarts by the user. Each lists the inputs anew."""
+    epoch: int = 0
+    coordinator: str | None = None
+    term: int = 0
+    """The leader's term in which the epoch was raised."""
+    setbacks: int = 0
+    layout: Layout | None = None
+    manifests: tuple[Manifest, ...] = ()
+    """The versions whose files are kept, oldest first."""
+    history: tuple[Version, ...] = ()
+    holds: dict[str, Hold] = {}
+    events: tuple[Event, ...] = ()
+    seconds: dict[str, float] = {}
+    """By phase: those of LOAD_PHASES, then `train`, `save` (the final version) and `recover`."""
+    one_host: bool = False
+    """Whether all copies are on one host."""
+    serial: int = 0
+    """Counts the writes."""
+    writes: tuple[str, ...] = ()
+    """Tokens of the latest writes, by which a writer that got no answer learns whether its swap landed."""
+
+    @property
+    def deleted(self) -> bool:
+        return self.spec is None
+
+    @property
+    def ended(self) -> bool:
+        return self.state != "queued" and self.state not in ACTIVE
+
+    @property
+    def version(self) -> int | None:
+        return self.history[-1].version if self.history else None
+
+    @property
+    def latest(self) -> Manifest | None:
+        return self.manifests[-1] if self.manifests else None
+
+    @property
+    def fit_seconds(self) -> float:
+        return sum(seconds for phase, seconds in self.seconds.items() if phase not in LOAD_PHASES)
+
+    def folders(self) -> list[Folder]:
+        """The files that the record keeps, uploaded inputs aside."""
+        found = [manifest.shards for manifest in self.manifests]
+        if self.layout:
+            found.append(self.layout.dictionaries)
+        if self.layout and self.layout.blocks:
+            found.append(self.layout.blocks)
+        if self.warm_start and self.state not in SUCCEEDED:
+            found.append(self.warm_start.rows)
+        return found
+
+    def given_up(self, state: State, reason: str | None, *, bad_input: bool = False) -> "JobRecord":
+        """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
+        layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
+        return msgspec.structs.replace(self, state=state, reason=reason, bad_input=bad_input, layout=layout)
+
+    def with_event(self, event: Event) -> "JobRecord":
+        return msgspec.structs.replace(self, events=(*self.events[-MOST_EVENTS + 1 :], event))
+
+
+LOAD_PHASES = ("list", "survey", "shuffle", "labels", "build")
+MOST_EVENTS = 200
+
+
+class Seat(msgspec.Struct, frozen=True):
+    """Who leads. The leader rewrites it to show that it is alive; safety never depends on it."""
+
+    leader: Member
+    term: int
+
+
+class Roster(msgspec.Struct, frozen=True):
+    """Every node that has joined and has not been forgotten, as last seen."""
+
+    members: dict[str, Member] = {}
+    drained: tuple[str, ...] = ()
+    """Node ids and machine names that are to get no work and no copies."""
+
+    def is_drained(self, member: Member) -> bool:
+        return member.id in self.drained or member.machine in self.drained

@@ -1,0 +1,142 @@
+"""A node's stored files: keeping them, copying them to other machines, fetching and deleting them."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from elastic_cp.protocol import packing
+from elastic_cp.protocol.messages import Copy, Get, Keeper, ListFolders, Located, Put, Retention
+from elastic_cp.protocol.peers import Peers
+from elastic_cp.protocol.ports import Host, Refused, Unreachable
+from elastic_cp.protocol.records import Stored
+from elastic_cp.protocol.tasks import Scope, Signal
+
+T = TypeVar("T")
+
+SAVED_AT_COPIES = 2
+MOST_WAITING_BYTES = 1 << 30
+"""Spare copies that a slow disk may fall behind by."""
+FETCH_TIMEOUT_S = 120.0
+
+
+async def replicate(
+    put: Callable[[Keeper], Awaitable[None]], keepers: Sequence[Keeper], copies: int, scope: Scope
+) -> tuple[str, ...]:
+    """Starts `copies` copies, and returns the holders once two are durable. The rest follow within `scope`.
+
+    Keepers must be on different machines. One that fails is replaced by the next.
+    """
+    waiting = iter(keepers)
+    holders: list[str] = []
+    failures: list[str] = []
+    changed = Signal()
+    busy = copies
+
+    async def make_copy() -> None:
+        nonlocal busy
+        try:
+            for keeper in waiting:
+                try:
+                    await put(keeper)
+                except (Refused, Unreachable) as error:
+                    failures.append(f"{keeper.id}: {error}")
+                else:
+                    holders.append(keeper.id)
+                    return
+        finally:
+            busy -= 1
+            changed.notify()
+
+    for _ in range(copies):
+        scope.spawn(make_copy())
+    await changed.until(lambda: len(holders) >= SAVED_AT_COPIES or not busy)
+    if len(holders) < SAVED_AT_COPIES:
+        raise Refused("disk", "; ".join(failures) or "fewer than two machines can keep files")
+    return tuple(holders)
+
+
+class Store:
+    def __init__(self, host: Host, peers: Peers) -> None:
+        self._host = host
+        self._peers = peers
+        self._waiting_bytes = 0
+
+    async def save(
+        self, name: str, value: object, keepers: Sequence[Keeper], copies: int, scope: Scope
+    ) -> Stored:
+        """Writes a value here and to other machines. Returns once it is durable on two."""
+        data = await self._host.threads.compute(lambda: packing.pack(value))
+        checksum = await self._checksum(data)
+
+        async def put(keeper: Keeper) -> None:
+            await self._peers.call(keeper.address, Put(keeper.incarnation, name, checksum, data))
+
+        holders = await replicate(put, [Keeper.of(self._host.me), *keepers], copies, scope)
+        return Stored(checksum, len(data), holders)
+
+    async def load(self, file: Located, kind: type[T]) -> T:
+        data = await self._fetch(file)
+        return await self._host.threads.quick(lambda: packing.unpack(data, kind))
+
+    async def put(self, request: Put) -> None:
+        if request.incarnation != self._host.me.incarnation:
+            raise Refused("stale", "the node has restarted")
+        if await self._checksum(request.data) != request.checksum:
+            raise Refused("disk", f"{request.name} was damaged on its way")
+        await self._write(request.name, request.data)
+
+    async def get(self, request: Get) -> bytes:
+        try:
+            data = await self._host.disk.read(request.name)
+            if data is not None and await self._checksum(data) == request.checksum:
+                return data
+            if data is not None:
+                # Once it is gone, the next repair sees that a copy is missing.
+                await self._host.disk.delete(request.name)
+        except OSError as error:
+            raise Refused("missing", f"{self._host.me.id} cannot read {request.name}: {error}") from None
+        raise Refused("missing", f"{self._host.me.id} has no sound copy of {request.name}")
+
+    async def copy(self, request: Copy) -> None:
+        await self._write(request.file.name, await self._fetch(request.file))
+
+    async def list_folders(self, request: ListFolders) -> dict[str, list[str]]:
+        return {path: await self._host.disk.list(path) for path in request.paths}
+
+    async def sweep(self, job: str, retention: Retention) -> None:
+        if retention.deleted:
+            await self._host.disk.delete(job)
+            return
+        for name in await self._host.disk.list(job):
+            if (path := f"{job}/{name}") < retention.before and path not in retention.keep:
+                await self._host.disk.delete(path)
+
+    async def _fetch(self, file: Located) -> bytes:
+        failures = []
+        for address in sorted(file.addresses, key=lambda address: address != self._host.me.address):
+            try:
+                async with asyncio.timeout(FETCH_TIMEOUT_S):
+                    data = await self._peers.call(address, Get(file.name, file.checksum))
+            except (Refused, Unreachable, TimeoutError) as error:
+                failures.append(str(error) or f"{address} did not answer")
+                continue
+            if await self._checksum(data) == file.checksum:
+                return data
+            failures.append(f"the copy from {address} was damaged on its way")
+        raise Refused("missing", f"no copy of {file.name} could be read ({'; '.join(failures)})")
+
+    async def _write(self, name: str, data: bytes) -> None:
+        if self._waiting_bytes > MOST_WAITING_BYTES:
+            raise Refused("disk", "the disk is too far behind")
+        self._waiting_bytes += len(data)
+        try:
+            await self._host.disk.write(name, data)
+        except OSError as error:
+            raise Refused("disk", error.strerror or str(error)) from None
+        finally:
+            self._waiting_bytes -= len(data)
+
+    async def _checksum(self, data: bytes) -> int:
+        if len(data) < 1 << 20:  # Quicker than the trip to a thread.
+            return packing.checksum(data)
+        return await self._host.threads.quick(lambda: packing.checksum(data))

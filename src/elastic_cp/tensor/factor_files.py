@@ -1,0 +1,61 @@
+"""Factor rows with their labels, as a result folder holds them and as a warm start reads them."""
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.labels import Labels
+
+GROUP_ROWS = 1 << 17
+TILE_ROWS = 1 << 10
+"""Rows that are turned into columns at once, so that they stay in the cache."""
+
+
+class EarlierRows(msgspec.Struct, frozen=True):
+    """One mode of an earlier result."""
+
+    labels: Labels
+    rows: np.ndarray
+
+    def fill(self, rows: Array, labels: Labels) -> None:
+        """Copies the earlier row of each label that has one."""
+        positions = labels.positions_in(self.labels)
+        rows[positions >= 0] = self.rows[positions[positions >= 0]]
+
+
+def render(labels: Labels, label_type: str, rows: Array, scales: Array, order: tuple[int, ...]) -> bytes:
+    """A Parquet file whose column `c<i>` is component `order[i]` of the rows, times its scale."""
+    names = [f"c{i}" for i in range(len(order))]
+    schema = pa.schema(
+        [pa.field("label", pa.type_for_alias(label_type), nullable=False)]
+        + [pa.field(name, pa.float32(), nullable=False) for name in names]
+    )
+    sink = pa.BufferOutputStream()
+    with pq.ParquetWriter(sink, schema, compression="zstd", use_dictionary=False, write_statistics=False) as out:
+        for start in range(0, len(rows), GROUP_ROWS):
+            stop = min(start + GROUP_ROWS, len(rows))
+            columns = _scaled_columns(rows[start:stop], scales)
+            arrays = [_as_type(labels.slice(start, stop).to_arrow(), schema.field("label").type)]
+            for component in order:
+                buffer = pa.py_buffer(columns[component])
+                arrays.append(pa.Array.from_buffers(pa.float32(), stop - start, [None, buffer]))
+            out.write_batch(pa.RecordBatch.from_arrays(arrays, schema=schema))
+    return bytes(sink.getvalue())
+
+
+def _scaled_columns(rows: Array, scales: Array) -> Array:
+    columns = np.empty(rows.shape[::-1], np.float32)
+    for start in range(0, len(rows), TILE_ROWS):
+        columns[:, start : start + TILE_ROWS] = (rows[start : start + TILE_ROWS] * scales).T
+    return columns
+
+
+def _as_type(labels: pa.Array, wanted: pa.DataType) -> pa.Array:
+    """Labels travel as int64 or text, whatever the input's type was."""
+    if labels.type == pa.int64() and wanted == pa.uint64():
+        return labels.view(wanted)
+    if labels.type == pa.int64() and wanted == pa.date32():
+        labels = labels.cast(pa.int32())
+    return labels.cast(wanted)
