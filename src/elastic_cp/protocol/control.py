@@ -11,6 +11,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.model.block import Array
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol import packing, placement
 from elastic_cp.protocol.book import Book
@@ -62,8 +63,8 @@ class Control:
         for file in uploads:
             if file.size > LARGEST_UPLOAD_BYTES:
                 raise InputError(
-                    f"{file.path}: the nodes cannot see this file, and at {file.size:,} bytes it is over the 1 GiB "
-                    "that can be sent to them; split it, or put it in one of the cluster's data folders"
+                    f"{file.path}: the nodes cannot see this file, and its {file.size:,} bytes are over the "
+                    "1 GiB that can be sent to them; split it, or put it in one of the cluster's data folders"
                 )
         submitted_at = self.wall_clock()
         job = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(submitted_at))}-{secrets.token_hex(3)}"
@@ -98,14 +99,16 @@ class Control:
         return await self.update(job, change)
 
     async def restart(self, job: str) -> JobRecord:
-        """Starts a job again from its input, giving up its saved versions. Their numbers are not used again."""
+        """Starts a job again from its input. Its versions are given up, and their numbers not reused."""
 
         def change(record: JobRecord) -> JobRecord:
             if record.state in SUCCEEDED or record.uploading:
                 why = "its files never arrived" if record.uploading else "it has a result"
                 raise InputError(f"job {job} is not restarted, since {why}; submit a new job")
             fresh = replace(record, state="queued", reason=None, bad_input=False, setbacks=0, seconds={})
-            fresh = replace(fresh, run=record.run + 1, epoch=record.epoch + 1, layout=None, manifests=(), holds={})
+            fresh = replace(
+                fresh, run=record.run + 1, epoch=record.epoch + 1, layout=None, manifests=(), holds={}
+            )
             return self._noted(fresh, "restarted from the input")
 
         return await self.update(job, change)
@@ -115,7 +118,12 @@ class Control:
 
         def change(record: JobRecord) -> JobRecord:
             return JobRecord(
-                id=job, submitted_at=record.submitted_at, spec=None, state="cancelled", run=record.run, epoch=record.epoch
+                id=job,
+                submitted_at=record.submitted_at,
+                spec=None,
+                state="cancelled",
+                run=record.run,
+                epoch=record.epoch,
             )
 
         await self.book.erase_inputs(await self.update(job, change))
@@ -134,7 +142,9 @@ class Control:
             return listed
         roster = await self.book.roster()
         members = list(roster.members.values())
-        answers = await every(ask(self.network, member.address, m.Probe(), ASK_TIMEOUT_S) for member in members)
+        answers = await every(
+            ask(self.network, member.address, m.Probe(), ASK_TIMEOUT_S) for member in members
+        )
         return [
             m.NodeStatus(member, answer == member, drained=roster.is_drained(member))
             for member, answer in zip(members, answers, strict=True)
@@ -162,7 +172,9 @@ class Control:
                 return False
 
         one_a_machine = [nodes[0] for nodes in placement.by_machine(await self.alive())]
-        return any(await every(map(finds, one_a_machine[:1]))) or any(await every(map(finds, one_a_machine[1:])))
+        return any(await every(map(finds, one_a_machine[:1]))) or any(
+            await every(map(finds, one_a_machine[1:]))
+        )
 
     async def drain(self, name: str, *, undo: bool = False) -> None:
         """Moves work and copies off a node or a machine, or lets it have them again."""
@@ -199,7 +211,7 @@ class Control:
             raise ElasticError("no node of the cluster is running")
         keepers, rota = placement.keepers(members), itertools.cycle(placement.spread(members))
 
-        async def send(name: str, data: bytes) -> Stored:
+        async def send(name: str, data: Array) -> Stored:
             checksum, member, scope = packing.checksum(data), next(rota), Scope()
 
             async def put(keeper: m.Keeper) -> None:
@@ -210,7 +222,9 @@ class Control:
                     raise Refused("disk", "no answer") from None
 
             try:
-                holders = await replicate(put, list(map(m.Keeper.of, [member, *keepers[member.id]])), 2, scope)
+                holders = await replicate(
+                    put, list(map(m.Keeper.of, [member, *keepers[member.id]])), 2, scope
+                )
             except Refused as refusal:
                 raise ElasticError(f"the cluster could not keep a file on two machines ({refusal})") from None
             finally:
@@ -223,13 +237,15 @@ class Control:
             data = Path(file.path).read_bytes()
             if (len(data), Path(file.path).stat().st_mtime_ns) != (file.size, file.mtime_ns):
                 raise InputError(f"{file.path}: the file changed while it was being sent")
-            uploads.append(Upload(file, name, await send(name, data)))
+            uploads.append(Upload(file, name, await send(name, packing.as_array(data))))
         warm = None
         if warm_start:
             path = f"{job}/warm"
             stored = await send(f"{path}/0", packing.pack(dict(warm_start[1])))
             warm = WarmStart(tuple(warm_start[0]), Folder(path, (stored,)))
-        await self.update(job, lambda old: replace(old, uploading=False, uploads=tuple(uploads), warm_start=warm))
+        await self.update(
+            job, lambda old: replace(old, uploading=False, uploads=tuple(uploads), warm_start=warm)
+        )
 
     async def _ask_leader(self, request: Request[T]) -> T | None:
         seat, _ = await self.book.seat()

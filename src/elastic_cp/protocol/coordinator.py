@@ -140,10 +140,14 @@ class Coordinator:
         cluster, pen = self._cluster, self._pen
 
         def change(record: JobRecord) -> JobRecord:
-            record = replace(record, epoch=record.epoch + 1, coordinator=cluster.host.me.id, term=cluster.term)
+            record = replace(
+                record, epoch=record.epoch + 1, coordinator=cluster.host.me.id, term=cluster.term
+            )
             if reason is None or reason == record.reason or record.state == "queued":
                 return record
-            return pen.noted(replace(record, state="stalled", reason=reason), f"stalled: {reason}", failure=True)
+            return pen.noted(
+                replace(record, state="stalled", reason=reason), f"stalled: {reason}", failure=True
+            )
 
         await pen.write(change)
         if reason is not None:
@@ -276,7 +280,9 @@ class Coordinator:
                 await self._fail(f"internal error: {refusal}", bad_input=False)
         elif refusal.code == "disk":
             self._waiting = True
-            await self._pen.set_state("stalled", reason := f"files cannot be saved on two machines ({refusal})")
+            await self._pen.set_state(
+                "stalled", reason := f"files cannot be saved on two machines ({refusal})"
+            )
             await self._cluster.members.changed.wait(RETRY_STALL_S)
             return reason
         return str(refusal)
@@ -284,7 +290,9 @@ class Coordinator:
     async def _set_back(self) -> None:
         def change(record: JobRecord) -> JobRecord:
             record = replace(record, setbacks=record.setbacks + 1)
-            return self._pen.noted(record, "the fit diverged; going back to the latest version with a smaller step")
+            return self._pen.noted(
+                record, "the fit diverged; going back to the latest version with a smaller step"
+            )
 
         if self._pen.record.setbacks >= MOST_SETBACKS:
             await self._fail("the fit keeps diverging, even with the smallest step", bad_input=False)
@@ -293,7 +301,9 @@ class Coordinator:
 
     async def _fail(self, reason: str, *, bad_input: bool) -> None:
         def change(record: JobRecord) -> JobRecord:
-            return self._pen.noted(record.given_up("failed", reason, bad_input=bad_input), f"failed: {reason}")
+            return self._pen.noted(
+                record.given_up("failed", reason, bad_input=bad_input), f"failed: {reason}"
+            )
 
         await self._pen.write(change)
 

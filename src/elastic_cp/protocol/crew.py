@@ -100,7 +100,9 @@ class Pen:
             await self.write(change)
 
     def noted(self, record: JobRecord, text: str, *, failure: bool = False) -> JobRecord:
-        return record.with_event(Event(self._cluster.host.wall_clock(), "failure" if failure else "note", text))
+        return record.with_event(
+            Event(self._cluster.host.wall_clock(), "failure" if failure else "note", text)
+        )
 
     def _pending(self) -> dict[str, float]:
         return {**self._unbooked, self.phase: self._unbooked.get(self.phase, 0.0) + now() - self._booked_at}
@@ -152,7 +154,9 @@ class Crew:
         if record.uploads:
             paths.append(packing.upload_path(record.id))
         members = self.cluster.members
-        self.inventory = await Inventory.take(self.cluster.peers, members.alive(), paths, 2 * members.patience_s)
+        self.inventory = await Inventory.take(
+            self.cluster.peers, members.alive(), paths, 2 * members.patience_s
+        )
 
     def go_on(self, state: State) -> None:
         """Ends a stall. The coordinator's watch writes it to the ledger."""
@@ -162,7 +166,9 @@ class Crew:
     async def call(self, member: Member, request: Request[T]) -> T:
         return await self.cluster.peers.insist(member.address, request)
 
-    async def each(self, members: Iterable[Member], request: Callable[[Member], Request[T]]) -> dict[Member, T]:
+    async def each(
+        self, members: Iterable[Member], request: Callable[[Member], Request[T]]
+    ) -> dict[Member, T]:
         distinct = list(dict.fromkeys(members))
         replies = await every(self.call(member, request(member)) for member in distinct)
         return dict(zip(distinct, replies, strict=True))
@@ -178,7 +184,9 @@ class Crew:
     def owners_of(self, blocks: Iterable[int]) -> dict[int, str]:
         """The address of every shard that the blocks touch."""
         assert self.sharding is not None
-        return {shard: self.owners[shard].address for block in blocks for shard in self.sharding.shards_of(block)}
+        return {
+            shard: self.owners[shard].address for block in blocks for shard in self.sharding.shards_of(block)
+        }
 
     def folder(self, path: str, replies: Iterable[Mapping[int, Stored]]) -> Folder:
         """A folder from the files that the crew's nodes have just saved. It is entered in the inventory."""

@@ -35,8 +35,8 @@ class ExportStalled(ElasticError):
 
 @dataclass(frozen=True)
 class Destination:
-    write: Callable[[str, bytes], Awaitable[None]]
-    """Takes a file that a node sent, by its path within the result, such as `factors/rider/part-00007.parquet`."""
+    write: Callable[[str, memoryview], Awaitable[None]]
+    """Takes a file that a node sent, by its path within the result."""
     prepare: Callable[[list[str]], None] = lambda folders: None
     """Is told the result's folders before any file is made."""
     staging: str | None = None
@@ -64,7 +64,7 @@ def mode_folder(name: str) -> str:
 async def export(
     control: Control, job: str, version: int | None, destination: Destination, stall_timeout_s: float = 60.0
 ) -> Exported:
-    """Exports the given version, or the latest. On an error the destination holds a part, to be thrown away."""
+    """Exports the given version, or the latest. After an error, throw away what the destination has."""
     key = secrets.token_hex(6)
 
     async def hold() -> JobRecord:
@@ -101,7 +101,9 @@ async def export(
         if needs_hold:
             with contextlib.suppress(InputError, LedgerUnavailable):
                 await control.update(job, release)
-    return Exported(record, layout, manifest, weights, record.state == "converged" and manifest is record.latest)
+    return Exported(
+        record, layout, manifest, weights, record.state == "converged" and manifest is record.latest
+    )
 
 
 def _manifest(record: JobRecord, version: int | None) -> Manifest:
@@ -141,7 +143,9 @@ class _Rendering:
         self._control, self._job = control, job
         self._layout, self._manifest, self._destination = layout, manifest, destination
         self._scales, self._order = scales, order
-        self._folders = {mode: mode_folder(name) for mode, name in enumerate(names) if name not in destination.omit}
+        self._folders = {
+            mode: mode_folder(name) for mode, name in enumerate(names) if name not in destination.omit
+        }
         self._alive: list[Member] = []
         self._alive_changed = Signal()
 
@@ -183,7 +187,7 @@ class _Rendering:
                     if files is None:
                         continue
                     for path, data in files.items():
-                        await self._destination.write(path, data)
+                        await self._destination.write(path, data.data)
                 left.discard(shard)
                 self._destination.progress(total - len(left), total)
                 return
@@ -191,16 +195,21 @@ class _Rendering:
         # The largest first, so that they are spread evenly.
         await every(map(render, sorted(left, key=lambda shard: -self._manifest.shards.files[shard].size)))
 
-    async def _ask(self, holder: Member, inventory: Inventory, shard: int) -> dict[str, bytes] | None:
+    async def _ask(self, holder: Member, inventory: Inventory, shard: int) -> dict[str, Array] | None:
         layout = self._layout
         modes = {
             mode: m.Column(
-                f"{self._folders[mode]}/part-{shard:06d}.parquet", layout.schema.modes[mode].label_type, self._scales[mode]
+                f"{self._folders[mode]}/part-{shard:06d}.parquet",
+                layout.schema.modes[mode].label_type,
+                self._scales[mode],
             )
             for mode in layout.sharding.modes_of(shard)
             if mode in self._folders
         }
-        rows, dictionary = inventory.locate(self._manifest.shards, shard), inventory.locate(layout.dictionaries, shard)
+        rows, dictionary = (
+            inventory.locate(self._manifest.shards, shard),
+            inventory.locate(layout.dictionaries, shard),
+        )
         request = m.Render(rows, dictionary, modes, self._order, self._destination.staging)
         try:
             return await self._control.network.call(holder.address, request)

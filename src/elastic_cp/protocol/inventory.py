@@ -54,7 +54,11 @@ class Inventory:
 
 
 async def repair(
-    caller: Caller, folders: Sequence[Folder], alive: Sequence[Member], usable: Sequence[Member], timeout_s: float
+    caller: Caller,
+    folders: Sequence[Folder],
+    alive: Sequence[Member],
+    usable: Sequence[Member],
+    timeout_s: float,
 ) -> tuple[dict[str, Folder], bool]:
     """Brings every file to its number of copies on usable machines.
 
@@ -74,7 +78,9 @@ async def repair(
             machines = {member.machine for member in kept}
             if len(machines) >= copies or not found:
                 break
-            if target.machine not in machines and await _copy(caller, target, inventory.locate(folder, index)):
+            if target.machine not in machines and await _copy(
+                caller, target, inventory.locate(folder, index)
+            ):
                 kept.append(target)
                 found.append(target)
         if len({member.machine for member in kept}) >= copies:
@@ -100,7 +106,9 @@ def with_holders(record: JobRecord, mended: dict[str, Folder]) -> JobRecord:
 
     layout, warm = record.layout, record.warm_start
     if layout:
-        layout = replace(layout, dictionaries=fresh(layout.dictionaries), blocks=layout.blocks and fresh(layout.blocks))
+        layout = replace(
+            layout, dictionaries=fresh(layout.dictionaries), blocks=layout.blocks and fresh(layout.blocks)
+        )
     return replace(
         record,
         layout=layout,

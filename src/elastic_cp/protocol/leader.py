@@ -65,7 +65,9 @@ class Leader:
     async def run(self) -> None:
         try:
             self._members.adopt(await self._cluster.book.roster())
-            await every([self._watch(), self._keep_roster(), self._rescan(), self._schedule(), self._repair()])
+            await every(
+                [self._watch(), self._keep_roster(), self._rescan(), self._schedule(), self._repair()]
+            )
         finally:
             self._scope.close()
 
@@ -112,7 +114,9 @@ class Leader:
             released = drained and repaired and not held
             if node == self._cluster.host.me.id:
                 held.add("coordinator")
-            listed.append(m.NodeStatus(presence.member, bool(presence.alive), tuple(sorted(held)), drained, released))
+            listed.append(
+                m.NodeStatus(presence.member, bool(presence.alive), tuple(sorted(held)), drained, released)
+            )
         return listed
 
     def _learn(self, record: JobRecord) -> None:
@@ -179,7 +183,9 @@ class Leader:
     async def _schedule(self) -> None:
         """Every job that is not over has a coordinator. One job works at a time; a stalled one yields."""
         while True:
-            waiting = [record for record in self._records.values() if not record.ended and not record.uploading]
+            waiting = [
+                record for record in self._records.values() if not record.ended and not record.uploading
+            ]
             waiting.sort(key=lambda record: (record.submitted_at, record.id))
             for record in waiting:
                 if record.id not in self._coordinators:
@@ -202,7 +208,7 @@ class Leader:
             self._jobs_changed.notify()
 
     async def _repair(self) -> None:
-        """Replaces lost copies of every job's files, when nodes have come or gone and when a job has ended."""
+        """Replaces every job's lost copies, when nodes have come or gone and when the job has ended."""
         members = self._members
         repaired: dict[str, tuple[int, bool]] = {}
         while True:
@@ -226,5 +232,7 @@ class Leader:
         mended, complete = await inventory.repair(
             self._cluster.peers, record.folders(), members.alive(), members.usable(), members.patience_s
         )
-        self._learn(await self._cluster.book.update_job(record.id, lambda old: inventory.with_holders(old, mended)))
+        self._learn(
+            await self._cluster.book.update_job(record.id, lambda old: inventory.with_holders(old, mended))
+        )
         return complete

@@ -94,7 +94,9 @@ class Loader:
             chunks = await self._session.threads.compute(split_next)
             if chunks is None:
                 break
-            parcels = [m.Parcel(block, chunk) for block, chunk in chunks.items() if block in plan.destinations]
+            parcels = [
+                m.Parcel(block, chunk) for block, chunk in chunks.items() if block in plan.destinations
+            ]
             await self._send((request.bundle, serial), parcels, relayed=True)
         return m.Shuffled(rows, dropped)
 
@@ -217,6 +219,9 @@ def _layers(
         stops = itertools.accumulate(map(len, pieces))
         margins.append(np.concatenate(pieces))
         spans.append(
-            [Span(shard, stop - len(piece), stop) for shard, piece, stop in zip(shards, pieces, stops, strict=True)]
+            [
+                Span(shard, stop - len(piece), stop)
+                for shard, piece, stop in zip(shards, pieces, stops, strict=True)
+            ]
         )
     return margins, spans

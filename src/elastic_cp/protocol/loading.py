@@ -38,11 +38,13 @@ async def load(crew: Crew, inputs: Inputs) -> None:
     dropped = await _shuffle(crew, inputs, grid, range(grid.blocks))
 
     pen.enter("labels")
-    sharding = await _plan_shards(crew, grid)
+    sharding = await _plan_shards(crew, grid, sum(source.file.rows for source in inputs.sources))
     blocks, shards = by_node(crew.blocks), by_node(crew.owners)
     await crew.each(blocks, lambda node: m.SendOffers(crew.epoch, sharding, crew.owners_of(blocks[node])))
     path = packing.folder_path(crew.epoch, packing.LAST_STEP, "dictionaries")
-    replies = await crew.each(shards, lambda node: m.SaveDictionaries(crew.epoch, sharding, tuple(shards[node]), path))
+    replies = await crew.each(
+        shards, lambda node: m.SaveDictionaries(crew.epoch, sharding, tuple(shards[node]), path)
+    )
     saved = {shard: each for reply in replies.values() for shard, each in reply.items()}
     dictionaries = crew.folder(path, [{shard: each.stored for shard, each in saved.items()}])
     layer_sizes = _layer_sizes(sharding, saved)
@@ -99,10 +101,14 @@ def shortage(crew: Crew, sizes: Sequence[int], rows: int, grid: Grid) -> str | N
     free = {node.host: opened.free_bytes for node, opened in crew.opened.items()}
     for host, blocks in Counter(node.host for node in crew.blocks).items():
         if (wanted := blocks * needs.memory_bytes_per_block) > memory[host]:
-            return f"it needs about {wanted / 1e9:.1f} GB of memory on {host}, which has {memory[host] / 1e9:.1f} GB"
+            return (
+                f"it needs {wanted / 1e9:.1f} GB of memory on {host}, which has {memory[host] / 1e9:.1f} GB"
+            )
         wanted = needs.disk_bytes * placement.copy_count(crew.members) * blocks // grid.blocks
         if crew.pen.record.layout is None and wanted > max(free.values()):
-            return f"it needs about {wanted / 1e9:.1f} GB of disk on {host}, which has {free[host] / 1e9:.1f} GB"
+            return (
+                f"it needs about {wanted / 1e9:.1f} GB of disk on {host}, which has {free[host] / 1e9:.1f} GB"
+            )
     return None
 
 
@@ -114,24 +120,33 @@ async def _choose_grid(crew: Crew, inputs: Inputs) -> Grid:
         calls = []
         for turn, (source, piece) in enumerate(chosen):
             able = readers(crew, source)
-            request = m.SurveyPiece(crew.epoch, source, piece, inputs.schema, spec.options, spec.settings.loss)
+            request = m.SurveyPiece(
+                crew.epoch, source, piece, inputs.schema, spec.options, spec.settings.loss
+            )
             calls.append((able[turn % len(able)], request))
         return [found for found in await every(crew.call(*call) for call in calls) if found]
 
     count = min(SURVEYED_PIECES, len(pieces), max(4, len(crew.workers)))
     # Pieces may be empty, so a sample that finds nothing proves nothing.
-    surveys = await survey_all([pieces[i * len(pieces) // count] for i in range(count)]) or await survey_all(pieces)
+    surveys = await survey_all([pieces[i * len(pieces) // count] for i in range(count)]) or await survey_all(
+        pieces
+    )
     if not surveys:
         raise _no_entries(inputs)
     merged = merge_surveys(surveys)
     blocks = placement.block_count(len(crew.workers), rows)
     grid = choose_grid(merged, rows, inputs.schema, blocks, spec.settings.rank, spec.grid, spec.partition)
     crew.blocks = placement.place_blocks(grid.blocks, crew.workers, {}, {})
-    if reason := shortage(crew, estimate_sizes(merged, rows), rows, grid):
+    # Only the labels that were seen are certain. The check is repeated once all are counted.
+    _check_room(crew, estimate_sizes(merged, merged.rows), rows, grid)
+    return grid
+
+
+def _check_room(crew: Crew, sizes: Sequence[int], rows: int, grid: Grid) -> None:
+    if reason := shortage(crew, sizes, rows, grid):
         if len(crew.members) < len(crew.cluster.members.nodes):
             raise Stall(f"the job is too large for the nodes that can be used: {reason}")
         raise InputError(f"the job is too large for the cluster: {reason}")
-    return grid
 
 
 async def _shuffle(crew: Crew, inputs: Inputs, grid: Grid, blocks: Sequence[int]) -> int:
@@ -140,7 +155,9 @@ async def _shuffle(crew: Crew, inputs: Inputs, grid: Grid, blocks: Sequence[int]
     queues: dict[Sequence[Member] | None, deque[tuple[Source, int]]] = defaultdict(deque)
     for source in inputs.sources:
         able = readers(crew, source)
-        queues[None if able is crew.workers else tuple(able)].extend((source, i) for i in range(source.file.pieces))
+        queues[None if able is crew.workers else tuple(able)].extend(
+            (source, i) for i in range(source.file.pieces)
+        )
     queues_of: dict[Member, list[deque[tuple[Source, int]]]] = defaultdict(list)
     for key, queue in sorted(queues.items(), key=lambda item: item[0] is None):
         for node in key or crew.workers:
@@ -160,7 +177,9 @@ async def _shuffle(crew: Crew, inputs: Inputs, grid: Grid, blocks: Sequence[int]
         nonlocal read, dropped
         for queue in queues_of[node]:
             while queue:
-                shuffled = await crew.call(node, m.Shuffle(crew.epoch, next(bundles), _take(queue, bundle_rows)))
+                shuffled = await crew.call(
+                    node, m.Shuffle(crew.epoch, next(bundles), _take(queue, bundle_rows))
+                )
                 read, dropped = read + shuffled.rows, dropped + shuffled.dropped
                 crew.pen.done = min(1.0, read / total_rows)
 
@@ -168,23 +187,32 @@ async def _shuffle(crew: Crew, inputs: Inputs, grid: Grid, blocks: Sequence[int]
     return dropped
 
 
-async def _plan_shards(crew: Crew, grid: Grid) -> Sharding:
+async def _plan_shards(crew: Crew, grid: Grid, entries: int) -> Sharding:
     counts = await crew.each(crew.blocks, lambda _: m.CountLabels(crew.epoch))
     layer_rows = tuple(map(max, zip(*counts.values(), strict=True)))
+    _check_room(
+        crew, [rows * parts for rows, parts in zip(layer_rows, grid.counts, strict=True)], entries, grid
+    )
     rank = crew.spec.settings.rank
-    shared_bytes = 4 * rank * sum(rows for rows, parts in zip(layer_rows, grid.counts, strict=True) if parts == 1)
+    shared_bytes = (
+        4 * rank * sum(rows for rows, parts in zip(layer_rows, grid.counts, strict=True) if parts == 1)
+    )
     owners = crew.spec.owners or placement.owner_count(crew.workers, grid.blocks, shared_bytes)
     sharding = plan_shards(grid, layer_rows, rank, owners)
     crew.place_shards(sharding)
     return sharding
 
 
-async def _build(crew: Crew, sharding: Sharding, dictionaries: Folder, blocks: Sequence[int]) -> list[m.BuiltBlock]:
+async def _build(
+    crew: Crew, sharding: Sharding, dictionaries: Folder, blocks: Sequence[int]
+) -> list[m.BuiltBlock]:
     located = [crew.inventory.locate(dictionaries, shard) for shard in range(sharding.count)]
     placed = by_node(crew.blocks, blocks)
 
     def request(node: Member) -> m.Build:
-        return m.Build(crew.epoch, sharding, {shard: located[shard] for shard in crew.owners_of(placed[node])})
+        return m.Build(
+            crew.epoch, sharding, {shard: located[shard] for shard in crew.owners_of(placed[node])}
+        )
 
     return list(itertools.chain(*(await crew.each(placed, request)).values()))
 
@@ -206,7 +234,9 @@ def _take(queue: deque[tuple[Source, int]], rows: float) -> tuple[tuple[Source, 
 
 
 def _no_entries(inputs: Inputs) -> InputError:
-    return InputError(f"{some([source.file.path for source in inputs.sources])}: there are no nonzero entries")
+    return InputError(
+        f"{some([source.file.path for source in inputs.sources])}: there are no nonzero entries"
+    )
 
 
 def _layer_sizes(sharding: Sharding, saved: dict[int, m.SavedDictionary]) -> tuple[tuple[int, ...], ...]:
@@ -230,7 +260,9 @@ def _add_totals(terms: list[Totals]) -> Totals:
 def _resolve_label_types(schema: Schema, saved: dict[int, m.SavedDictionary]) -> Schema:
     text = {mode for each in saved.values() for mode, integers in each.integers.items() if not integers}
     modes = (
-        replace(mode, label_type="string" if index in text else "int64") if mode.label_type == "auto" else mode
+        replace(mode, label_type="string" if index in text else "int64")
+        if mode.label_type == "auto"
+        else mode
         for index, mode in enumerate(schema.modes)
     )
     return replace(schema, modes=tuple(modes))

@@ -134,10 +134,10 @@ class Put(Request[None], frozen=True):
     incarnation: str
     name: str
     checksum: int
-    data: bytes
+    data: np.ndarray
 
 
-class Get(Request[bytes], frozen=True):
+class Get(Request[np.ndarray], frozen=True):
     name: str
     checksum: int
 
@@ -175,7 +175,7 @@ class Column(msgspec.Struct, frozen=True):
     """By component, in the center's order."""
 
 
-class Render(Request[dict[str, bytes]], frozen=True):
+class Render(Request[dict[str, np.ndarray]], frozen=True):
     """Asks for a shard's Parquet files by path. Those that the node wrote under `staging` are left out."""
 
     rows: Located

@@ -1,4 +1,4 @@
-"""The mathematics that the protocol drives. A simulator can put a model that counts exchanges in its place."""
+"""The mathematics that the protocol drives. A simulator can put a model that counts in its place."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass

@@ -3,10 +3,12 @@
 import struct
 from typing import TypeVar
 
+import numpy as np
 import pyarrow as pa
 import xxhash
 
 from elastic_cp.errors import ElasticError
+from elastic_cp.model.block import Array
 from elastic_cp.protocol import codec
 from elastic_cp.protocol.messages import Epoch
 
@@ -19,22 +21,28 @@ HEADER = struct.Struct("<4sIQ")
 LAST_STEP = 10**10 - 1
 
 
-def pack(value: object) -> bytes:
+def pack(value: object) -> Array:
     plain = codec.dumps(value)
-    return b"".join((HEADER.pack(MAGIC, FORMAT, len(plain)), pa.Codec("zstd", 1).compress(plain)))
+    parts = HEADER.pack(MAGIC, FORMAT, len(plain)), pa.Codec("zstd", 1).compress(plain)
+    return np.concatenate([as_array(part) for part in parts])
 
 
-def unpack(data: bytes, kind: type[T]) -> T:
-    magic, number, size = HEADER.unpack_from(data)
+def unpack(data: Array, kind: type[T]) -> T:
+    magic, number, size = HEADER.unpack_from(data.data)
     if (magic, number) != (MAGIC, FORMAT):
         raise ElasticError(f"a stored file has format {number}; this release reads format {FORMAT}")
-    plain = pa.Codec("zstd").decompress(memoryview(data)[HEADER.size :], size, asbytes=True)
+    plain = pa.Codec("zstd").decompress(data.data[HEADER.size :], size, asbytes=True)
     value: T = codec.loads(plain, kind)
     return value
 
 
-def checksum(data: bytes) -> int:
-    return xxhash.xxh3_64_intdigest(data)
+def as_array(data: bytes) -> Array:
+    """Bulk data travels as arrays, which the transport does not copy."""
+    return np.frombuffer(data, np.uint8)
+
+
+def checksum(data: Array) -> int:
+    return xxhash.xxh3_64_intdigest(data.data)
 
 
 def folder_path(epoch: Epoch, step: int, kind: str) -> str:

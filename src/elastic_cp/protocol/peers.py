@@ -60,7 +60,7 @@ class Peers:
         return reply
 
     async def insist(self, address: str, request: Request[T]) -> T:
-        """Repeats until there is an answer or a refusal. The coordinator decides when to give up on a peer."""
+        """Repeats until there is an answer or a refusal. Giving up on a peer is the coordinator's call."""
         delay_s = FIRST_RETRY_S
         key = object()
         try:

@@ -94,7 +94,9 @@ def place_blocks(
     for level in itertools.count(1):
         for block in range(count):
             place(block, in_memory.get(block, ()), level)
-        waiting = sorted(set(range(count)) - placed.keys(), key=lambda block: (bool(in_memory.get(block)), block))
+        waiting = sorted(
+            set(range(count)) - placed.keys(), key=lambda block: (bool(in_memory.get(block)), block)
+        )
         for block in waiting:
             place(block, on_disk.get(block, ()), level)
         free = [node for node in order if load[node] < level]

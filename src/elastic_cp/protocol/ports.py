@@ -82,7 +82,7 @@ class Ledger(Protocol):
 class Disk(Protocol):
     """A node's files, named by relative paths such as `job/group/file`. Failures are OSError."""
 
-    async def write(self, name: str, data: bytes) -> None:
+    async def write(self, name: str, data: bytes | memoryview) -> None:
         """On return the file is whole and durable. After a crash it is whole or absent."""
 
     async def read(self, name: str) -> bytes | None: ...

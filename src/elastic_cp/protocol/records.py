@@ -74,7 +74,7 @@ class Source(msgspec.Struct, frozen=True):
 
 
 class Inputs(msgspec.Struct, frozen=True):
-    """The list of files, fixed when the job is accepted. Too large for the job's record, and never changed."""
+    """The list of files, fixed when the job is accepted. It is too large for the job's record."""
 
     sources: tuple[Source, ...]
     schema: Schema

@@ -5,8 +5,10 @@ import secrets
 from pathlib import Path
 
 from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
 from elastic_cp.protocol.messages import Render
 from elastic_cp.protocol.owner import Shard
+from elastic_cp.protocol.packing import as_array
 from elastic_cp.protocol.ports import Host
 from elastic_cp.protocol.store import Store
 from elastic_cp.tensor import factor_files, files
@@ -16,11 +18,11 @@ UNFINISHED = "unfinished"
 RESULT = "result"
 
 
-async def render(host: Host, store: Store, request: Render) -> dict[str, bytes]:
+async def render(host: Host, store: Store, request: Render) -> dict[str, Array]:
     shard = await store.load(request.rows, Shard)
     dictionary = await store.load(request.dictionary, Dictionary)
 
-    def make_files() -> dict[str, bytes]:
+    def make_files() -> dict[str, Array]:
         unwritten = {}
         for mode, column in request.modes.items():
             labels, rows = dictionary.labels[mode], shard.rows[mode]
@@ -28,13 +30,13 @@ async def render(host: Host, store: Store, request: Render) -> dict[str, bytes]:
                 continue
             data = factor_files.render(labels, column.label_type, rows, column.scales, request.order)
             if not _write_shared(host, request.staging, column.path, data):
-                unwritten[column.path] = data
+                unwritten[column.path] = as_array(data)
         return unwritten
 
     return await host.threads.compute(make_files)
 
 
-def write_staged(staging: Path, path: str, data: bytes) -> None:
+def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:
     """Makes `<staging>/result/<path>` whole and durable, or leaves it alone.
 
     It creates no folder, so a writer that wakes from a pause cannot add to a result that has been moved into

@@ -65,7 +65,14 @@ async def serve(crew: Crew, layout: Layout) -> None:
         needs_warm = not all(map(layout.sharding.is_private, orders)) or not layout.problem.is_private(
             layout.problem.slice_mode
         )
-        return m.Serve(crew.epoch, layout.problem, layout.schema, layout.sharding, orders, warm_rows if needs_warm else None)
+        return m.Serve(
+            crew.epoch,
+            layout.problem,
+            layout.schema,
+            layout.sharding,
+            orders,
+            warm_rows if needs_warm else None,
+        )
 
     await crew.each(shards, request)
 

@@ -90,7 +90,9 @@ class Serving:
         merged = dict(rows)
         for mode, center in rows.items():
             if proposals := [part[mode] for part in parts if mode in part]:
-                merged[mode] = self._session.numerics.merge(self._state().problem, rule, mode, center, proposals)
+                merged[mode] = self._session.numerics.merge(
+                    self._state().problem, rule, mode, center, proposals
+                )
         return merged
 
     def _first_rows(

@@ -65,11 +65,19 @@ class Steps:
         """Starts the workers and seals steps. After the last it goes on delivering, until it is cancelled."""
         plan, problem, epoch = self._controller.plan, self._layout.problem, self._crew.epoch
         work = [
-            self._crew.call(node, m.Work(epoch, problem, block, self.sequences[block], self._owners[block], plan))
+            self._crew.call(
+                node, m.Work(epoch, problem, block, self.sequences[block], self._owners[block], plan)
+            )
             for block, node in enumerate(self._crew.blocks)
         ]
         try:
-            await every([self._keep_sealing(wants_pin, pinned), *map(self._deliver, self._nodes, self._outboxes), *work])
+            await every(
+                [
+                    self._keep_sealing(wants_pin, pinned),
+                    *map(self._deliver, self._nodes, self._outboxes),
+                    *work,
+                ]
+            )
         finally:
             self.closed = True
             for signal in self._sealed:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
+from elastic_cp.model.block import Array
 from elastic_cp.protocol import packing
 from elastic_cp.protocol.messages import Copy, Get, Keeper, ListFolders, Located, Put, Retention
 from elastic_cp.protocol.peers import Peers
@@ -85,12 +86,11 @@ class Store:
             raise Refused("disk", f"{request.name} was damaged on its way")
         await self._write(request.name, request.data)
 
-    async def get(self, request: Get) -> bytes:
+    async def get(self, request: Get) -> Array:
         try:
-            data = await self._host.disk.read(request.name)
-            if data is not None and await self._checksum(data) == request.checksum:
-                return data
-            if data is not None:
+            if (found := await self._host.disk.read(request.name)) is not None:
+                if await self._checksum(data := packing.as_array(found)) == request.checksum:
+                    return data
                 # Once it is gone, the next repair sees that a copy is missing.
                 await self._host.disk.delete(request.name)
         except OSError as error:
@@ -111,7 +111,7 @@ class Store:
             if (path := f"{job}/{name}") < retention.before and path not in retention.keep:
                 await self._host.disk.delete(path)
 
-    async def _fetch(self, file: Located) -> bytes:
+    async def _fetch(self, file: Located) -> Array:
         failures = []
         for address in sorted(file.addresses, key=lambda address: address != self._host.me.address):
             try:
@@ -125,18 +125,18 @@ class Store:
             failures.append(f"the copy from {address} was damaged on its way")
         raise Refused("missing", f"no copy of {file.name} could be read ({'; '.join(failures)})")
 
-    async def _write(self, name: str, data: bytes) -> None:
+    async def _write(self, name: str, data: Array) -> None:
         if self._waiting_bytes > MOST_WAITING_BYTES:
             raise Refused("disk", "the disk is too far behind")
         self._waiting_bytes += len(data)
         try:
-            await self._host.disk.write(name, data)
+            await self._host.disk.write(name, data.data)
         except OSError as error:
             raise Refused("disk", error.strerror or str(error)) from None
         finally:
             self._waiting_bytes -= len(data)
 
-    async def _checksum(self, data: bytes) -> int:
+    async def _checksum(self, data: Array) -> int:
         if len(data) < 1 << 20:  # Quicker than the trip to a thread.
             return packing.checksum(data)
         return await self._host.threads.quick(lambda: packing.checksum(data))

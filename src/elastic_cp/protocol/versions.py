@@ -61,7 +61,10 @@ class Versions:
         """Why saves seem to have stopped, if they do."""
         problem, hosts = self._layout.problem, len({node.host for node in self._crew.members})
         size_bytes = 4 * problem.settings.rank * sum(problem.shape) / hosts
-        if self._pin and now() - self._pinned_at > SLOWEST_SAVE_BASE_S + size_bytes / SLOWEST_SAVE_BYTES_PER_S:
+        if (
+            self._pin
+            and now() - self._pinned_at > SLOWEST_SAVE_BASE_S + size_bytes / SLOWEST_SAVE_BYTES_PER_S
+        ):
             return "saving a version is taking too long: a disk or a link is very slow"
         return None
 
@@ -158,9 +161,13 @@ class Versions:
     def _commit(self, record: JobRecord, manifest: Manifest, pin: Pin) -> JobRecord:
         crew, loss = self._crew, manifest.score.loss
         fit = self._layout.fit(loss)
-        line = Version(manifest.version, loss, fit, record.fit_seconds, manifest.exchanges, manifest.bytes_exchanged)
+        line = Version(
+            manifest.version, loss, fit, record.fit_seconds, manifest.exchanges, manifest.bytes_exchanged
+        )
         final = FINAL_STATES.get(pin.verdict)
-        holds = {key: hold for key, hold in record.holds.items() if hold.until > crew.cluster.host.wall_clock()}
+        holds = {
+            key: hold for key, hold in record.holds.items() if hold.until > crew.cluster.host.wall_clock()
+        }
         newest = manifest.version - (1 if final else KEPT_VERSIONS)
         held = {hold.version for hold in holds.values()}
         kept = [old for old in record.manifests if old.version > newest or old.version in held]

@@ -44,9 +44,13 @@ class Working:
         replica = await self._replica(request.problem, block)
 
         async def read(sequence: int) -> list[Array]:
-            return await self._gather(held, owners, lambda shard: m.Read(session.epoch, shard, block, sequence))
+            return await self._gather(
+                held, owners, lambda shard: m.Read(session.epoch, shard, block, sequence)
+            )
 
-        async def exchange(plan: Plan, factors: list[Array], sequence: int) -> tuple[Plan | None, list[Array]]:
+        async def exchange(
+            plan: Plan, factors: list[Array], sequence: int
+        ) -> tuple[Plan | None, list[Array]]:
             proposals, report = await session.threads.compute(
                 lambda: replica.train(plan, factors, lambda: session.scope.closed)
             )

@@ -33,11 +33,13 @@ def render(labels: Labels, label_type: str, rows: Array, scales: Array, order: t
         + [pa.field(name, pa.float32(), nullable=False) for name in names]
     )
     sink = pa.BufferOutputStream()
-    with pq.ParquetWriter(sink, schema, compression="zstd", use_dictionary=False, write_statistics=False) as out:
+    with pq.ParquetWriter(
+        sink, schema, compression="zstd", use_dictionary=False, write_statistics=False
+    ) as out:
         for start in range(0, len(rows), GROUP_ROWS):
             stop = min(start + GROUP_ROWS, len(rows))
             columns = _scaled_columns(rows[start:stop], scales)
-            arrays = [_as_type(labels.slice(start, stop).to_arrow(), schema.field("label").type)]
+            arrays = [labels.slice(start, stop).to_arrow().cast(schema.field("label").type)]
             for component in order:
                 buffer = pa.py_buffer(columns[component])
                 arrays.append(pa.Array.from_buffers(pa.float32(), stop - start, [None, buffer]))
@@ -50,12 +52,3 @@ def _scaled_columns(rows: Array, scales: Array) -> Array:
     for start in range(0, len(rows), TILE_ROWS):
         columns[:, start : start + TILE_ROWS] = (rows[start : start + TILE_ROWS] * scales).T
     return columns
-
-
-def _as_type(labels: pa.Array, wanted: pa.DataType) -> pa.Array:
-    """Labels travel as int64 or text, whatever the input's type was."""
-    if labels.type == pa.int64() and wanted == pa.uint64():
-        return labels.view(wanted)
-    if labels.type == pa.int64() and wanted == pa.date32():
-        labels = labels.cast(pa.int32())
-    return labels.cast(wanted)

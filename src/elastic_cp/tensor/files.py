@@ -50,7 +50,7 @@ def suspected_twins(files: Iterable[InputFile]) -> list[list[InputFile]]:
 
 def full_hash(file: InputFile, allowed: Sequence[str] | None) -> str:
     """Of the whole content, decompressed, so that `a.csv` and `a.csv.gz` agree."""
-    _check_allowed(file.path, allowed)
+    check_allowed(file.path, allowed)
     digest = xxhash.xxh3_128()
     with unchanged(file), open_bytes(file.path) as stream:
         while block := stream.read(BLOCK_BYTES):
@@ -106,7 +106,7 @@ def _expand(pattern: str, allowed: Sequence[str] | None) -> Iterator[str]:
     while not literal and glob.escape(root) != root:
         root = os.path.dirname(root)
     if os.path.lexists(root):
-        _check_allowed(root, allowed)
+        check_allowed(root, allowed)
     for found in [pattern] if literal else glob.iglob(pattern, recursive=True):
         for path in _walk(found.rstrip(os.sep) or os.sep, allowed, ()):
             if matches(pattern, path):
@@ -120,7 +120,7 @@ def _walk(path: str, allowed: Sequence[str] | None, above: tuple[str, ...]) -> I
     real = os.path.realpath(path)
     if real in above:
         return
-    _check_allowed(path, allowed)
+    check_allowed(path, allowed)
     with _readable(path):
         names = os.listdir(path)
     for name in names:
@@ -141,7 +141,7 @@ def _leads_to(pattern: list[str], parts: list[str]) -> bool:
     )
 
 
-def _check_allowed(path: str, allowed: Sequence[str] | None) -> None:
+def check_allowed(path: str, allowed: Sequence[str] | None) -> None:
     if allowed is None:
         return
     real = os.path.realpath(path)
@@ -151,7 +151,7 @@ def _check_allowed(path: str, allowed: Sequence[str] | None) -> None:
 
 
 def _describe(path: str, allowed: Sequence[str] | None) -> InputFile:
-    _check_allowed(path, allowed)
+    check_allowed(path, allowed)
     with _readable(path):
         status = os.stat(path)
         if not os.path.isfile(path):
