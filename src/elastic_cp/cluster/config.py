@@ -17,6 +17,8 @@ from elastic_cp.protocol.ports import Ledger, Network
 FORMAT = 1
 LOCAL_FILE_NAME = "cluster.json"
 DEFAULT_LEDGER_PORT = 7380
+LEDGER_PORTS = 3
+"""A ledger host uses consecutive ports: for etcd's clients, for etcd's peers, and for founding the ledger."""
 DEFAULT_NODE_PORT = 7400
 KEY_BYTES = 32
 

@@ -1,0 +1,162 @@
+"""Keeps this machine's etcd member running, and replaces it when its data is lost or cannot be used.
+
+with a log      have the others commit a read, if they can, then resume
+no log          take part in the founding, or else have the others remove this member and add a new one
+fails at once   after three times, if the others are serving, set the data aside and go on with no log
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import shutil
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from elastic_cp.cluster import files, founding, sockets
+from elastic_cp.cluster.backoff import STEADY_S, Backoff
+from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.etcd_process import EtcdProcess, Seat
+from elastic_cp.cluster.server import serve
+from elastic_cp.cluster.transport import TcpNetwork
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.ports import LedgerUnavailable, Request
+
+FAILURES_BEFORE_REPLACING = 3
+OTHERS_S = 6.0
+RETRY_S = 0.25
+
+log = logging.getLogger(__name__)
+
+
+def seats_of(config: ClusterConfig) -> list[Seat]:
+    hosts = config.file.ledger_hosts
+    return [Seat(f"ledger-{number}", *sockets.split_address(host)) for number, host in enumerate(hosts)]
+
+
+class EtcdMember:
+    def __init__(self, config: ClusterConfig, etcd: EtcdProcess) -> None:
+        assert config.caller_tls is not None
+        self._config = config
+        self._etcd = etcd
+        self._seats = seats_of(config)
+        self._other_seats = [seat for seat in self._seats if seat != etcd.seat]
+        addresses = [seat.client_address for seat in self._other_seats]
+        self._others = EtcdLedger(addresses, config.caller_tls) if addresses else None
+        self._network = TcpNetwork(config.key, config.caller_tls)
+        self._standing = founding.load(etcd.folder)
+        self._last_complaint = ""
+        try:
+            etcd.check_ports()
+            self._listener = sockets.listen(etcd.listen, etcd.seat.founding_port)
+        except OSError as error:
+            raise InputError(f"this machine cannot serve the ledger: {error}") from error
+
+    async def run(self) -> None:
+        try:
+            async with serve(self._listener, self._answer, self._config.key, self._config.server_tls):
+                await self._supervise()
+        finally:
+            await self._network.close()
+            if self._others is not None:
+                await self._others.close()
+
+    async def _answer(self, request: Request[Any]) -> founding.Standing:
+        return self._standing
+
+    async def _supervise(self) -> None:
+        backoff = Backoff()
+        failures = 0
+        while True:
+            try:
+                self._etcd.check_ports()
+                if failures >= FAILURES_BEFORE_REPLACING and await self._others_serve():
+                    self._set_data_aside()
+                    failures = 0
+                members, token = await self._prepare()
+                started = time.monotonic()
+                status = await self._etcd.run(members, token)
+                log.warning("etcd ended with status %d", status)
+                gave_up_at_once = status >= 0 and time.monotonic() - started < STEADY_S
+                failures = failures + 1 if gave_up_at_once else 0
+            except OSError as error:
+                log.error("etcd cannot start: %s", error)
+            await asyncio.sleep(backoff.after_end_s())
+
+    async def _prepare(self) -> tuple[Sequence[Seat], str | None]:
+        """Waits until etcd may start. Returns its fellow members, and the token if it is a founder."""
+        if founding.has_log(self._etcd.folder):
+            # The log may be an old copy that lacks entries which this member acknowledged. Once the others
+            # have committed something alone, a majority has those entries, and no vote can lose them.
+            await self._others_serve()
+            return self._seats, None
+        addresses = [sockets.join_address(seat.host, seat.founding_port) for seat in self._other_seats]
+        while True:
+            others = await founding.ask(self._network, addresses)
+            marks = founding.my_founding(self._standing, others, is_first=self._etcd.seat == self._seats[0])
+            if marks:
+                log.info("founding the ledger")
+                self._commit_to(marks)
+                return self._seats, hashlib.sha256("".join(marks).encode()).hexdigest()
+            if any(other and not other.is_blank for other in others) and await self._others_serve():
+                with contextlib.suppress(LedgerUnavailable):
+                    return await self._replace_member(), None
+            self._complain_of(others)
+            await asyncio.sleep(RETRY_S)
+
+    async def _others_serve(self) -> bool:
+        """Whether the other members commit without this one."""
+        if self._others is None:
+            return False
+        try:
+            await asyncio.wait_for(self._others.read("probe"), OTHERS_S)
+        except (LedgerUnavailable, TimeoutError):
+            return False
+        return True
+
+    async def _replace_member(self) -> list[Seat]:
+        """A new identity has cast no votes and acknowledged nothing, so it has nothing to forget."""
+        assert self._others is not None
+        gateway, my_urls = self._others.gateway, [self._etcd.seat.peer_url]
+        log.warning("this machine has no ledger data; joining the ledger as a new member")
+        self._commit_to(())
+        listing, _ = await gateway.post("cluster/member/list", {})
+        for member in listing["members"]:
+            if member["peerURLs"] == my_urls:
+                await gateway.post("cluster/member/remove", {"ID": member["ID"]})
+        listing, _ = await gateway.post("cluster/member/add", {"peerURLs": my_urls})
+        urls = {url for member in listing["members"] for url in member["peerURLs"]}
+        return [seat for seat in self._seats if seat.peer_url in urls]
+
+    def _commit_to(self, marks: tuple[str, ...]) -> None:
+        standing = msgspec.structs.replace(self._standing, founding=marks, is_blank=False)
+        founding.store(self._etcd.folder, standing)
+        self._standing = standing
+
+    def _set_data_aside(self) -> None:
+        folder = self._etcd.folder
+        aside = folder.with_name(f"{folder.name}.old")
+        log.warning("etcd keeps failing, so it is replaced; its last log is kept in %s", aside)
+        if founding.has_log(folder):
+            shutil.rmtree(aside, ignore_errors=True)
+            folder.rename(aside)
+        else:
+            shutil.rmtree(folder, ignore_errors=True)
+        files.sync_folder(folder.parent)
+        self._standing = founding.load(folder)
+
+    def _complain_of(self, others: Sequence[founding.Standing | None]) -> None:
+        silent = [seat.host for seat, other in zip(self._other_seats, others, strict=True) if other is None]
+        if any(other and not other.is_blank for other in others):
+            complaint = "waiting for a majority of the ledger's members, to join them"
+        else:
+            complaint = "waiting for all the ledger hosts, to found the ledger"
+        if silent:
+            complaint += f"; no answer from {', '.join(silent)}"
+        if complaint != self._last_complaint:
+            log.warning("%s", complaint)
+            self._last_complaint = complaint

@@ -1,0 +1,113 @@
+"""Runs one etcd process, with the settings that the ledger needs."""
+
+import asyncio
+import contextlib
+import ctypes
+import os
+import signal
+import sys
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from elastic_cp.cluster import sockets
+from elastic_cp.cluster.config import Keys
+
+STOP_S = 3.0
+_PR_SET_PDEATHSIG = 1
+
+
+@dataclass(frozen=True)
+class Seat:
+    """One ledger host's place in the ledger."""
+
+    name: str
+    host: str
+    port: int
+
+    @property
+    def client_address(self) -> str:
+        return sockets.join_address(self.host, self.port)
+
+    @property
+    def peer_url(self) -> str:
+        return f"https://{sockets.join_address(self.host, self.port + 1)}"
+
+    @property
+    def founding_port(self) -> int:
+        return self.port + 2
+
+
+@dataclass(frozen=True)
+class EtcdProcess:
+    program: str
+    seat: Seat
+    listen: str
+    folder: Path
+    keys: Keys
+
+    def check_ports(self) -> None:
+        """Raises OSError if one is taken, which must not be mistaken for damaged data."""
+        for port in (self.seat.port, self.seat.port + 1):
+            sockets.listen(self.listen, port).close()
+
+    async def run(self, members: Sequence[Seat], founding_token: str | None = None) -> int:
+        """Returns the exit status. etcd ignores both arguments once its folder has a log."""
+        # etcd refuses to start if the environment repeats a flag.
+        environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        # A host may call from another address than its certificate names. The setting was renamed in 3.6,
+        # and only in the environment is an unknown name harmless.
+        environment["ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION"] = "true"
+        environment["ETCD_PEER_SKIP_CLIENT_SAN_VERIFICATION"] = "true"
+        process = await asyncio.create_subprocess_exec(
+            self.program,
+            *(f"--{name}={value}" for name, value in self._flags(members, founding_token).items()),
+            stdin=asyncio.subprocess.DEVNULL,
+            env=environment,
+            preexec_fn=_end_with_parent if sys.platform == "linux" else None,
+        )
+        try:
+            return await process.wait()
+        except asyncio.CancelledError:
+            with contextlib.suppress(ProcessLookupError, TimeoutError):
+                process.terminate()  # Lets a leader hand over.
+                await asyncio.wait_for(process.wait(), STOP_S)
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
+            raise
+
+    def _flags(self, members: Sequence[Seat], founding_token: str | None) -> dict[str, object]:
+        tls = {
+            "cert-file": self.keys.certificate,
+            "key-file": self.keys.private_key,
+            "trusted-ca-file": self.keys.authority,
+            "client-cert-auth": "true",
+        }
+        return {
+            "name": self.seat.name,
+            "data-dir": self.folder,
+            "listen-client-urls": f"https://{sockets.join_address(self.listen, self.seat.port)}",
+            "listen-peer-urls": f"https://{sockets.join_address(self.listen, self.seat.port + 1)}",
+            "advertise-client-urls": f"https://{self.seat.client_address}",
+            "initial-advertise-peer-urls": self.seat.peer_url,
+            "initial-cluster": ",".join(f"{seat.name}={seat.peer_url}" for seat in members),
+            "initial-cluster-state": "new" if founding_token else "existing",
+            "initial-cluster-token": founding_token or "unused",
+            **tls,
+            **{f"peer-{name}": value for name, value in tls.items()},
+            "pre-vote": "true",  # A member that returns must not depose the leader.
+            # The check would refuse to add a member back while another of five is down.
+            "strict-reconfig-check": "false",
+            "auto-compaction-mode": "periodic",
+            "auto-compaction-retention": "1m",  # Old revisions are never read.
+            "quota-backend-bytes": 8 << 30,
+            "snapshot-count": 5000,  # Entries stay in memory until a snapshot, and manifests are large.
+            "logger": "zap",
+            "log-level": "error",
+        }
+
+
+def _end_with_parent() -> None:
+    """An orphaned member would hold the ports and the folder against its successor."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)

@@ -1,0 +1,87 @@
+import asyncio
+import errno
+import os
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+
+from elastic_cp.cluster import disk, files
+from elastic_cp.cluster.disk import FolderDisk
+from elastic_cp.cluster.threads import ThreadPools
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.ports import Member
+
+
+def test_files_are_written_listed_and_deleted(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "SYNC_EVERY_BYTES", 3)
+    store = FolderDisk(tmp_path)
+
+    async def scenario():
+        await asyncio.gather(*(store.write(f"job/group/{n}", b"x" * n) for n in range(10)))
+        await store.write("job/group/1", b"again")
+        assert await store.list("") == ["job"] and await store.list("job/group") == list("0123456789")
+        assert [await store.read(f"job/group/{n}") for n in (0, 1, 7)] == [b"", b"again", b"x" * 7]
+        assert Path(store.path("job/group/2")).read_bytes() == b"xx"
+        for name in ("job/group/1", "job/group/1", "job"):
+            await store.delete(name)
+            assert await store.read(name) is None
+        assert await store.list("") == await store.list("job") == []
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("name", ["", "..", "../lock", "/outside", "a/../../b", "a//b", ".", "a\0"])
+def test_names_cannot_leave_the_folder(tmp_path, name):
+    with pytest.raises(OSError):
+        FolderDisk(tmp_path).path(name)
+
+
+def test_the_data_is_synced_before_it_has_a_name_and_every_folder_after(tmp_path, monkeypatch):
+    store, synced = FolderDisk(tmp_path), []
+    path = Path(store.path("job/group/file"))
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.append((os.fstat(fd).st_ino, path.exists())))
+    asyncio.run(store.write("job/group/file", b"data"))
+    file, group, job, root = (each.stat().st_ino for each in (path, *path.parents[:3]))
+    assert synced == [(file, False), (root, False), (job, False), (group, True)]
+    assert path.stat().st_mode & 0o777 == 0o600 and path.parent.stat().st_mode & 0o777 == 0o700
+
+
+def test_a_full_disk_keeps_the_old_file_and_leaves_nothing(tmp_path, monkeypatch):
+    def no_space(_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    (tmp_path / "scratch").mkdir()
+    (tmp_path / "scratch/left-by-a-crash").touch()
+    store = FolderDisk(tmp_path)
+    asyncio.run(store.write("file", b"old"))
+    monkeypatch.setattr(os, "fsync", no_space)
+    with pytest.raises(OSError):
+        asyncio.run(store.write("file", b"new"))
+    assert asyncio.run(store.read("file")) == b"old" and os.listdir(tmp_path / "scratch") == []
+
+
+def test_two_nodes_never_share_a_folder(tmp_path, monkeypatch):
+    monkeypatch.setattr(disk, "CLAIM_PATIENCE_S", 0)
+    me = Member(id="a", incarnation="1", address="", machine="", host="", pid=1, data_dir="", memory_bytes=0)
+    lock = disk.claim(tmp_path, me)
+    with pytest.raises(InputError, match="in use"):
+        disk.claim(tmp_path, me)
+    assert disk.occupant(tmp_path) == me
+    os.close(lock)
+    assert disk.occupant(tmp_path) is None
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux gives each thread a priority")
+def test_long_work_is_niced_and_does_not_hold_up_quick_work():
+    threads, release, normal = ThreadPools(), threading.Event(), os.nice(0)
+
+    async def scenario():
+        long = asyncio.gather(*(threads.compute(lambda: release.wait() and os.nice(0)) for _ in range(70)))
+        await asyncio.sleep(0)
+        assert await threads.quick(lambda: os.nice(0)) == normal
+        release.set()
+        assert set(await long) == {min(normal + 10, 19)} and os.nice(0) == normal
+
+    asyncio.run(scenario())
