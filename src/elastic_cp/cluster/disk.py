@@ -73,7 +73,7 @@ class FolderDisk:
         for path, _, _ in os.walk(self._root):
             files.sync_folder(Path(path))
 
-    async def write(self, name: str, data: bytes) -> None:
+    async def write(self, name: str, data: bytes | memoryview) -> None:
         await self._off_loop(self._write, self._locate(name), data)
 
     async def read(self, name: str) -> bytes | None:
@@ -106,7 +106,7 @@ class FolderDisk:
     async def _off_loop(self, work: Callable[..., T], *arguments: object) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._pool, work, *arguments)
 
-    def _write(self, path: Path, data: bytes) -> None:
+    def _write(self, path: Path, data: bytes | memoryview) -> None:
         temporary = files.write_temporary(self._scratch, data)
         try:
             with self._tree_lock:

@@ -25,7 +25,7 @@ def make_folder(folder: Path) -> None:
         sync_folder(folder.parent)
 
 
-def write_temporary(folder: Path, data: bytes) -> Path:
+def write_temporary(folder: Path, data: bytes | memoryview) -> Path:
     """A new private file in `folder` whose contents are durable."""
     descriptor, name = tempfile.mkstemp(dir=folder, prefix=".writing-")
     try:

@@ -166,9 +166,8 @@ class _Rendering:
             if len(left) < before:
                 moved_at = now()
             elif now() - moved_at > stall_timeout_s:
-                raise ExportStalled(
-                    f"no copy of shard {some(sorted(left))} of version {self._manifest.version} can be reached"
-                )
+                shards, version = some(sorted(left)), self._manifest.version
+                raise ExportStalled(f"no copy of shard {shards} of version {version} can be reached")
             await asyncio.sleep(0.25)
 
     async def _render_all(self, inventory: Inventory, left: set[int], total: int) -> None:
