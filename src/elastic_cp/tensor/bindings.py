@@ -1,6 +1,7 @@
 """Calls into `native/blocks`. Every function there takes pointers and int64s, and returns a status."""
 
 import ctypes
+import mmap
 
 import numpy as np
 
@@ -25,6 +26,15 @@ def call(name: str, *arguments: object) -> None:
 def plain(array: Array) -> Array:
     """The array, or a copy if C cannot read it in place, as may happen inside a network frame."""
     return array if array.flags.c_contiguous and array.flags.aligned else array.copy()
+
+
+def fresh_bytes(count: int) -> Array:
+    """Zeroed uint8s that cost nothing until written, and go back to the system when dropped.
+
+    NumPy would ask for huge pages. For memory that is written once, in order, they gain nothing, and on
+    virtual machines they took several times longer to get.
+    """
+    return np.frombuffer(mmap.mmap(-1, count + 1, flags=mmap.MAP_PRIVATE), np.uint8, count)
 
 
 def address(array: Array) -> int:

@@ -12,7 +12,7 @@ import numpy as np
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.problem import Totals
-from elastic_cp.tensor.bindings import address, call, plain
+from elastic_cp.tensor.bindings import address, call, fresh_bytes, plain
 from elastic_cp.tensor.dictionary import Dictionary, Offer
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.labels import Labels, offsets_of
@@ -175,9 +175,9 @@ class BlockBuilder:
         del buckets
         margins = [np.zeros(size) for size in sizes]
         lengths = np.zeros(sizes[self._slice_mode], np.int64)
-        # Pages that are never written cost nothing, and the arrays are cut to size below.
-        indices = np.empty((rows, len(sizes) - 1), _index_type(sizes, self._slice_mode))
-        values = np.empty(8 * rows, np.uint8)
+        others, index_type = len(sizes) - 1, np.dtype(_index_type(sizes, self._slice_mode))
+        indices = fresh_bytes(rows * others * index_type.itemsize).view(index_type).reshape(rows, others)
+        values = fresh_bytes(rows * max(VALUE_TYPES))
         cells = _Cells(
             rows_by_code=tuple(map(address, rows_by_code)),
             sizes=sizes,
@@ -192,10 +192,9 @@ class BlockBuilder:
         call("builder_sort", self._native, ctypes.byref(cells))
         if not math.isfinite(cells.absolute):
             raise InputError("the values are too large: their sum is beyond a 64-bit float")
-        indices.resize((cells.count, len(sizes) - 1), refcheck=False)
-        values.resize(cells.count * cells.value_type, refcheck=False)
+        values = values.view(VALUE_TYPES[cells.value_type])[: cells.count]
         block = Block(
-            sizes, self._slice_mode, offsets_of(lengths), indices, values.view(VALUE_TYPES[cells.value_type])
+            sizes, self._slice_mode, offsets_of(lengths), indices[: cells.count], values
         )
         totals = Totals(cells.count, cells.total, cells.absolute, cells.squares, cells.largest)
         return _Draft(Built(block, totals, cells.repeats), labels, margins)

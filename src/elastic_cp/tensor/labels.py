@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.bindings import call, plain
 
 
@@ -35,9 +36,9 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         if array.null_count:
             raise ValueError("a label is null")
         if pa.types.is_dictionary(array.type):
-            return Labels.from_arrow(array.dictionary).take(integers_of(array.indices))
+            return Labels.from_arrow(array.dictionary).take(as_numpy(array.indices))
         if pa.types.is_integer(array.type):
-            return Labels(integers_of(array).astype(np.int64, copy=False))
+            return Labels(as_numpy(array).astype(np.int64, copy=False))
         if not len(array):
             return Labels.from_strings([])
         if array.type not in (pa.string(), pa.large_string()):
@@ -162,14 +163,6 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         distinct = np.zeros(1, np.int64)
         call("labels_encode", self.pointer(), codes, firsts, distinct)
         return codes, firsts[: distinct[0]]
-
-
-def integers_of(array: pa.Array) -> Array:
-    """A view of an Arrow array of integers. `to_numpy` would import pandas where it is installed."""
-    dtype = np.dtype(str(array.type))
-    if not len(array):
-        return np.empty(0, dtype)
-    return np.frombuffer(array.buffers()[1], dtype, len(array), array.offset * dtype.itemsize)
 
 
 def offsets_of(lengths: Array) -> Array:

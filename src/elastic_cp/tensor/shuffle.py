@@ -9,15 +9,16 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.bindings import address, call, plain
+from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.bindings import address, call, fresh_bytes, plain
 from elastic_cp.tensor.grid import Grid
-from elastic_cp.tensor.labels import Labels, integers_of, offsets_of
+from elastic_cp.tensor.labels import Labels, offsets_of
 from elastic_cp.tensor.source import Batch, Schema
 
 VALUE_TYPES = {1: np.uint8, 2: np.uint16, 4: np.float32, 8: np.float64}
 """By width in bytes. Each holds all the values of those before it."""
 _PADDING_BYTES = 8
-_TRIAL_LABELS = 1 << 14
+_TRIAL_LABELS = 1 << 15
 
 
 class Chunk(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -97,23 +98,37 @@ def _integer_column(arrays: list[pa.Array]) -> _Column:
 
 
 def _text_column(arrays: list[pa.Array]) -> _Column:
-    is_coded = [pa.types.is_dictionary(array.type) for array in arrays]
-    lists = [
-        Labels.from_arrow(a.dictionary if coded else a) for a, coded in zip(arrays, is_coded, strict=True)
-    ]
+    lists, numbers = [], []
+    is_worth_encoding = None
+    for array in arrays:
+        if pa.types.is_dictionary(array.type):
+            labels, codes = Labels.from_arrow(array.dictionary), as_numpy(array.indices)
+        else:
+            labels = Labels.from_arrow(array)
+            if is_worth_encoding is None:
+                is_worth_encoding = _repeats_often(labels)
+            labels, codes = labels.encode() if is_worth_encoding else (labels, _in_order(len(labels)))
+        lists.append(labels)
+        numbers.append(codes)
+
     dictionary = Labels.concatenate(lists)
-    # Finding repeats pays if a chunk is likely to have some. Among millions of riders it only costs time.
-    trial = dictionary.slice(0, min(len(dictionary), _TRIAL_LABELS))
-    if len(trial.encode()[0]) < 0.75 * _TRIAL_LABELS:
-        dictionary, codes = dictionary.encode()
+    if len(lists) > 1 and _repeats_often(dictionary):
+        dictionary, merged = dictionary.encode()
     else:
-        codes = np.arange(len(dictionary), dtype=np.uint32)
-    by_batch = np.split(codes, np.cumsum([len(labels) for labels in lists[:-1]], dtype=np.int64))
-    numbers = [
-        of_batch.take(integers_of(array.indices)) if coded else of_batch
-        for array, coded, of_batch in zip(arrays, is_coded, by_batch, strict=True)
-    ]
+        merged = _in_order(len(dictionary))
+    starts = itertools.accumulate(map(len, lists), initial=0)
+    numbers = [merged[start:].take(codes) for start, codes in zip(starts, numbers, strict=False)]
     return _Column(numbers, 0, _bytes_for(len(dictionary) - 1), dictionary)
+
+
+def _repeats_often(labels: Labels) -> bool:
+    """Finding repeats makes chunks of stations smaller. Among millions of riders it only costs time."""
+    trial = labels.slice(0, min(len(labels), _TRIAL_LABELS))
+    return len(trial.encode()[0]) < 0.75 * len(trial)
+
+
+def _in_order(count: int) -> Array:
+    return np.arange(count, dtype=np.uint32)
 
 
 def _value_column(arrays: list[Array]) -> _Column:
@@ -156,7 +171,7 @@ def _list_texts(modes: list[_Column], fields: Array, addresses: Array, rows: Arr
     pointers = [None if column.dictionary is None else column.dictionary.pointer() for column in modes]
     dictionaries = (ctypes.c_void_p * len(modes))(*pointers)
     sightings = np.zeros(label_count, np.uint64)
-    texts, ends = np.empty(room_bytes, np.uint8), np.empty(len(rows), np.int64)
+    texts, ends = fresh_bytes(room_bytes), np.empty(len(rows), np.int64)
     call(
         "records_list_texts",
         dictionaries,

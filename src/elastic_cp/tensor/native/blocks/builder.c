@@ -122,7 +122,7 @@ static Status add_listed(Builder *builder, int mode, const uint8_t **cursor, con
 }
 
 /* Turns one field of a tile into codes, after the pending rows. */
-static Status add_labels(Builder *builder, int mode, const uint64_t *labels, int count, int64_t listed) {
+INLINE Status add_labels(Builder *builder, int mode, const uint64_t *labels, int count, int64_t listed) {
     uint32_t *codes = builder->pending->codes[mode] + builder->pending_rows;
     uint32_t *buckets = builder->pending->buckets + builder->pending_rows;
     bool is_slice_mode = mode == builder->slice_mode;
@@ -142,12 +142,18 @@ static Status add_labels(Builder *builder, int mode, const uint64_t *labels, int
 }
 
 /* Makes a tile pending, but for its zeros, whose labels are known by now. */
-static void add_values(Builder *builder, uint64_t *values, int count, int type) {
+INLINE void add_values(Builder *builder, uint64_t *values, int count, int type) {
     Pending *pending = builder->pending;
     int64_t first = builder->pending_rows, kept = first;
     widen_values(values, count, type, builder->value_type);
     uint64_t magnitude = low_bits(8 * builder->value_type - (builder->value_type >= FLOAT32));
-    for (int i = 0; i < count; i++) {
+    int zeros = 0;
+    for (int i = 0; i < count; i++) zeros += !(values[i] & magnitude);
+    if (!zeros) {
+        memcpy(pending->values + first, values, count * sizeof *values);
+        kept += count;
+    }
+    for (int i = 0; zeros && i < count; i++) {
         if (!(values[i] & magnitude)) continue;
         if (kept != first + i) {
             for (int m = 0; m < builder->modes; m++) pending->codes[m][kept] = pending->codes[m][first + i];
@@ -159,7 +165,7 @@ static void add_values(Builder *builder, uint64_t *values, int count, int type) 
     builder->pending_rows = kept;
 }
 
-static Status add_chunk(Builder *builder, const Chunk *chunk, const Field *fields) {
+VECTORISED static Status add_chunk(Builder *builder, const Chunk *chunk, const Field *fields) {
     int modes = builder->modes;
     for (int f = 0; f <= modes; f++)
         if (fields[f].bytes < 1 || fields[f].bytes > 8) return MALFORMED;

@@ -60,9 +60,8 @@ static Layout lay_out(const Builder *builder, const Cells *cells, int first_buck
 }
 
 /* Turns at most TILE records into keys. */
-static void make_keys(const Builder *builder, const Cells *cells, const Layout *layout, const Run *run,
-                      const uint8_t *field, int64_t stride, int count, uint64_t *restrict keys) {
-    int words = layout->shape.words;
+INLINE void make_keys(const Builder *builder, const Cells *cells, const Layout *layout, const Run *run,
+                      const uint8_t *field, int64_t stride, int count, uint64_t *restrict keys, int words) {
     memset(keys, 0, count * words * sizeof *keys);
     for (int f = 0; f <= builder->modes; field += run->fields[f++].bytes) {
         uint64_t mask = low_bits(8 * run->fields[f].bytes), *word = keys + layout->places[f].word;
@@ -81,7 +80,7 @@ static void make_keys(const Builder *builder, const Cells *cells, const Layout *
     }
 }
 
-static void gather(const Builder *builder, const Cells *cells, const Layout *layout, int bucket, uint64_t *keys) {
+INLINE void gather(const Builder *builder, const Cells *cells, const Layout *layout, int bucket, uint64_t *keys, int words) {
     for (const Run *run = builder->runs; run; run = run->next) {
         int64_t stride = record_bytes(run->fields, builder->modes + 1);
         int64_t rows = run->starts[bucket + 1] - run->starts[bucket];
@@ -93,24 +92,25 @@ static void gather(const Builder *builder, const Cells *cells, const Layout *lay
         for (int64_t start = 0; start < rows; start += TILE) {
             int count = smaller(TILE, rows - start);
             const uint8_t *records = bucket_records(run, bucket, stride) + start * stride;
-            make_keys(builder, cells, layout, run, records, stride, count, keys);
-            keys += count * layout->shape.words;
+            make_keys(builder, cells, layout, run, records, stride, count, keys, words);
+            keys += count * words;
         }
     }
 }
 
 INLINE void store_values(uint8_t *to, const double *values, int count, int type) {
     for (int i = 0; i < count; i++) {
-        uint64_t bits = bits_of(values[i], type);
-        memcpy(to + i * type, &bits, type);
+        if (type == UINT8) to[i] = (int32_t)values[i];
+        else if (type == UINT16) ((uint16_t *)to)[i] = (int32_t)values[i];
+        else if (type == FLOAT32) ((float *)to)[i] = values[i];
+        else ((double *)to)[i] = values[i];
     }
 }
 
-static void write_values(Cells *cells, const double *values, int count) {
+INLINE void write_values(Cells *cells, const double *values, int count, bool are_counts) {
     int old_type = cells->value_type, type = old_type;
     double total = 0, absolute = 0, squares = 0, largest = cells->largest;
     for (int i = 0; i < count; i++) {
-        type = type_for(values[i], type);
         total += values[i];
         absolute += fabs(values[i]);
         squares += values[i] * values[i];
@@ -120,6 +120,8 @@ static void write_values(Cells *cells, const double *values, int count) {
     cells->absolute += absolute;
     cells->squares += squares;
     cells->largest = largest;
+    if (are_counts && largest <= UINT16_MAX) type = type_for(largest, type);
+    else for (int i = 0; i < count; i++) type = type_for(values[i], type);
 
     for (int64_t i = cells->count - 1; type != old_type && i >= 0; i--) {
         double value = value_of(load(cells->values + i * old_type, old_type), old_type);
@@ -135,9 +137,9 @@ static void write_values(Cells *cells, const double *values, int count) {
     }
 }
 
-static void write_tile(const Builder *builder, Cells *cells, const Layout *layout, const uint64_t *keys,
-                       const double *values, int count) {
-    int words = layout->shape.words, others = builder->modes - 1, column = 0;
+INLINE void write_tile(const Builder *builder, Cells *cells, const Layout *layout, const uint64_t *keys,
+                       const double *values, int count, int words) {
+    int others = builder->modes - 1, column = 0;
     for (int mode = 0; mode < builder->modes; mode++) {
         Place place = layout->places[mode];
         uint32_t rows[TILE], first = mode == builder->slice_mode ? layout->first_slice : 0;
@@ -161,7 +163,7 @@ static void write_tile(const Builder *builder, Cells *cells, const Layout *layou
         else
             for (int i = 0; i < count; i++) wide[at + i * others] = rows[i];
     }
-    write_values(cells, values, count);
+    write_values(cells, values, count, builder->value_type <= UINT16);
     cells->count += count;
 }
 
@@ -185,11 +187,11 @@ INLINE void sum_repeats(const Builder *builder, Cells *cells, const Layout *layo
         count += sum != 0;
         sum = 0;
         if (count == TILE) {
-            write_tile(builder, cells, layout, tile, values, count);
+            write_tile(builder, cells, layout, tile, values, count, words);
             count = 0;
         }
     }
-    write_tile(builder, cells, layout, tile, values, count);
+    write_tile(builder, cells, layout, tile, values, count, words);
     cells->repeats += rows - distinct;
 }
 
@@ -203,7 +205,7 @@ static void release_buckets(const Builder *builder, int end_bucket) {
     }
 }
 
-static Status write_cells(const Builder *builder, Cells *cells, Buffer *scratch) {
+VECTORISED static Status write_cells(const Builder *builder, Cells *cells, Buffer *scratch) {
     int64_t starts[BUCKETS + 1] = {0}, released = 0;
     for (const Run *run = builder->runs; run; run = run->next)
         for (int bucket = 0; bucket <= BUCKETS; bucket++) starts[bucket] += run->starts[bucket];
@@ -216,8 +218,11 @@ static Status write_cells(const Builder *builder, Cells *cells, Buffer *scratch)
         int words = layout.shape.words;
         TRY(buffer_reserve(scratch, 2 * rows * words * sizeof(uint64_t), 0));
         uint64_t *keys = scratch->data;
-        for (int bucket = first; bucket < end; bucket++)
-            gather(builder, cells, &layout, bucket, keys + (starts[bucket] - starts[first]) * words);
+        for (int bucket = first; bucket < end; bucket++) {
+            uint64_t *to = keys + (starts[bucket] - starts[first]) * words;
+            if (words == 1) gather(builder, cells, &layout, bucket, to, 1); /* the usual case, as a constant */
+            else gather(builder, cells, &layout, bucket, to, words);
+        }
         if (starts[end] - released > builder->rows / RELEASES) {
             release_buckets(builder, end);
             released = starts[end];

@@ -14,6 +14,13 @@
 #define INLINE static inline __attribute__((always_inline))
 #define PRIVATE __attribute__((visibility("hidden")))
 
+/* Compiles a function once for each instruction set. The loader picks one. */
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define VECTORISED __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#else
+#define VECTORISED
+#endif
+
 enum { MAX_MODES = 8, TILE = 256 /* rows handled together, in the first-level cache */ };
 
 /* What exported functions return. Mirrored in bindings.py. */
@@ -77,6 +84,15 @@ static inline void *map_pages(size_t bytes) { return map_with(bytes, 0); }
 
 /* For memory that will all be written: one call costs less than a fault for each page. */
 static inline void *map_filled_pages(size_t bytes) { return map_with(bytes, MAP_POPULATE); }
+
+/* For memory that is read at random, where small pages would add a miss in the page table to each read. */
+static inline void *map_huge_pages(size_t bytes) {
+    void *pages = map_pages(bytes);
+#ifdef MADV_HUGEPAGE
+    if (pages && bytes >= 3 << 20) madvise(pages, bytes, MADV_HUGEPAGE);
+#endif
+    return pages;
+}
 
 static inline void unmap_pages(void *pages, size_t bytes) {
     if (pages) munmap(pages, bytes ? bytes : 1);

@@ -1,12 +1,15 @@
 /* The loops behind labels.py and Grid.parts. */
 #include "table.h"
 
-INLINE uint64_t hash_at(const Labels *labels, int64_t i) {
-    return labels->text ? hash_text(text_at(labels, i)) : hash_integer(labels->values[i]);
+INLINE void hash_some(const Labels *labels, int64_t start, int64_t count, uint64_t *restrict hashes) {
+    if (labels->text)
+        for (int64_t i = 0; i < count; i++) hashes[i] = hash_text(text_at(labels, start + i));
+    else
+        for (int64_t i = 0; i < count; i++) hashes[i] = hash_integer(labels->values[start + i]);
 }
 
-Status labels_hash(const Labels *labels, uint64_t *hashes) {
-    for (int64_t i = 0; i < labels->count; i++) hashes[i] = hash_at(labels, i);
+VECTORISED Status labels_hash(const Labels *labels, uint64_t *hashes) {
+    hash_some(labels, 0, labels->count, hashes);
     return OK;
 }
 
@@ -47,10 +50,13 @@ Status labels_encode(const Labels *labels, uint32_t *codes, int64_t *firsts, int
 }
 
 /* Hashes again, so that a label's part is independent of its shard, its row, and its part in other modes. */
-Status labels_parts_by_hash(const Labels *labels, int64_t mode, int64_t part_count, uint32_t *parts) {
-    uint64_t salt = hash_integer(mode);
-    for (int64_t i = 0; i < labels->count; i++)
-        parts[i] = (hash_integer(hash_at(labels, i) ^ salt) >> 32) * part_count >> 32;
+VECTORISED Status labels_parts_by_hash(const Labels *labels, int64_t mode, int64_t part_count, uint32_t *parts) {
+    uint64_t salt = hash_integer(mode), hashes[TILE];
+    for (int64_t start = 0; start < labels->count; start += TILE) {
+        int count = smaller(TILE, labels->count - start);
+        hash_some(labels, start, count, hashes);
+        for (int i = 0; i < count; i++) parts[start + i] = (hash_integer(hashes[i] ^ salt) >> 32) * part_count >> 32;
+    }
     return OK;
 }
 

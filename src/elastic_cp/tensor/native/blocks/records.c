@@ -3,40 +3,56 @@
 
 #include "table.h"
 
-INLINE void read_items(const uint8_t *items, int item_bytes, int count, uint64_t base, uint64_t *numbers) {
-    for (int i = 0; i < count; i++) numbers[i] = load(items + i * item_bytes, item_bytes) - base;
+INLINE uint64_t item_at(const void *items, int item_bytes, int i) {
+    if (item_bytes == 1) return ((const uint8_t *)items)[i];
+    if (item_bytes == 2) return ((const uint16_t *)items)[i];
+    return item_bytes == 4 ? ((const uint32_t *)items)[i] : ((const uint64_t *)items)[i];
 }
 
-INLINE void write_records(uint64_t (*numbers)[TILE], const Field *fields, int field_count, int count,
+INLINE void merge_items(const uint8_t *items, int item_bytes, int count, uint64_t base, int shift,
+                        uint64_t *restrict words) {
+    for (int i = 0; i < count; i++) words[i] |= (item_at(items, item_bytes, i) - base) << shift;
+}
+
+/* `offsets` has each word's place in a record, and the record's length. */
+INLINE void write_records(uint64_t (*words)[TILE], const int64_t *restrict offsets, int word_count, int count,
                           const uint32_t *destinations, uint8_t **cursors) {
-    int64_t offsets[MAX_FIELDS + 1];
-    for (int f = 0; f <= field_count; f++) offsets[f] = record_bytes(fields, f);
     for (int i = 0; i < count; i++) {
         uint8_t *record = cursors[destinations[i]];
-        cursors[destinations[i]] = record + offsets[field_count];
+        cursors[destinations[i]] = record + offsets[word_count];
         __builtin_prefetch(record + 96, 1); /* the processor follows only a few streams by itself */
-        for (int f = 0; f < field_count; f++) memcpy(record + offsets[f], &numbers[f][i], 8);
+        for (int w = 0; w < word_count; w++) memcpy(record + offsets[w], &words[w][i], 8);
     }
 }
 
-Status records_scatter(const Column *columns, const Field *fields, int64_t field_count, int64_t rows,
-                       const uint32_t *destinations, uint8_t **cursors) {
-    uint64_t numbers[MAX_FIELDS][TILE];
+VECTORISED Status records_scatter(const Column *columns, const Field *fields, int64_t field_count, int64_t rows,
+                                  const uint32_t *destinations, uint8_t **cursors) {
+    /* Neighbouring fields are joined into words first, so that a record takes only a store or two. */
+    uint64_t words[MAX_FIELDS][TILE];
     for (int64_t start = 0; start < rows; start += TILE) {
-        int count = smaller(TILE, rows - start);
-        for (int f = 0; f < field_count; f++) {
+        int count = smaller(TILE, rows - start), word_count = 0;
+        int64_t offsets[MAX_FIELDS + 1], offset = 0;
+        for (int f = 0; f < field_count; offset += fields[f++].bytes) {
+            if (!fields[f].bytes) continue;
+            if (!word_count || offset + fields[f].bytes > offsets[word_count - 1] + 8) {
+                memset(words[word_count], 0, sizeof words[0]);
+                offsets[word_count++] = offset;
+            }
+            uint64_t *word = words[word_count - 1], base = fields[f].base;
+            int shift = 8 * (offset - offsets[word_count - 1]);
             const uint8_t *items = (const uint8_t *)columns[f].items + start * columns[f].item_bytes;
-            switch (columns[f].item_bytes) {
-                case 1: read_items(items, 1, count, fields[f].base, numbers[f]); break;
-                case 2: read_items(items, 2, count, fields[f].base, numbers[f]); break;
-                case 4: read_items(items, 4, count, fields[f].base, numbers[f]); break;
-                default: read_items(items, 8, count, fields[f].base, numbers[f]);
+            switch (columns[f].item_bytes) { /* constants let the compiler vectorise */
+                case 1: merge_items(items, 1, count, base, shift, word); break;
+                case 2: merge_items(items, 2, count, base, shift, word); break;
+                case 4: merge_items(items, 4, count, base, shift, word); break;
+                default: merge_items(items, 8, count, base, shift, word);
             }
         }
-        switch (field_count) { /* constants let the compiler unroll the common cases */
-            case 4: write_records(numbers, fields, 4, count, destinations + start, cursors); break;
-            case 5: write_records(numbers, fields, 5, count, destinations + start, cursors); break;
-            default: write_records(numbers, fields, field_count, count, destinations + start, cursors);
+        offsets[word_count] = offset;
+        switch (word_count) {
+            case 1: write_records(words, offsets, 1, count, destinations + start, cursors); break;
+            case 2: write_records(words, offsets, 2, count, destinations + start, cursors); break;
+            default: write_records(words, offsets, word_count, count, destinations + start, cursors);
         }
     }
     return OK;
@@ -48,7 +64,7 @@ Status records_count(const uint32_t *destinations, int64_t rows, int64_t *counts
 }
 
 /* Widens `bounds`, the least and the greatest so far. */
-Status records_span(const int64_t *numbers, int64_t count, int64_t *bounds) {
+VECTORISED Status records_span(const int64_t *numbers, int64_t count, int64_t *bounds) {
     int64_t least = bounds[0], greatest = bounds[1];
     for (int64_t i = 0; i < count; i++) {
         least = numbers[i] < least ? numbers[i] : least;

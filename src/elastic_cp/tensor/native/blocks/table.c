@@ -3,7 +3,8 @@
 enum {
     SMALL_LABELS = 1 << 16,
     FIRST_SLOTS = 1 << 10,
-    CACHED_SLOTS = 1 << 16, /* up to here the table is kept sparse, and prefetching gains nothing */
+    LOOKAHEAD = 32, /* a whole tile of prefetches at once overflows the processor's queue */
+    CACHED_SLOTS = 1 << 15, /* up to here the table is kept sparse, and prefetching gains nothing */
 };
 
 Status table_open(Table *table, bool is_text) {
@@ -31,7 +32,7 @@ static Status make_room(Table *table) {
     if (needed * (table->slot_count < CACHED_SLOTS ? 8 : 2) <= table->slot_count) return OK;
 
     uint64_t slot_count = table->slot_count * (table->slot_count < CACHED_SLOTS ? 4 : 2);
-    Slot *slots = map_filled_pages(slot_count * sizeof(Slot));
+    Slot *slots = map_huge_pages(slot_count * sizeof(Slot));
     if (!slots) return NO_MEMORY;
     for (Slot *old = table->slots; old < table->slots + table->slot_count; old++) {
         if (!old->number) continue;
@@ -54,9 +55,7 @@ INLINE Slot *probe(const Table *table, uint64_t at, uint64_t hash) {
 }
 
 INLINE void prefetch_slot(const Table *table, uint64_t hash) {
-    const char *slot = (const char *)&table->slots[hash & (table->slot_count - 1)];
-    __builtin_prefetch(slot);
-    __builtin_prefetch(slot + 2 * sizeof(Slot) - 1);
+    __builtin_prefetch(&table->slots[hash & (table->slot_count - 1)].number);
 }
 
 INLINE uint32_t number_of_integer(Table *table, int64_t label, uint64_t hash) {
@@ -68,7 +67,7 @@ INLINE uint32_t number_of_integer(Table *table, int64_t label, uint64_t hash) {
     return slot->number;
 }
 
-Status table_add_integers(Table *table, const int64_t *labels, int count, uint32_t *codes) {
+VECTORISED Status table_add_integers(Table *table, const int64_t *labels, int count, uint32_t *codes) {
     TRY(make_room(table));
     uint64_t any_bits = 0;
     for (int i = 0; i < count; i++) any_bits |= labels[i];
@@ -82,8 +81,11 @@ Status table_add_integers(Table *table, const int64_t *labels, int count, uint32
         return OK;
     }
     uint64_t hashes[TILE];
-    for (int i = 0; i < count; i++) prefetch_slot(table, hashes[i] = hash_integer(labels[i]));
-    for (int i = 0; i < count; i++) codes[i] = number_of_integer(table, labels[i], hashes[i]) - 1;
+    for (int i = 0; i < count; i++) hashes[i] = hash_integer(labels[i]);
+    for (int i = -LOOKAHEAD; i < count; i++) {
+        if (i + LOOKAHEAD < count) prefetch_slot(table, hashes[i + LOOKAHEAD]);
+        if (i >= 0) codes[i] = number_of_integer(table, labels[i], hashes[i]) - 1;
+    }
     return OK;
 }
 
@@ -100,7 +102,8 @@ Status table_add_texts(Table *table, const Text *labels, int count, uint64_t *ha
     int64_t *offsets = table->values.data;
     size_t used = offsets[table->count], needed = used;
     for (int i = 0; i < count; i++) {
-        prefetch_slot(table, hashes[i] = hash_text(labels[i]));
+        hashes[i] = hash_text(labels[i]);
+        prefetch_slot(table, hashes[i]);
         needed += labels[i].length;
     }
     TRY(buffer_reserve(&table->text, needed, used));
