@@ -193,9 +193,7 @@ class BlockBuilder:
         if not math.isfinite(cells.absolute):
             raise InputError("the values are too large: their sum is beyond a 64-bit float")
         values = values.view(VALUE_TYPES[cells.value_type])[: cells.count]
-        block = Block(
-            sizes, self._slice_mode, offsets_of(lengths), indices[: cells.count], values
-        )
+        block = Block(sizes, self._slice_mode, offsets_of(lengths), indices[: cells.count], values)
         totals = Totals(cells.count, cells.total, cells.absolute, cells.squares, cells.largest)
         return _Draft(Built(block, totals, cells.repeats), labels, margins)
 

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labels import Labels
@@ -53,6 +54,7 @@ class ModeSurvey(msgspec.Struct, frozen=True, eq=False):
 class Survey(msgspec.Struct, frozen=True, eq=False):
     rows: int
     modes: tuple[ModeSurvey, ...]
+    batches: int = 1
 
 
 class Needs(msgspec.Struct, frozen=True):
@@ -64,7 +66,7 @@ class Needs(msgspec.Struct, frozen=True):
 def survey(batch: Batch, schema: Schema) -> Survey:
     modes = []
     for column, mode in zip(batch.labels, schema.modes, strict=True):
-        labels, codes = Labels.from_arrow(column).encode()
+        labels, codes = _encode(column)
         run_codes = np.concatenate([codes[:1], codes[1:][codes[1:] != codes[:-1]]])
         tally = Tally(labels, np.bincount(codes), np.bincount(run_codes))
         span = None
@@ -75,23 +77,31 @@ def survey(batch: Batch, schema: Schema) -> Survey:
 
 
 def merge_surveys(surveys: Sequence[Survey]) -> Survey:
-    """Joins one or more surveys of different rows."""
+    """Joins one or more surveys, which should be of places spread evenly over the input."""
     modes = []
     for parts in zip(*(each.modes for each in surveys), strict=True):
         ends = [end for part in parts for end in part.span or ()]
         sample = _add([part.sample for part in parts]).lowest_hashes()
         heavy = _add([part.heavy for part in parts]).heaviest()
         modes.append(ModeSurvey(sample, heavy, (min(ends), max(ends)) if ends else None, parts[0].declared))
-    return Survey(sum(each.rows for each in surveys), tuple(modes))
+    return Survey(sum(each.rows for each in surveys), tuple(modes), sum(each.batches for each in surveys))
 
 
 def estimate_sizes(survey: Survey, total_rows: int) -> tuple[int, ...]:
-    """The number of labels in each mode of the whole tensor."""
+    """The number of labels in each mode of the whole tensor.
+
+    Where each of several files is sorted by a mode, its size may be overstated by up to the number of files,
+    unless its labels are integers with few gaps. With `survey.rows` as the total, sizes are lower bounds.
+    """
     unseen_per_seen = max(0.0, total_rows / max(survey.rows, 1) - 1)
-    return tuple(
-        mode.declared[1] if mode.declared else max(1, round(_extrapolate(mode, unseen_per_seen)))
-        for mode in survey.modes
-    )
+    sizes = []
+    for mode in survey.modes:
+        size = _extrapolate(mode, unseen_per_seen)
+        if mode.span and survey.batches > 1:
+            # Evenly spread batches of a sorted input miss at most the stretch after the last of them.
+            size = min(size, (mode.span[1] - mode.span[0] + 1) * survey.batches / (survey.batches - 1))
+        sizes.append(mode.declared[1] if mode.declared else max(1, round(size)))
+    return tuple(sizes)
 
 
 def heaviest_shares(survey: Survey, total_rows: int) -> tuple[float, ...]:
@@ -115,6 +125,14 @@ def estimate_needs(sizes: Sequence[int], rows: int, rank: int, grid: "Grid") -> 
     copies = [2 if count == grid.blocks else 4 for count in grid.counts]
     factors = sum(layer * (4 * rank * copy + 24) for layer, copy in zip(layers, copies, strict=True))
     return Needs(max(building, entries * entry_bytes + factors), 4 * rank * sum(sizes))
+
+
+def _encode(column: pa.Array) -> tuple[Labels, Array]:
+    if not pa.types.is_dictionary(column.type):
+        return Labels.from_arrow(column).encode()
+    used, places = Labels.from_arrow(column.indices).encode()
+    labels, codes = Labels.from_arrow(column.dictionary).take(used.values).encode()
+    return labels, codes[places]
 
 
 def _add(tallies: Sequence[Tally]) -> Tally:
