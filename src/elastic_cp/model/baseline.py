@@ -18,22 +18,28 @@ CHUNK = 1 << 15
 def baseline(problem: Problem, index: int, block: Block, margins: Sequence[Array]) -> Baseline:
     """One block's terms. They add up over the blocks."""
     loss = loss_named(problem.settings.loss)
-    if loss.signed:
-        return Baseline(math.fsum(loss.value(x, ZERO).sum() for x in _in_float64(block.values)), 0.0)
-
     total = problem.totals.absolute
-    cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
-    null = 0.0 if loss.positive else cells.null_cost(loss, total)
-    if loss.log_linear:
-        # The sum of x * log(mean) needs only the margins. Blocks that share a layer split its term.
-        null -= total * math.log(total) / problem.blocks
-        for margin, layers in zip(margins, problem.grid, strict=True):
-            used = margin[margin > 0]
-            null -= float(used @ np.log(used / total)) * layers / problem.blocks
-    else:
-        for x, mean in _entries_with_means(block, margins, total):
-            null += beyond_absent(loss, x, loss.model_for(mean))
-    return Baseline(null, 0.0 if loss.binary else _saturated(loss, block.values))
+    all_cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
+    saturated = 0.0 if loss.binary or loss.signed else _saturated(loss, block.values)
+    if not loss.log_linear:
+        return Baseline(null_loss(loss, block, all_cells, margins, total), saturated)
+
+    # The sum of x * log(mean) needs only the margins. Blocks that share a layer split its term.
+    null = all_cells.null_cost(loss, total) - total * math.log(total) / problem.blocks
+    for margin, layers in zip(margins, problem.grid, strict=True):
+        used = margin[margin > 0]
+        null -= float(used @ np.log(used / total)) * layers / problem.blocks
+    return Baseline(null, saturated)
+
+
+def null_loss(loss: Loss, block: Block, all_cells: AllCells, margins: Sequence[Array], total: float) -> float:
+    """The null model's loss on exactly the block's cells."""
+    if loss.signed:
+        return math.fsum(loss.value(x, ZERO).sum() for x in _in_float64(block.values))
+    null = 0.0 if loss.positive else all_cells.null_cost(loss, total)
+    for x, mean in _entries_with_means(block, margins, total):
+        null += beyond_absent(loss, x, loss.model_for(mean))
+    return null
 
 
 def _entries_with_means(

@@ -6,6 +6,8 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal, Rule
+from elastic_cp.model.general import center as general
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
 
 WARM_SMOOTHING = 0.002
@@ -24,6 +26,27 @@ def uniform_rows(hashes: Array, seed: int, rank: int) -> Array:
 
 def initial_rows(problem: Problem, mode: int, margins: Array, hashes: Array, earlier: Array | None) -> Array:
     """The first center for some rows of a mode. `earlier` has a row of NaN for each new label."""
+    if problem.settings.loss == "poisson":
+        return _nonnegative_rows(problem, mode, margins, hashes, earlier)
+    loss = loss_named(problem.settings.loss)
+    if not loss.nonnegative:
+        rows = general.signed_rows(problem, mode, margins, _noise(problem, mode, hashes), earlier)
+    elif mode == problem.slice_mode:
+        rows = loss.model_for(
+            np.repeat(margins[:, None] / problem.settings.rank, problem.settings.rank, axis=1)
+        )
+    else:
+        rows = _nonnegative_rows(problem, mode, margins, hashes, earlier)
+    return general.rescaled(problem, mode, rows)
+
+
+def _noise(problem: Problem, mode: int, hashes: Array) -> Array:
+    return uniform_rows(hashes, problem.settings.seed * len(problem.shape) + mode, problem.settings.rank)
+
+
+def _nonnegative_rows(
+    problem: Problem, mode: int, margins: Array, hashes: Array, earlier: Array | None
+) -> Array:
     rank = problem.settings.rank
     if mode == problem.slice_mode:
         return np.repeat((margins / rank).astype(np.float32)[:, None], rank, axis=1)
@@ -31,8 +54,7 @@ def initial_rows(problem: Problem, mode: int, margins: Array, hashes: Array, ear
     if earlier is not None:
         known = np.where(np.isnan(earlier), shares, earlier)
         return np.asarray((1 - WARM_SMOOTHING) * known + WARM_SMOOTHING * shares, np.float32)
-    seed = problem.settings.seed * len(problem.shape) + mode
-    return np.asarray(shares * (0.2 + 1.6 * uniform_rows(hashes, seed, rank)), np.float32)
+    return np.asarray(shares * (0.2 + 1.6 * _noise(problem, mode, hashes)), np.float32)
 
 
 def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Sequence[Proposal]) -> Array:
@@ -43,10 +65,7 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
         return _merge_counts(problem, rule, mode, center, proposals)
     if problem.is_private(mode):
         return proposals[0].rows
-    moved = center.copy()
-    for proposal in proposals:
-        moved += np.asarray(rule.rate * proposal.share, np.float32) * (proposal.rows - center)
-    return moved
+    return general.merge_by_curvature(center, proposals, rule.rate)
 
 
 def _merge_counts(

@@ -14,9 +14,10 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.problem import Totals
 
 EPSILON = 1e-10
-"""Added to the model under a logarithm, in the losses for counts and binary data."""
-LARGEST_VALUE = 1e100
-"""Sums of squares of such values still fit a float64."""
+"""Added to the model under a logarithm, for counts and binary data. The derivatives leave it out, since with
+it a model that starts below it would never be pulled up."""
+LARGEST_VALUE = 1e60
+"""Spread over two modes, such a value still fits float32 factors."""
 
 
 class NearZero(NamedTuple):
@@ -41,6 +42,8 @@ class Loss:
     """Whether every cell must be above zero, so that none may be absent."""
     log_linear: ClassVar[bool] = False
     """Whether, under the null model, a cell costs `x * log(mean)` less than if it were absent."""
+    degree: float | None = None
+    """The power of the data's unit in the loss. None if the data has no unit, as with counts."""
     near_zero: NearZero | None = None
     null_near_zero: NearZero | None = None
     """As `near_zero`, in terms of the null model's mean."""
@@ -51,6 +54,10 @@ class Loss:
     def derivative(self, x: Array, m: Array) -> Array:
         """Of the value, with respect to `m`."""
         raise NotImplementedError
+
+    def in_units(self, unit: float) -> "Loss":
+        """The same loss for data that has been divided by `unit`."""
+        return self
 
     def model_for(self, mean: Array) -> Array:
         """The `m` that the null model gives a cell where the product of the margins is `mean`."""
@@ -113,12 +120,11 @@ class NonnegativeLoss(Loss):
     """A loss whose derivative is `rise - fall`, both at least zero, which multiplicative steps need."""
 
     nonnegative = True
-    scale_free: ClassVar[bool] = False
-    """Whether scaling the data scales the best model alike."""
     damping = 1.0
-    """The power of `fall / rise` that never overshoots."""
+    """The power of `fall / rise` that takes a single cell to its optimum."""
 
-    def rise(self, x: Array, m: Array) -> Array:
+    def rise(self, m: Array) -> Array:
+        """The derivative at an absent cell."""
         raise NotImplementedError
 
     def fall(self, x: Array, m: Array) -> Array:
@@ -126,7 +132,7 @@ class NonnegativeLoss(Loss):
         raise NotImplementedError
 
     def derivative(self, x: Array, m: Array) -> Array:
-        return np.asarray(self.rise(x, m) - self.fall(x, m))
+        return np.asarray(self.rise(m) - self.fall(x, m))
 
 
 class FreeLoss(Loss):
@@ -145,11 +151,11 @@ class Poisson(NonnegativeLoss):
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray(m - x * np.log(m + EPSILON))
 
-    def rise(self, x: Array, m: Array) -> Array:
+    def rise(self, m: Array) -> Array:
         return np.ones_like(m)
 
     def fall(self, x: Array, m: Array) -> Array:
-        return np.asarray(x / (m + EPSILON))
+        return np.asarray(x / m)
 
 
 class BernoulliOdds(Poisson):
@@ -160,7 +166,7 @@ class BernoulliOdds(Poisson):
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray(np.log1p(m) - x * np.log(m + EPSILON))
 
-    def rise(self, x: Array, m: Array) -> Array:
+    def rise(self, m: Array) -> Array:
         return np.asarray(1 / (1 + m))
 
 
@@ -180,8 +186,11 @@ class NegativeBinomial(Poisson):
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray((self.parameter + x) * np.log1p(m) - x * np.log(m + EPSILON))
 
-    def rise(self, x: Array, m: Array) -> Array:
-        return np.asarray((self.parameter + x) / (1 + m))
+    def rise(self, m: Array) -> Array:
+        return np.asarray(self.parameter / (1 + m))
+
+    def fall(self, x: Array, m: Array) -> Array:
+        return np.asarray(x / m / (1 + m))
 
     def model_for(self, mean: Array) -> Array:
         return mean / self.parameter
@@ -190,13 +199,12 @@ class NegativeBinomial(Poisson):
 class Gamma(NonnegativeLoss):
     name = "gamma"
     positive = True
-    scale_free = True
-    damping = 1 / 2
+    degree = 0.0
 
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray(x / m + np.log(m))
 
-    def rise(self, x: Array, m: Array) -> Array:
+    def rise(self, m: Array) -> Array:
         return 1 / m
 
     def fall(self, x: Array, m: Array) -> Array:
@@ -208,13 +216,13 @@ class Rayleigh(NonnegativeLoss):
 
     name = "rayleigh"
     positive = True
-    scale_free = True
-    damping = 1 / 3
+    degree = 0.0
+    damping = 1 / 2
 
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray(2 * np.log(m) + math.pi / 4 * (x / m) ** 2)
 
-    def rise(self, x: Array, m: Array) -> Array:
+    def rise(self, m: Array) -> Array:
         return 2 / m
 
     def fall(self, x: Array, m: Array) -> Array:
@@ -228,7 +236,6 @@ class Beta(NonnegativeLoss):
     """The beta divergence, less its terms in `x` alone."""
 
     name = "beta"
-    scale_free = True
 
     def __init__(self, beta: float = 0.5) -> None:
         if not 0 < beta <= 2 or beta == 1:
@@ -236,8 +243,7 @@ class Beta(NonnegativeLoss):
                 "the beta loss needs an exponent above 0 and at most 2, other than 1; "
                 "0 is the gamma loss and 1 is poisson"
             )
-        self.parameter = beta
-        self.damping = 1 / (2 - beta) if beta < 1 else 1.0
+        self.parameter = self.degree = beta
 
     def value(self, x: Array, m: Array) -> Array:
         beta = self.parameter
@@ -245,16 +251,17 @@ class Beta(NonnegativeLoss):
         slope = np.where(x == 0, 1, m) ** (beta - 1)
         return np.asarray(m**beta / beta - x * slope / (beta - 1))
 
-    def rise(self, x: Array, m: Array) -> Array:
+    def rise(self, m: Array) -> Array:
         return np.asarray(m ** (self.parameter - 1))
 
     def fall(self, x: Array, m: Array) -> Array:
-        return np.asarray(x / m * self.rise(x, m))
+        return np.asarray(x / m * self.rise(m))
 
 
 class Gaussian(FreeLoss):
     name = "gaussian"
     signed = True
+    degree = 2.0
     near_zero = NearZero(1.0, 2, math.inf)
 
     def value(self, x: Array, m: Array) -> Array:
@@ -272,12 +279,16 @@ class Huber(FreeLoss):
 
     name = "huber"
     signed = True
+    degree = 2.0
 
     def __init__(self, threshold: float = 1.0) -> None:
         if not 0 < threshold <= LARGEST_VALUE:
             raise InputError("the huber loss needs a finite threshold above 0")
         self.parameter = threshold
         self.near_zero = NearZero(1.0, 2, threshold)
+
+    def in_units(self, unit: float) -> Loss:
+        return Huber(min(max(self.parameter / unit, 1e-12), 1e12))
 
     def value(self, x: Array, m: Array) -> Array:
         size = np.abs(x - m)

@@ -1,0 +1,77 @@
+"""Cells that stand for all the cells of a run of slices, to give the gradient of the zeros.
+
+They are drawn without regard to the nonzeros, whose terms are corrected instead. That is Kolda and Hong's
+semi-stratified sampling, but from a distribution that follows the model: an even sample of a sparse
+tensor hardly ever meets the cells where the model is large.
+"""
+
+import ctypes
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp import libraries
+from elastic_cp.model.block import Array
+from elastic_cp.model.general.cells import Cells, aligned
+
+LEAST_TABLE = 1 << 10
+EVEN_SHARE = 0.02
+"""The share of a guide that is spread evenly, which bounds the weights when the model has moved on."""
+
+
+class EveryCell:
+    """Lists the cells themselves, for a block that is small or nearly dense."""
+
+    def __init__(self, sizes: Sequence[int]) -> None:
+        self._slice = np.indices(sizes, dtype=np.uint32).reshape(len(sizes), -1).T.copy()
+
+    def cells(self, slices: int) -> Cells:
+        return Cells(np.arange(slices + 1) * len(self._slice), np.tile(self._slice, (slices, 1)))
+
+
+class Sampler:
+    """Draws cells in proportion to a guide: a CP model with no negative entries."""
+
+    def __init__(self, guide: Sequence[Array], random: np.random.Generator) -> None:
+        """`guide` holds the rows of the modes other than the slice mode."""
+        self._random = random
+        self._mass = math.prod(rows.sum(axis=0, dtype=np.float64) for rows in guide)
+        self._chances = [aligned(_chances(rows, axis=0)) for rows in guide]
+        self._tables = [self._table(chances) for chances in self._chances]
+        self.size = sum(table.size for table in self._tables)
+        """A measure of what the sampler cost to build."""
+
+    def draw(self, rows: Array, counts: Array) -> tuple[Cells, Array]:
+        """About `counts[i]` cells of the slice whose guide is `rows[i]`, and how many each stands for."""
+        chances = _chances(rows * (self._mass / (np.max(self._mass) or 1)).astype(np.float32), axis=1)
+        whole = (counts + self._random.random(len(counts))).astype(np.int64)
+        starts = np.concatenate([[0], np.cumsum(whole)])
+        cells = Cells(starts, np.empty((starts[-1], len(self._tables)), np.uint32))
+        tables = np.array([table.ctypes.data for table in self._tables], np.uintp)
+        lengths = np.array([table.shape[1] for table in self._tables], np.int64)
+        libraries.load("model", "cells").draw_cells(
+            *map(ctypes.c_int64, (*chances.shape, len(tables), int(self._random.integers(2**63)))),
+            *(ctypes.c_void_p(a.ctypes.data) for a in (starts, chances, tables, lengths, cells.indices)),
+        )
+        expected = cells.predict(chances * counts[:, None].astype(np.float32), self._chances)
+        return cells, 1 / np.maximum(expected, 1e-30)
+
+    def _table(self, chances: Array) -> Array:
+        """For each component, a list in which each row appears in proportion to its chance."""
+        count, rank = chances.shape
+        length = max(LEAST_TABLE, 2 * count)
+        ends = np.cumsum(chances.T, axis=1, dtype=np.float64)
+        ends = (ends * (length / ends[:, -1:]) + self._random.random((rank, 1))).astype(np.int64)
+        ends = np.minimum(ends, length)
+        ends[:, -1] = length
+        rows = np.tile(np.arange(count, dtype=np.uint32), rank)
+        return np.repeat(rows, np.diff(ends, prepend=0).ravel()).reshape(rank, length)
+
+
+def _chances(guide: Array, axis: int) -> Array:
+    chances: Array = np.add(guide, 1e-30, dtype=np.float32, order="C")
+    totals = np.einsum("ij->i", chances)[:, None] if axis else chances.sum(axis=0, dtype=np.float64)
+    chances *= ((1 - EVEN_SHARE) / totals).astype(np.float32)
+    chances += EVEN_SHARE / guide.shape[axis]
+    return chances

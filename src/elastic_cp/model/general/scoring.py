@@ -1,0 +1,78 @@
+"""A block's loss under any model, in float64."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.baseline import null_loss
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.exchange import Probe, Score
+from elastic_cp.model.general.cells import Cells, padded
+from elastic_cp.model.losses import Loss
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.zeros import AllCells, beyond_absent
+
+CHUNK_ENTRIES = 1 << 15
+PROBE_SHARE = 1 / 16
+LEAST_PROBE_ENTRIES = 1 << 20
+"""Over all the blocks together."""
+
+
+def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array]) -> Score:
+    factors = [padded(rows) for rows in factors]
+    rows = factors[block.slice_mode]
+    others = [other for mode, other in enumerate(factors) if mode != block.slice_mode]
+    dense = len(block.values) == math.prod(block.sizes)
+
+    def model(cells: list[Array]) -> Array:
+        indices = np.column_stack(cells[: block.slice_mode] + cells[block.slice_mode + 1 :]).astype(np.uint32)
+        each_alone = Cells(np.arange(len(indices) + 1), indices)
+        return each_alone.predict(rows.take(cells[block.slice_mode], axis=0), others, exactly=True)
+
+    absent = Score(0.0) if dense else all_cells.cost(loss, factors, np.ones(rows.shape[1]), model)
+    terms, first = [absent.loss], 0
+    while first < len(rows):
+        last = slices_holding(block, first, CHUNK_ENTRIES)
+        x = block.values[block.starts[first] : block.starts[last]].astype(np.float64)
+        m = Cells.of_slices(block, first, last).predict(rows[first:last], others, exactly=True)
+        terms.append(beyond_absent(loss, x, m, dense))
+        first = last
+    return Score(sum(terms), absent.variance)
+
+
+def slices_holding(block: Block, first: int, entries: int) -> int:
+    """The end of the shortest run of slices from `first` with that many entries, or of all the slices."""
+    last = int(np.searchsorted(block.starts, block.starts[first] + max(entries, 1)))
+    return min(last, len(block.starts) - 1)
+
+
+class Prober:
+    """Scores the block's leading slices, which is enough to follow the fit's progress."""
+
+    def __init__(
+        self, loss: Loss, problem: Problem, index: int, block: Block, margins: Sequence[Array]
+    ) -> None:
+        mode, entries = block.slice_mode, len(block.values)
+        wanted = max(PROBE_SHARE * entries, LEAST_PROBE_ENTRIES / problem.blocks)
+        self.slices = slices_holding(block, 0, int(wanted))
+        kept = block.starts[self.slices]
+        margins = [margin[: self.slices] if n == mode else margin for n, margin in enumerate(margins)]
+        sizes = tuple(len(margin) for margin in margins)
+        self._block = Block(
+            sizes, mode, block.starts[: self.slices + 1], block.indices[:kept], block.values[:kept]
+        )
+        # Sharing the draws among more blocks than there are makes this sample smaller than the score's.
+        self._all_cells = AllCells(problem.settings.seed, index, 8 * problem.blocks, margins)
+        self._loss = loss
+        self._ridge = problem.settings.ridge
+        self._null = null_loss(loss, self._block, self._all_cells, margins, problem.totals.absolute)
+
+    def probe(self, factors: Sequence[Array]) -> Probe:
+        mode = self._block.slice_mode
+        factors = [rows[: self.slices] if n == mode else rows for n, rows in enumerate(factors)]
+        value = score(self._loss, self._block, self._all_cells, factors).loss
+        if self._ridge:
+            squares = [np.square(rows, dtype=np.float64).sum(axis=0) for rows in factors]
+            value += self._ridge * float(np.prod(squares, axis=0).sum())
+        return Probe(value, self._null)

@@ -1,0 +1,110 @@
+"""What the two kinds of local step have in common."""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.general.absent import EveryCell, Sampler
+from elastic_cp.model.general.cells import Cells
+
+LISTED_CELLS_PER_ENTRY = 8
+LISTED_TENSOR_CELLS = 1 << 17
+"""A block that is this dense, or part of a tensor this small, visits all its cells and samples none."""
+NO_VALUE = np.zeros(1, np.float32)
+
+
+class Chunk(msgspec.Struct, eq=False):
+    """A run of slices. A mini-batch is one or more chunks."""
+
+    nonzeros: Cells
+    x: Array
+    absent: tuple[Cells, Array] | None = None
+    """A sample of all its cells, kept for the length of a visit."""
+
+
+class Steps:
+    """Moves a replica's rows. A mini-batch is `begin`, then `refit` and `add` on each chunk, then `finish`."""
+
+    refits: int
+    """Times that a private row is refitted at each visit."""
+    pace: float
+    """The part of the way to a mini-batch's own optimum that all modes can safely go at once."""
+
+    def __init__(self, block: Block, blocks: int, random: np.random.Generator) -> None:
+        sizes = [size for mode, size in enumerate(block.sizes) if mode != block.slice_mode]
+        cells, entries = math.prod(block.sizes), len(block.values)
+        self.dense = entries == cells
+        self.listed = cells <= max(LISTED_CELLS_PER_ENTRY * entries, LISTED_TENSOR_CELLS // blocks)
+        self._every_cell = EveryCell(sizes) if self.listed and not self.dense and entries else None
+        self._mean_entries = entries / max(block.sizes[block.slice_mode], 1)
+        self._random = random
+        self._sampler: Sampler | None = None
+        self._entries_since_built = 0
+        self.others: Sequence[Array] = ()
+
+    def begin(self, others: Sequence[Array]) -> None:
+        """Starts a mini-batch, during which the other modes' rows stay as given."""
+        self.others = others
+
+    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        """The chunk's rows after one step toward their optimum."""
+        raise NotImplementedError
+
+    def add(self, chunk: Chunk, rows: Array) -> None:
+        """Adds the chunk to the gradients of the other modes."""
+        raise NotImplementedError
+
+    def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
+        """The full step of each other mode, of which the caller takes `rate`.
+
+        The mini-batch held `fraction` of the block. Every mode sees the same error in a component's
+        scale, so each corrects only its part of it, which `scale_shares` gives.
+        """
+        raise NotImplementedError
+
+    def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
+        """How firmly the block holds the slice mode and each other mode: (1, rank) or (rank, rank)."""
+        raise NotImplementedError
+
+    def bounded(self, moved: Array, rows: Array) -> Array:
+        """Where `rows` may go when a step would take them to `moved`."""
+        return moved
+
+    def forget_sampler(self) -> None:
+        self._sampler = None
+
+    def _guide(self, rows: Array) -> Array:
+        """Turns a mode's rows into those of the model that the zeros are drawn from."""
+        raise NotImplementedError
+
+    def _all_cells(self, chunk: Chunk, rows: Array, draws_per_entry: float) -> tuple[Cells, Array]:
+        """Cells that stand for all those of the chunk, and how many each stands for."""
+        if self.listed:
+            cells = self._every_cell.cells(len(rows)) if self._every_cell else chunk.nonzeros
+            return cells, np.ones(1, np.float32)
+        if self._sampler is None or self._entries_since_built > 16 * self._sampler.size:
+            self._sampler = Sampler([self._guide(other) for other in self.others], self._random)
+            self._entries_since_built = 0
+        self._entries_since_built += len(chunk.x)
+        counts = draws_per_entry * (np.diff(chunk.nonzeros.starts) + self._mean_entries) / 2
+        return self._sampler.draw(self._guide(rows), counts)
+
+
+def all_but_each(parts: Sequence[Array]) -> list[Array]:
+    """For each part, the elementwise product of the rest."""
+    one = np.ones_like(parts[0])
+    return [math.prod((*parts[:skip], *parts[skip + 1 :]), start=one) for skip in range(len(parts))]
+
+
+def column_sums(rows: Array) -> Array:
+    """In float64. Summing a run of rows at a time through BLAS is several times faster than `sum`."""
+    runs = [rows[start : start + 4096] for start in range(0, len(rows), 4096)]
+    return sum((np.ones(len(run), rows.dtype) @ run for run in runs), np.zeros(rows.shape[1]))
+
+
+def blend(old: Array | None, new: Array, rate: float) -> Array:
+    """A running mean that forgets at `rate`."""
+    return new if old is None else old + rate * (new - old)
