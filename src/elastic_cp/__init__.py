@@ -1,1 +1,67 @@
-"""Generalized CP decompositions of huge sparse tensors, by elastic averaging on a cluster."""
+"""Generalized CP decompositions of huge sparse tensors, by elastic averaging on a cluster.
+
+The names below are imported on first use, because nodes import this package too and need none of them.
+"""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+from elastic_cp.errors import ElasticError, InputError
+
+if TYPE_CHECKING:
+    from elastic_cp.client.cluster import Cluster
+    from elastic_cp.client.fitting import fit
+    from elastic_cp.client.inputs import inspect
+    from elastic_cp.client.job import Job
+    from elastic_cp.client.options import Options
+    from elastic_cp.client.result import Result
+    from elastic_cp.client.status import JobFailed, Stalled, Status
+    from elastic_cp.client.tables import Coordinates
+    from elastic_cp.client.verification import Verification, verify
+    from elastic_cp.tensor.generate import generate
+
+__version__ = "0.1.0"
+
+_HOMES = {
+    "Cluster": "client.cluster",
+    "Coordinates": "client.tables",
+    "Job": "client.job",
+    "JobFailed": "client.status",
+    "Options": "client.options",
+    "Result": "client.result",
+    "Stalled": "client.status",
+    "Status": "client.status",
+    "Verification": "client.verification",
+    "fit": "client.fitting",
+    "generate": "tensor.generate",
+    "inspect": "client.inputs",
+    "verify": "client.verification",
+}
+
+__all__ = [
+    "Cluster",
+    "Coordinates",
+    "ElasticError",
+    "InputError",
+    "Job",
+    "JobFailed",
+    "Options",
+    "Result",
+    "Stalled",
+    "Status",
+    "Verification",
+    "fit",
+    "generate",
+    "inspect",
+    "verify",
+]
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _HOMES:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module(f"{__name__}.{_HOMES[name]}"), name)
+
+
+def __dir__() -> list[str]:
+    return __all__

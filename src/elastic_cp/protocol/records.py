@@ -221,7 +221,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             found.append(self.layout.dictionaries)
         if self.layout and self.layout.blocks:
             found.append(self.layout.blocks)
-        if self.warm_start and self.state not in SUCCEEDED:
+        if self.warm_start:
             found.append(self.warm_start.rows)
         return found
 

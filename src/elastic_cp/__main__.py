@@ -1,0 +1,3 @@
+from elastic_cp.cli import main
+
+main()

@@ -1,0 +1,58 @@
+"""The `elastic-cp` command. Commands import what they need when they run, so that each starts quickly."""
+
+import signal
+import sys
+
+import typer
+
+from elastic_cp import __version__
+from elastic_cp.cli import clusters, data, fitting, jobs, results
+from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say
+from elastic_cp.client.status import Stalled
+from elastic_cp.errors import ElasticError, InputError
+
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+for panel, commands in {
+    "Fit": (fitting.demo, data.generate, data.inspect, fitting.fit, fitting.submit),
+    "Results": (results.export, results.verify, results.report),
+    "Jobs": (
+        jobs.status,
+        jobs.jobs,
+        jobs.versions,
+        jobs.wait,
+        jobs.logs,
+        jobs.cancel,
+        jobs.restart,
+        jobs.delete,
+    ),
+    "Clusters": (clusters.node, clusters.dashboard),
+}.items():
+    for command in commands:
+        app.command(rich_help_panel=panel)(command)
+app.add_typer(clusters.app, name="cluster", rich_help_panel="Clusters")
+
+
+def _print_version(asked: bool) -> None:
+    if asked:
+        print(f"elastic-cp {__version__}")
+        raise typer.Exit
+
+
+@app.callback()
+def _root(
+    version: bool = typer.Option(False, "--version", callback=_print_version, help="Print the version."),
+) -> None:
+    """Generalized CP decompositions of huge sparse tensors, by elastic averaging on a cluster."""
+
+
+def main() -> None:
+    # As an exception, a request to stop removes half-written results and temporary clusters on its way.
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    try:
+        app(prog_name="elastic-cp")
+    except (ElasticError, OSError) as error:
+        say(f"error: {error}")
+        sys.exit(
+            BAD_INPUT if isinstance(error, InputError) else STALLED if isinstance(error, Stalled) else FAILED
+        )

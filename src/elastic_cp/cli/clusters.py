@@ -1,0 +1,117 @@
+"""Commands that run and look after clusters."""
+
+import logging
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+import elastic_cp
+from elastic_cp.cli import parameters as p
+from elastic_cp.cli.output import answer
+from elastic_cp.cluster import local
+from elastic_cp.cluster.config import DEFAULT_NODE_PORT, ClusterConfig
+
+app = typer.Typer(no_args_is_help=True, help="Start, stop and look after clusters.")
+
+Folder = Annotated[Path, Argument(metavar="DIR")]
+NodeOrMachine = Annotated[str, Argument(metavar="NAME", help="A node's id or a machine's name.")]
+
+
+@app.command()
+def up(
+    folder: Folder,
+    nodes: Annotated[int | None, Option(help="Default: as before, or one a core.")] = None,
+) -> None:
+    """Start a local cluster, or its dead nodes, and return when it is ready. Its jobs resume."""
+    with elastic_cp.Cluster.up(folder, nodes) as cluster:
+        alive = sum(node.alive for node in cluster.nodes())
+    answer(f"{folder}: {alive} nodes are up, all on this host; use it with --cluster {folder}")
+
+
+@app.command()
+def down(folder: Folder) -> None:
+    """Stop a local cluster and keep its data."""
+    local.down(folder)
+    answer(f"{folder}: stopped")
+
+
+@app.command()
+def init(
+    file: Annotated[Path, Argument(help="The cluster file to write.")],
+    ledger: Annotated[
+        list[str],
+        Option(metavar="HOST[:PORT],...", help="The machines that keep the ledger: three or five."),
+    ],
+    data_folder: Annotated[
+        list[Path] | None, Option(help="Nodes may read input and write results under it. Repeatable.")
+    ] = None,
+    node_port: Annotated[int, Option(help="The first port of each machine's nodes.")] = DEFAULT_NODE_PORT,
+) -> None:
+    """Write the cluster file and keys for real machines."""
+    from elastic_cp.cluster import setup
+
+    hosts = [host for listed in ledger for host in listed.split(",")]
+    config = setup.init(file, hosts, data_folder or [], node_port)
+    answer(
+        f"Copy {config.path} and the secret folder {config.keys.folder} to every machine and client.\n"
+        f"Then run on each machine: elastic-cp node --cluster {config.path.name} --data-dir DIR"
+    )
+
+
+@app.command()
+def drain(
+    name: NodeOrMachine,
+    cluster: p.ClusterPath,
+    undo: Annotated[bool, Option("--undo", help="Give it work again.")] = False,
+) -> None:
+    """Move work and saved copies off a node or machine. `status` shows when it is safe to stop."""
+    with elastic_cp.Cluster(cluster) as connected:
+        connected.drain(name, undo=undo)
+    answer(f"{name}: {'back in service' if undo else 'draining'}")
+
+
+@app.command()
+def forget(name: NodeOrMachine, cluster: p.ClusterPath) -> None:
+    """Stop waiting for a node or machine that is gone for good."""
+    with elastic_cp.Cluster(cluster) as connected:
+        connected.forget(name)
+    answer(f"{name}: forgotten")
+
+
+def node(
+    cluster: p.ClusterPath,
+    data_dir: Annotated[Path, Option(help="Where this machine's nodes keep their files.")],
+    nodes: Annotated[int | None, Option(help="Default: one a core.")] = None,
+    machine: Annotated[str | None, Option(help="What fails together. Default: the host name.")] = None,
+    address: Annotated[
+        str | None, Option(help="How others reach this machine. Default: its address toward the ledger.")
+    ] = None,
+    listen: Annotated[str | None, Option(help="The address to listen on. Default: --address.")] = None,
+    port: Annotated[int | None, Option(help="The first node's port. Default: the cluster file's.")] = None,
+    etcd: Annotated[str | None, Option(help="The etcd program. Default: the one on PATH.")] = None,
+) -> None:
+    """Run this machine's nodes, and its ledger member if it has one, until stopped."""
+    from elastic_cp.cluster.machine import MachineOptions, run_machine
+
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    options = MachineOptions(
+        nodes=nodes, machine=machine, address=address, listen=listen, port=port, etcd=etcd
+    )
+    run_machine(ClusterConfig.load(cluster), data_dir, options)
+
+
+def dashboard(
+    cluster: p.ClusterPath,
+    listen: Annotated[str, Option(help="The address to listen on. Off loopback it uses TLS.")] = "127.0.0.1",
+    port: Annotated[int, Option(min=0, max=65535, help="0 picks a free one.")] = 7390,
+    certificate: Annotated[
+        Path | None, Option(help="A PEM file with a certificate and its key. Default: the cluster's own.")
+    ] = None,
+) -> None:
+    """Serve a live, read-only status page and Prometheus metrics, to holders of its token."""
+    from elastic_cp.client.dashboard import serve
+
+    with elastic_cp.Cluster(cluster) as connected:
+        serve(connected, listen, port, certificate, announce=answer)

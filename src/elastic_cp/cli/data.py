@@ -1,0 +1,104 @@
+"""Commands about input data."""
+
+import re
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option
+
+import elastic_cp
+from elastic_cp.cli import parameters as p
+from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line
+from elastic_cp.cli.watching import value_line
+from elastic_cp.client.wording import size
+from elastic_cp.errors import InputError
+
+_MOST_ROWS = 40
+_END_ROWS = 7
+
+
+def generate(
+    folder: Annotated[Path, Argument(metavar="DIR")],
+    riders: Annotated[int, Option(help="Each has about 75 nonzeros.")],
+    stations: Annotated[int, Option()],
+    seed: int = 0,
+    week: Annotated[int, Option(help="A later week has new taps, and a tenth of the riders replaced.")] = 0,
+    part: Annotated[
+        str | None, Option(metavar="I/N", help="Write only part I of N, counted from 0: 0/4 to 3/4.")
+    ] = None,
+) -> None:
+    """Write a synthetic week of transit taps (rider x station x hour x fare) as Parquet."""
+    numbers = re.fullmatch(r"(\d{1,9})/(\d{1,9})", "0/1" if part is None else part)
+    if not numbers:
+        raise InputError(f"--part takes I/N with 0 <= I < N, as in 0/4, not {part!r}")
+    with progress_line() as show:
+        generated = elastic_cp.generate(
+            folder,
+            riders,
+            stations,
+            seed=seed,
+            week=week,
+            part=(int(numbers[1]), int(numbers[2])),
+            progress=lambda done, files: show("writing", f"wrote {done} of {files} files"),
+        )
+    answer(
+        f"{folder}: {generated.nnz:,} nonzeros in {len(generated.files)} files, {size(generated.size_bytes)}"
+    )
+
+
+@p.with_flags
+def inspect(
+    inputs: p.Inputs,
+    flags: p.InputFlags,
+    rank: Annotated[int, Option(help="For the estimate of memory.")] = 32,
+    loss: Annotated[str, Option(help="Whose rules the values are checked against.")] = "poisson",
+    as_json: p.Json = False,
+) -> None:
+    """Show what would be fitted: modes, sizes, skew, rows a file and a day, and the memory needed."""
+    options = flags.options()
+    options["loss"] = loss
+    with progress_line() as show:
+        show("reading", "reading the input")
+        found = elastic_cp.inspect(inputs, rank, **options)
+    if as_json:
+        answer_json(found)
+        return
+
+    rows = [
+        (
+            mode.name,
+            mode.column,
+            mode.label_type,
+            _count(mode.size, mode.size_exact),
+            f"{mode.busiest_share:.2%}",
+            None if mode.busy_share is None else f"{mode.busy_share:.0%}",
+            ", ".join(mode.busiest) or None,
+        )
+        for mode in found.modes
+    ]
+    answer_table(("MODE", "COLUMN", "TYPE", "SIZE", "TOP LABEL", "TOP 5%", "BUSIEST"), rows)
+    answer(f"\n{value_line(found.value)} (from {found.value_range[0]:g} to {found.value_range[1]:g})")
+    sampled = "" if found.complete else f", of which {found.rows_read:,} were read"
+    answer(f"rows: {_count(found.rows, found.complete)}{sampled}; {found.dropped:,} dropped")
+    answer(
+        f"at rank {rank}: about {size(found.memory_bytes)} of memory, {size(found.version_bytes)} a version\n"
+    )
+    files = [(file.path, size(file.size_bytes), _count(file.rows, file.rows_exact)) for file in found.files]
+    answer_table(("FILE", "SIZE", "ROWS"), _ends(files))
+    if found.rows_by_day:
+        answer("")
+        days = [(day, f"{rows:,}") for day, rows in found.rows_by_day.items()]
+        answer_table(("DAY", "ROWS" if found.complete else "ROWS READ"), _ends(days))
+
+
+def _count(number: int, exact: bool) -> str:
+    return f"{number:,}" if exact else f"about {number:,}"
+
+
+def _ends(rows: Sequence[tuple[str, ...]]) -> Sequence[tuple[str, ...]]:
+    """A long list without its middle."""
+    if len(rows) <= _MOST_ROWS:
+        return rows
+    gap = (f"({len(rows) - 2 * _END_ROWS:,} more in --json)", *[""] * (len(rows[0]) - 1))
+    return [*rows[:_END_ROWS], gap, *rows[-_END_ROWS:]]

@@ -1,0 +1,88 @@
+"""Commands that start a fit."""
+
+import tempfile
+from pathlib import Path
+from typing import Annotated
+
+from typer import Option
+
+import elastic_cp
+from elastic_cp.cli import parameters as p
+from elastic_cp.cli.output import answer, answer_json, say
+from elastic_cp.cli.watching import announce, watching
+from elastic_cp.client.staging import check_destination
+from elastic_cp.client.status import STALL_TIMEOUT_S
+
+_DEMO_RIDERS = 20_000
+_DEMO_STATIONS = 120
+_DEMO_RANK = 12
+
+
+@p.with_flags
+def fit(
+    inputs: p.Inputs,
+    rank: p.Rank,
+    out: p.Out,
+    flags: p.FitFlags,
+    nodes: Annotated[
+        int | None, Option(help="Of the local cluster. Default: suited to the input and the machine.")
+    ] = None,
+    cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
+    warm_start: p.WarmStart = None,
+    overwrite: p.Overwrite = False,
+    upload: p.Upload = None,
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    work_dir: Annotated[
+        Path | None, Option(help="Where the local cluster keeps its files. Default: beside the result.")
+    ] = None,
+    as_json: p.Json = False,
+) -> None:
+    """Fit a tensor and write the result."""
+    with watching(cluster) as on_status:
+        result = elastic_cp.fit(
+            inputs,
+            rank,
+            out,
+            nodes=nodes,
+            cluster=cluster,
+            warm_start=warm_start,
+            overwrite=overwrite,
+            upload=upload,
+            stall_timeout=stall_timeout,
+            work_dir=work_dir,
+            on_status=on_status,
+            **flags.options(),
+        )
+    announce(result.summary, out, as_json)
+
+
+@p.with_flags
+def submit(
+    inputs: p.Inputs,
+    rank: p.Rank,
+    cluster: p.ClusterPath,
+    flags: p.FitFlags,
+    warm_start: p.WarmStart = None,
+    upload: p.Upload = None,
+    as_json: p.Json = False,
+) -> None:
+    """Queue a fit on a cluster, print the job's id and return."""
+    with elastic_cp.Cluster(cluster) as connected:
+        job = connected.submit(inputs, rank, warm_start=warm_start, upload=upload, **flags.options())
+    if as_json:
+        answer_json({"job": job.id})
+    else:
+        answer(job.id)
+
+
+def demo(out: p.Out = Path("demo-result"), overwrite: p.Overwrite = False) -> None:
+    """Generate a small week of transit taps, fit it on a local cluster, and write the result and report."""
+    check_destination(out, overwrite)
+    with tempfile.TemporaryDirectory(prefix="elastic-cp-demo-") as folder:
+        generated = elastic_cp.generate(folder, _DEMO_RIDERS, _DEMO_STATIONS)
+        say(f"generated {generated.nnz:,} nonzeros (--riders {_DEMO_RIDERS} --stations {_DEMO_STATIONS})")
+        with watching(None) as on_status:
+            result = elastic_cp.fit(folder, _DEMO_RANK, out, overwrite=overwrite, on_status=on_status)
+    page = result.report()
+    announce(result.summary, out, as_json=False)
+    answer(f"report: {page}")

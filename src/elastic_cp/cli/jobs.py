@@ -1,0 +1,149 @@
+"""Commands about the jobs of a standing cluster."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+import elastic_cp
+from elastic_cp.cli import parameters as p
+from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table
+from elastic_cp.cli.watching import announce, status_line, tensor_lines, watching
+from elastic_cp.client.staging import check_destination
+from elastic_cp.client.status import STALL_TIMEOUT_S, Node, Status
+from elastic_cp.client.wording import duration, moment
+
+_ONE_HOST = "note: both saved copies are on one host"
+
+
+def status(
+    cluster: p.ClusterPath,
+    job: Annotated[str | None, Argument(metavar="[JOB]")] = None,
+    as_json: p.Json = False,
+) -> None:
+    """Show one job, or else the nodes and the jobs that have not ended."""
+    with elastic_cp.Cluster(cluster) as connected:
+        if job is not None:
+            _show_job(connected.job(job).status(), as_json)
+        else:
+            _show_cluster(connected.nodes(), [each for each in connected.jobs() if not each.ended], as_json)
+
+
+def _show_job(found: Status, as_json: bool) -> None:
+    if as_json:
+        answer_json(found)
+        return
+    lines = [f"job {found.job}: {status_line(found)}", *tensor_lines(found)]
+    if found.ended and found.reason:
+        lines.append(f"reason: {found.reason}")
+    if found.stragglers:
+        lines.append(f"stragglers: {', '.join(found.stragglers)}")
+    answer("\n".join([*lines, _ONE_HOST] if found.copies_on_one_host else lines))
+
+
+def _show_cluster(nodes: list[Node], active: list[Status], as_json: bool) -> None:
+    one_host = len({node.host for node in nodes}) == 1
+    if as_json:
+        answer_json({"nodes": nodes, "jobs": active, "copies_on_one_host": one_host})
+        return
+    rows = [(node.id, node.machine, node.pid, node.condition, ",".join(node.roles) or None) for node in nodes]
+    answer_table(("NODE", "MACHINE", "PID", "STATE", "ROLES"), rows)
+    for each in active:
+        answer(f"job {each.job}: {status_line(each)}")
+    if one_host:
+        answer(_ONE_HOST)
+
+
+def jobs(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
+    """List the jobs, oldest first."""
+    with elastic_cp.Cluster(cluster) as connected:
+        found = connected.jobs()
+    if as_json:
+        answer_json(found)
+        return
+    answer_table(
+        ("JOB", "SUBMITTED", "STATE", "RANK", "VERSION", "FIT", "INPUT"),
+        [
+            (
+                each.job,
+                moment(each.submitted_at),
+                each.state,
+                each.rank,
+                each.version,
+                None if each.fit is None else f"{each.fit:.4f}",
+                each.inputs[0] + (" ..." if len(each.inputs) > 1 else ""),
+            )
+            for each in found
+        ],
+    )
+
+
+def versions(job: p.JobId, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
+    """List a job's saved versions, oldest first."""
+    with elastic_cp.Cluster(cluster) as connected:
+        found = connected.job(job).versions()
+    if as_json:
+        answer_json(found)
+        return
+    answer_table(
+        ("VERSION", "LOSS", "FIT", "TIME", "EXCHANGES"),
+        [
+            (v.version, f"{v.loss:.10g}", f"{v.fit:.6f}", duration(v.seconds), f"{v.exchanges:.1f}")
+            for v in found
+        ],
+    )
+
+
+def wait(
+    job: p.JobId,
+    cluster: p.ClusterPath,
+    out: Annotated[Path | None, Option(help="Then write the result to this folder.")] = None,
+    overwrite: p.Overwrite = False,
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    as_json: p.Json = False,
+) -> None:
+    """Follow a job until it ends. The exit status is that of `fit`."""
+    if out:
+        check_destination(out, overwrite)
+    with elastic_cp.Cluster(cluster) as connected:
+        with watching(cluster) as on_status:
+            final = connected.job(job).wait(stall_timeout=stall_timeout, on_status=on_status)
+        if out:
+            announce(connected.job(job).export(out, overwrite=overwrite).summary, out, as_json)
+        elif as_json:
+            answer_json(final)
+        else:
+            answer(status_line(final))
+    if final.state != "converged":
+        raise typer.Exit(NOT_CONVERGED)
+
+
+def logs(job: p.JobId, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
+    """Show what has happened to a job."""
+    with elastic_cp.Cluster(cluster) as connected:
+        events = connected.job(job).logs()
+    if as_json:
+        answer_json(events)
+        return
+    for event in events:
+        answer(f"{moment(event.time)}  {event.kind:<7}  {event.text}")
+
+
+def cancel(job: p.JobId, cluster: p.ClusterPath) -> None:
+    """End a job. Its latest saved version can still be exported."""
+    with elastic_cp.Cluster(cluster) as connected:
+        answer(f"job {job}: {connected.job(job).cancel().state}")
+
+
+def restart(job: p.JobId, cluster: p.ClusterPath) -> None:
+    """Run a job again from its input."""
+    with elastic_cp.Cluster(cluster) as connected:
+        answer(f"job {job}: {connected.job(job).restart().state}")
+
+
+def delete(job: p.JobId, cluster: p.ClusterPath) -> None:
+    """Remove a job and its data from every node, also from nodes that return later."""
+    with elastic_cp.Cluster(cluster) as connected:
+        connected.job(job).delete()
+    answer(f"job {job}: deleted")

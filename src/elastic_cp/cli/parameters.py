@@ -1,0 +1,127 @@
+"""Arguments and options that several commands share."""
+
+import dataclasses
+import functools
+import inspect
+import re
+import typing
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+from typer import Argument, Option
+
+from elastic_cp.client.options import Options
+from elastic_cp.errors import InputError
+from elastic_cp.model.problem import Method
+
+CLUSTER_HELP = "A local cluster's folder, or a cluster file."
+CLUSTER_VARIABLE = "ELASTIC_CP_CLUSTER"
+
+Inputs = Annotated[list[str], Argument(metavar="INPUT...", help="Files, folders or quoted globs.")]
+JobId = Annotated[str, Argument(metavar="JOB", help="The id that `submit` printed.")]
+ResultDir = Annotated[Path, Argument(metavar="RESULT_DIR")]
+ClusterPath = Annotated[Path, Option("--cluster", envvar=CLUSTER_VARIABLE, help=CLUSTER_HELP)]
+Rank = Annotated[int, Option(help="The number of components, up to 256.")]
+Out = Annotated[Path, Option(help="The result folder to make.")]
+Overwrite = Annotated[bool, Option("--overwrite", help="Replace an earlier result in that folder.")]
+Json = Annotated[bool, Option("--json", help="Answer in JSON.")]
+WarmStart = Annotated[Path | None, Option(help="Start from this result, matching rows by label.")]
+Upload = Annotated[
+    bool | None,
+    Option(help="Send the files to the cluster. Default: only those that its nodes cannot see."),
+]
+StallTimeout = Annotated[
+    float, Option(min=0, metavar="SECONDS", help="Give up, with exit status 4, on a stall this long.")
+]
+
+_input = functools.partial(Option, rich_help_panel="Input")
+_model = functools.partial(Option, rich_help_panel="Model")
+_tuning = functools.partial(Option, rich_help_panel="Tuning (chosen and adapted unless given)")
+
+
+@dataclasses.dataclass(frozen=True)
+class InputFlags:
+    modes: Annotated[
+        str | None,
+        _input(
+            metavar="A,B,C",
+            help="The columns that are modes. COLUMN:hour-of-week (or hour, weekday, date) makes one from "
+            "timestamps. Default: all but the value.",
+        ),
+    ] = None
+    value: Annotated[
+        str | None,
+        _input(
+            metavar="COLUMN", help="Default: the column `value` or `count`; with neither, each row counts 1."
+        ),
+    ] = None
+    shape: Annotated[
+        str | None,
+        _input(metavar="AxBxC", help="Sizes that keep unused indices. 0 leaves a mode to its labels."),
+    ] = None
+    timezone: Annotated[
+        str | None, _input(help="The local clock's zone, such as Europe/Paris, for timestamps with a zone.")
+    ] = None
+    date_order: Annotated[
+        Literal["dmy", "mdy"] | None, _input(help="How to read 01/02/2024 if the files do not show it.")
+    ] = None
+    drop_incomplete: Annotated[
+        bool, _input("--drop-incomplete", help="Leave out rows with an empty label, and count them.")
+    ] = False
+
+    def options(self) -> Options:
+        values = dataclasses.asdict(self)
+        if self.modes is not None:
+            values["modes"] = self.modes.split(",")
+        for name in ("shape", "grid"):
+            if values.get(name) is not None:
+                values[name] = _sizes(name, values[name])
+        return typing.cast(Options, values)
+
+
+@dataclasses.dataclass(frozen=True)
+class FitFlags(InputFlags):
+    loss: Annotated[
+        str,
+        _model(
+            help="poisson, gaussian, bernoulli-odds, poisson-log, bernoulli-logit, gamma, rayleigh, "
+            "negative-binomial, beta or huber. A parameter follows a colon, as in huber:0.5."
+        ),
+    ] = "poisson"
+    ridge: Annotated[float, _model(help="The weight of a penalty on the factors' squares.")] = 0.0
+    seed: Annotated[int, _model(help="Of the random start.")] = 0
+    time_limit: Annotated[
+        float | None, _model(metavar="SECONDS", help="Stop fitting after this long, converged or not.")
+    ] = None
+    method: Annotated[Method, _tuning(help="How workers exchange rows.")] = "elastic"
+    grid: Annotated[str | None, _tuning(metavar="64x8x1x1", help="Parts in each mode.")] = None
+    partition: Annotated[Literal["hash", "ranges"], _tuning(help="How labels are put in parts.")] = "hash"
+    period: Annotated[int | None, _tuning(help="Mini-batches between exchanges.")] = None
+    batch: Annotated[int | None, _tuning(help="Nonzeros a mini-batch.")] = None
+    pull: Annotated[float | None, _tuning(help="The strength of the pull toward the center.")] = None
+    owners: Annotated[int | None, _tuning(help="Nodes that share the rows that all workers use.")] = None
+
+
+def _sizes(name: str, text: str) -> list[int]:
+    if not re.fullmatch(r"\d{1,19}([x×,]\d{1,19})*", text):
+        raise InputError(f"--{name} takes one number for each mode, as in 64x8x1x1, not {text!r}")
+    return [int(number) for number in re.split("[x×,]", text)]
+
+
+def with_flags(command: Callable[..., None]) -> Callable[..., None]:
+    """Shows Typer the fields of the command's `flags` parameter as options of their own."""
+    signature = inspect.signature(command)
+    kind = signature.parameters["flags"].annotation
+    fields = inspect.signature(kind).parameters
+
+    @functools.wraps(command)
+    def spread(**values: Any) -> None:
+        flags = kind(**{name: values.pop(name) for name in fields})
+        command(flags=flags, **values)
+
+    own = [parameter for name, parameter in signature.parameters.items() if name != "flags"]
+    parameters = [*own, *fields.values()]
+    spread.__signature__ = signature.replace(parameters=parameters)  # type: ignore[attr-defined]
+    spread.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
+    return spread

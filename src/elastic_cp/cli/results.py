@@ -1,0 +1,62 @@
+"""Commands that write, check and present results."""
+
+from pathlib import Path
+from typing import Annotated
+
+from typer import Option
+
+import elastic_cp
+from elastic_cp.cli import parameters as p
+from elastic_cp.cli.output import answer, answer_json, progress_line
+from elastic_cp.cli.watching import announce
+from elastic_cp.errors import ElasticError
+
+
+def export(
+    job: p.JobId,
+    cluster: p.ClusterPath,
+    out: p.Out,
+    version: Annotated[int | None, Option(help="Default: the latest saved.")] = None,
+    omit_mode: Annotated[
+        list[str] | None, Option(metavar="MODE", help="Leave out this mode's labels and rows. Repeatable.")
+    ] = None,
+    overwrite: p.Overwrite = False,
+    stall_timeout: p.StallTimeout = 60.0,
+    as_json: p.Json = False,
+) -> None:
+    """Write a saved version of a job as a result folder."""
+    with elastic_cp.Cluster(cluster) as connected:
+        result = connected.job(job).export(
+            out, version=version, omit=omit_mode or (), overwrite=overwrite, stall_timeout=stall_timeout
+        )
+    announce(result.summary, out, as_json)
+
+
+def verify(result_dir: p.ResultDir, inputs: p.Inputs, as_json: p.Json = False) -> None:
+    """Recompute the loss and the fit in float64, from the exported factors and the input."""
+    with progress_line() as show:
+        found = elastic_cp.verify(
+            result_dir, inputs, on_step=lambda step, done: show(step, f"{step} {done:.0%}")
+        )
+    if as_json:
+        answer_json(found)
+    if not found.agrees:
+        raise ElasticError("; ".join(found.disagreements))
+    if not as_json:
+        answer(
+            f"verified: loss {found.loss:.10g} (relative difference {found.relative_error:.1e}), "
+            f"fit {found.fit:.6f}, {found.nnz:,} nonzeros"
+        )
+
+
+def report(
+    result_dir: p.ResultDir,
+    out: Annotated[Path | None, Option(help="Default: report.html in the result.")] = None,
+    show_mode: Annotated[
+        list[str] | None,
+        Option(metavar="MODE", help="Show the labels of this mode even if it is the long one."),
+    ] = None,
+    hide_mode: Annotated[list[str] | None, Option(metavar="MODE", help="Leave this mode out too.")] = None,
+) -> None:
+    """Write one self-contained HTML page that shows each component."""
+    answer(str(elastic_cp.Result(result_dir).report(out, show=show_mode or (), hide=hide_mode or ())))

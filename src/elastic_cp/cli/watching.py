@@ -1,0 +1,92 @@
+"""Shows a job as it runs, and how it ended."""
+
+import contextlib
+import shlex
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import typer
+
+from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, progress_line, say
+from elastic_cp.client.status import OnStatus, Stalled, Status
+from elastic_cp.client.wording import duration
+
+if TYPE_CHECKING:
+    from elastic_cp.client.summary import Summary
+
+
+def status_line(status: Status) -> str:
+    parts = [status.state]
+    if status.phase:
+        done = "" if status.phase_done is None else f" {status.phase_done:.0%}"
+        parts[0] += f" ({status.phase}{done})"
+    if status.version is not None:
+        parts.append(f"version {status.version}, fit {status.fit:.4f}")
+    if status.exchanges:
+        parts.append(f"{status.exchanges:.0f} exchanges")
+    if status.reason and not status.ended:
+        parts.append(status.reason)
+    return ", ".join(parts)
+
+
+def tensor_lines(status: Status) -> list[str]:
+    if status.modes is None or status.shape is None:
+        return []
+    modes = " x ".join(f"{name} ({size:,})" for name, size in zip(status.modes, status.shape, strict=True))
+    counts = (
+        f"{status.nnz:,} nonzeros, {status.repeats:,} repeats merged, {status.dropped_rows:,} rows dropped"
+    )
+    return [f"modes: {modes}", f"{value_line(status.value)}; {counts}"]
+
+
+def value_line(column: str | None) -> str:
+    return f"value: the column {column}" if column else "value: no column, so each row counts 1"
+
+
+@contextlib.contextmanager
+def watching(cluster: Path | None) -> Iterator[OnStatus]:
+    """`cluster` is the standing cluster, where the job outlives this command."""
+    began = time.monotonic()
+    latest: Status | None = None
+
+    def on_status(status: Status) -> None:
+        nonlocal latest
+        if latest is None and cluster:
+            say(f"job {status.job}")
+        if (latest is None or latest.shape is None) and status.shape is not None:
+            say("\n".join(tensor_lines(status)))
+        latest = status
+        stage = status.state, status.phase, status.version, status.reason
+        show(stage, f"[{duration(time.monotonic() - began)}] {status_line(status)}")
+
+    try:
+        with progress_line() as show:
+            yield on_status
+    except (KeyboardInterrupt, SystemExit, Stalled):
+        if latest and cluster:
+            which = f"{latest.job} --cluster {shlex.quote(str(cluster))}"
+            say(
+                f"Job {latest.job} stays on the cluster.\n"
+                f"  reattach:  elastic-cp wait {which}\n"
+                f"  export:    elastic-cp export {which} --out DIR\n"
+                f"  cancel:    elastic-cp cancel {which}"
+            )
+        raise
+
+
+def announce(summary: "Summary", folder: Path, as_json: bool) -> None:
+    """Says what was written, and exits with status 3 if it had not converged."""
+    if as_json:
+        answer_json(summary)
+    else:
+        outcome = "converged" if summary.converged else "NOT converged"
+        phases = ", ".join(f"{phase} {duration(seconds)}" for phase, seconds in summary.seconds.items())
+        answer(f"{outcome}: fit {summary.fit:.4f}, loss {summary.loss:.10g}, version {summary.version}")
+        answer(f"time: {phases}")
+        if summary.copies_on_one_host:
+            answer("note: both saved copies were on one host")
+        answer(f"result: {folder}")
+    if not summary.converged:
+        raise typer.Exit(NOT_CONVERGED)

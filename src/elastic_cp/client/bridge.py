@@ -1,0 +1,44 @@
+"""Runs the protocol's coroutines for callers that are not asynchronous."""
+
+import asyncio
+import concurrent.futures
+import threading
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+import uvloop
+
+T = TypeVar("T")
+
+_CLEANUP_PATIENCE_S = 10.0
+
+
+class Bridge:
+    """An event loop on a thread of its own, so that it also serves notebooks, which run a loop already."""
+
+    def __init__(self) -> None:
+        self._loop = uvloop.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="elastic-cp", daemon=True)
+        self._thread.start()
+
+    def run(self, work: Coroutine[Any, Any, T]) -> T:
+        """If the caller is interrupted, the work is cancelled and cleans up before the interrupt goes on."""
+        ended = threading.Event()
+
+        async def tracked() -> T:
+            try:
+                return await work
+            finally:
+                ended.set()
+
+        future: concurrent.futures.Future[T] = asyncio.run_coroutine_threadsafe(tracked(), self._loop)
+        try:
+            return future.result()
+        finally:
+            if future.cancel():
+                ended.wait(_CLEANUP_PATIENCE_S)
+
+    def close(self) -> None:
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()

@@ -1,0 +1,82 @@
+"""The options of a fit, and the checks that need no cluster. Imports nothing heavy."""
+
+import math
+import os
+from collections.abc import Sequence
+from typing import Any, Literal, TypeAlias, TypedDict
+
+import msgspec
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.problem import Method
+
+MAX_RANK = 256
+Location: TypeAlias = str | os.PathLike[str]
+
+
+class Options(TypedDict, total=False):
+    """The keyword arguments of `fit` and `submit`. They mean what the command line's options do."""
+
+    loss: str
+    modes: Sequence[str] | None
+    value: str | None
+    shape: Sequence[int] | None
+    timezone: str | None
+    date_order: Literal["dmy", "mdy"] | None
+    drop_incomplete: bool
+    method: Method
+    grid: Sequence[int] | None
+    partition: Literal["hash", "ranges"]
+    period: int | None
+    batch: int | None
+    pull: float | None
+    ridge: float
+    owners: int | None
+    seed: int
+    time_limit: float | None
+
+
+_RANGES = {
+    "rank": (1, MAX_RANK),
+    "period": (1, 2**31 - 1),
+    "batch": (1, 2**31 - 1),
+    "pull": (0, 1e6),
+    "ridge": (0, 1e100),
+    "owners": (1, 4096),
+    "seed": (0, 2**63 - 1),
+    "time_limit": (0, math.inf),
+}
+
+
+def checked(rank: int, options: Options) -> dict[str, Any]:
+    """The rank and the options, as plain values of the right types and within their limits."""
+    if unknown := options.keys() - Options.__annotations__.keys():
+        raise InputError(f"unknown option {min(unknown)!r}; there are {', '.join(Options.__annotations__)}")
+    values = {}
+    for name, value in {"rank": rank, **options}.items():
+        flag = "--" + name.replace("_", "-")
+        try:
+            plain = msgspec.to_builtins(value, enc_hook=lambda array: array.tolist())
+            values[name] = msgspec.convert(plain, Options.__annotations__.get(name, int))
+        except (msgspec.ValidationError, AttributeError) as error:
+            raise InputError(f"{flag} cannot be {value!r}: {error}") from None
+        if name in _RANGES and value is not None:
+            least, most = _RANGES[name]
+            if not least <= values[name] <= most:
+                raise InputError(f"{flag} must be from {least:,} to {most:,}, not {value}")
+    for name, least in (("grid", 1), ("shape", 0)):
+        if not all(least <= number < 2**63 for number in values.get(name) or ()):
+            raise InputError(f"--{name} needs numbers of {least} or more that fit in 63 bits")
+    if values.get("method") == "tied" and not 0 < (values.get("pull") or 1) <= 1:
+        raise InputError("--pull is a fraction of the way for --method tied, so it must be at most 1")
+    return values
+
+
+def paths_in(data: object) -> list[str] | None:
+    """The absolute files, folders and globs that `data` names, or None if it is data in memory."""
+    items: Sequence[Any] = data if isinstance(data, list | tuple) else [data]
+    if not all(isinstance(item, str | os.PathLike) for item in items):
+        return None
+    if not items or not all(map(os.fspath, items)):
+        raise InputError("no input was named")
+    return [os.path.abspath(item) for item in items]

@@ -1,0 +1,74 @@
+"""What a client learns about jobs and nodes."""
+
+from collections.abc import Callable
+from typing import TypeAlias
+
+import msgspec
+
+from elastic_cp.errors import ElasticError
+
+STALL_TIMEOUT_S = 600.0
+
+
+class JobFailed(ElasticError):
+    """The job failed through no fault of its input, or was cancelled."""
+
+
+class Stalled(ElasticError):
+    """The job was stalled for longer than the caller would wait."""
+
+
+class Status(msgspec.Struct, frozen=True, kw_only=True):
+    """A job at one moment. The fields from `phase` on are for display: they are not from the ledger."""
+
+    job: str
+    state: str
+    """queued, loading, running, stalled, converged, stopped, failed or cancelled."""
+    ended: bool
+    reason: str | None
+    version: int | None
+    """The latest saved."""
+    loss: float | None
+    fit: float | None
+    epoch: int
+    submitted_at: float
+    inputs: tuple[str, ...]
+    rank: int
+    loss_name: str
+    method: str
+    modes: tuple[str, ...] | None = None
+    value: str | None = None
+    shape: tuple[int, ...] | None = None
+    nnz: int | None = None
+    repeats: int | None = None
+    dropped_rows: int | None = None
+    copies_on_one_host: bool = False
+    phase: str | None = None
+    phase_done: float | None = None
+    exchanges: float = 0.0
+    bytes_exchanged: int = 0
+    stragglers: tuple[str, ...] = ()
+    controller: dict[str, float] = {}
+
+
+class Node(msgspec.Struct, frozen=True, kw_only=True):
+    id: str
+    machine: str
+    host: str
+    address: str
+    pid: int
+    data_dir: str
+    alive: bool
+    roles: tuple[str, ...]
+    drained: bool
+    safe_to_stop: bool
+    """Drained, without a role, and with its files copied elsewhere."""
+
+    @property
+    def condition(self) -> str:
+        if not self.alive:
+            return "down"
+        return "safe to stop" if self.safe_to_stop else "draining" if self.drained else "up"
+
+
+OnStatus: TypeAlias = Callable[[Status], None]

@@ -1,0 +1,100 @@
+"""Data in memory becomes a Parquet file, so that it is checked and loaded like any other input."""
+
+import json
+import os
+import sys
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import ArrayLike
+
+from elastic_cp.client.options import paths_in
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.source import RANGES_KEY
+
+_ROWS_A_GROUP = 250_000
+_ROWS_A_FILE = 10_000_000
+
+
+@dataclass(frozen=True)
+class Coordinates:
+    """A sparse tensor as 0-based `indices`, (entries, modes), and `values`. The labels are the indices."""
+
+    indices: ArrayLike
+    values: ArrayLike
+    shape: Sequence[int] | None = None
+    """Every index below the size gets a row. By default, the size is one more than the largest index."""
+    names: Sequence[str] | None = None
+    """Of the modes: by default `mode1`, `mode2`, ..."""
+
+    def to_arrow(self) -> pa.Table:
+        indices, values = np.asarray(self.indices), np.asarray(self.values).ravel()
+        if not values.size:
+            raise InputError("the input has no entries")
+        if indices.ndim != 2 or len(indices) != len(values) or indices.dtype.kind not in "iu":
+            raise InputError(
+                f"indices must be integers, one row for each of the {len(values):,} values and one column a "
+                f"mode, not {indices.dtype} of shape {indices.shape}"
+            )
+        order = indices.shape[1]
+        names = [f"mode{mode + 1}" for mode in range(order)] if self.names is None else self.names
+        shape = np.maximum(indices.max(axis=0), 0).astype(object) + 1 if self.shape is None else self.shape
+        if not len(shape) == len(names) == len({*names} - {"value"}) == order:
+            raise InputError(
+                f"{order} modes need {order} sizes, and {order} distinct names other than 'value'"
+            )
+        ranges = {name: [0, int(size)] for name, size in zip(names, shape, strict=True)}
+        columns = dict(zip(names, indices.T, strict=True))
+        return pa.table({**columns, "value": values}, metadata={RANGES_KEY: json.dumps(ranges)})
+
+
+@contextmanager
+def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
+    """Paths that hold the data for as long as the block lasts."""
+    if (paths := paths_in(data)) is not None:
+        yield paths
+        return
+    table = _as_table(data)
+    if not table.num_rows:
+        raise InputError("the input has no entries")
+    with tempfile.TemporaryDirectory(prefix=".elastic-cp-", dir=parent) as folder:
+        for number, start in enumerate(range(0, table.num_rows, _ROWS_A_FILE)):
+            part = table.slice(start, _ROWS_A_FILE)
+            pq.write_table(part, Path(folder, f"table-{number}.parquet"), row_group_size=_ROWS_A_GROUP)
+        yield [os.path.abspath(folder)]
+
+
+def _as_table(data: Any) -> pa.Table:
+    if _is_a(data, "pyttb", "sptensor"):
+        data = Coordinates(data.subs, data.vals, data.shape)
+    elif isinstance(data, tuple) and len(data) in (2, 3):
+        data = Coordinates(*data)
+    try:
+        if isinstance(data, Coordinates):
+            return data.to_arrow()
+        if _is_a(data, "pandas", "DataFrame"):
+            # A named index holds labels, as after a groupby. An unnamed one only numbers the rows.
+            named = [name for name in data.index.names if name is not None and name not in data.columns]
+            return pa.Table.from_pandas(data.reset_index(named) if named else data, preserve_index=False)
+        if isinstance(data, Mapping):
+            return pa.table(dict(data))
+        if hasattr(data, "__arrow_c_stream__"):
+            return pa.table(data)
+    except (pa.ArrowException, ValueError, OverflowError) as error:
+        raise InputError(f"the data cannot be made into a table: {error}") from error
+    raise InputError(
+        f"cannot fit a {type(data).__name__}; give paths, a pandas, Polars or Arrow table, Coordinates, "
+        "or a pyttb sptensor"
+    )
+
+
+def _is_a(data: object, package: str, name: str) -> bool:
+    """Without importing the package, which is optional."""
+    return package in sys.modules and isinstance(data, getattr(sys.modules[package], name))

@@ -1,0 +1,84 @@
+"""Results written without a cluster, whose losses come from sums over dense arrays."""
+
+import functools
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from elastic_cp import Result
+from elastic_cp.client.summary import FORMAT, SavedVersion, Summary
+
+FORMULAS = {
+    "poisson": lambda x, m: m - x * np.log(m + 1e-10),
+    "gaussian": lambda x, m: (x - m) ** 2,
+    "bernoulli-odds": lambda x, m: np.log1p(m) - x * np.log(m + 1e-10),
+}
+
+
+def outer(vectors):
+    return functools.reduce(np.multiply.outer, vectors)
+
+
+def dense_model(weights, matrices):
+    return sum(weight * outer([m[:, r].astype(float) for m in matrices]) for r, weight in enumerate(weights))
+
+
+def random_matrices(labels, rank, seed=0):
+    random = np.random.default_rng(seed)
+    return [random.dirichlet(np.ones(len(each)), rank).T.astype(np.float32) for each in labels.values()]
+
+
+def write_result(folder, labels, matrices, weights, dense=None, loss="poisson", **changes):
+    shape = [len(each) for each in labels.values()]
+    dense = np.ones(shape) if dense is None else dense
+    formula = FORMULAS[loss]
+    axes = set(range(len(shape)))
+    margins = [dense.sum(axis=tuple(axes - {mode})) / dense.sum() for mode in sorted(axes)]
+    null = formula(dense, 0 if loss == "gaussian" else dense.sum() * outer(margins)).sum()
+    saturated = formula(dense, dense).sum() if loss == "poisson" else 0.0
+    value = formula(dense, dense_model(weights, matrices)).sum()
+    fit = float((null - value) / ((null - saturated) or 1))
+    for (mode, column), matrix in zip(labels.items(), matrices, strict=True):
+        table = pa.table({"label": column, **{f"c{r}": matrix[:, r] for r in range(len(weights))}})
+        (folder / "factors" / mode).mkdir(parents=True)
+        pq.write_table(table[:2], folder / "factors" / mode / "part-0.parquet")
+        pq.write_table(table[2:], folder / "factors" / mode / "part-1.parquet")
+    summary = Summary(
+        format=FORMAT,
+        software_version="0",
+        job="handmade",
+        version=2,
+        converged=True,
+        loss_name=loss,
+        loss=float(value),
+        standard_error=0.0,
+        null_loss=float(null),
+        saturated_loss=float(saturated),
+        fit=fit,
+        rank=len(weights),
+        weights=list(weights),
+        modes=list(labels),
+        omitted_modes=[],
+        shape=shape,
+        value="count",
+        nnz=int(np.count_nonzero(dense)),
+        repeats=0,
+        dropped_rows=0,
+        exchanges=3.0,
+        bytes_exchanged=1000,
+        seconds={"load": 1.0, "fit": 2.0, "export": 1.0, "total": 4.0},
+        phase_seconds={},
+        copies_on_one_host=True,
+        options={"rank": len(weights), "loss": loss, "method": "elastic", "modes": list(labels)},
+        warm_start=None,
+        grid=[1] * len(shape),
+        slice_mode=0,
+        layer_sizes=[[size] for size in shape],
+        history=[SavedVersion(1, 0.0, fit / 2, 1.0, 1.0, 1), SavedVersion(2, float(value), fit, 2.0, 3.0, 9)],
+        events=[],
+        inputs=[],
+    )
+    msgspec.structs.replace(summary, **changes).write(folder)
+    return Result(folder)

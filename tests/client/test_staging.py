@@ -1,0 +1,45 @@
+import pytest
+
+from elastic_cp import InputError
+from elastic_cp.client.staging import check_destination, staged
+
+
+def publish(folder, text, overwrite=False):
+    with staged(folder, overwrite) as staging:
+        (staging / "result/factors").mkdir()
+        (staging / "result/result.json").write_text(text)
+
+
+def test_a_result_is_replaced_only_when_asked(tmp_path):
+    out = tmp_path / "new" / "out"
+    publish(out, "first")
+    with pytest.raises(InputError, match="--overwrite"):
+        publish(out, "second")
+    publish(out, "third", overwrite=True)
+    assert (out / "result.json").read_text() == "third"
+    assert list(out.parent.iterdir()) == [out]
+
+
+def test_an_interrupted_export_leaves_the_earlier_result_and_nothing_else(tmp_path):
+    publish(tmp_path / "out", "first")
+    with pytest.raises(KeyboardInterrupt), staged(tmp_path / "out", overwrite=True) as staging:
+        (staging / "result/result.json").write_text("half")
+        raise KeyboardInterrupt
+    assert (tmp_path / "out/result.json").read_text() == "first"
+    assert list(tmp_path.iterdir()) == [tmp_path / "out"]
+
+
+def test_a_result_that_appears_meanwhile_is_kept(tmp_path):
+    with pytest.raises(InputError, match="already holds"), staged(tmp_path / "out", overwrite=False):
+        publish(tmp_path / "out", "quicker")
+    assert (tmp_path / "out/result.json").read_text() == "quicker"
+
+
+def test_the_users_own_files_are_never_overwritten(tmp_path):
+    publish(tmp_path / "out", "first")
+    (tmp_path / "out/notes.txt").write_text("mine")
+    for place, cause in {".": "not a result", "out": "notes", "out/notes.txt": "a file"}.items():
+        with pytest.raises(InputError, match=cause):
+            check_destination(tmp_path / place, overwrite=True)
+    with pytest.raises(InputError, match="not a folder"):
+        check_destination(tmp_path / "out/notes.txt/deeper", overwrite=True)
