@@ -39,7 +39,7 @@ def empty_cells(column: pa.Array, *, nan_is_empty: bool) -> np.ndarray | None:
             return None
         column = decoded(column)
     if is_text(column.type):
-        lengths = pc.binary_length(column.cast(pa.string()))
+        lengths = pc.binary_length(column)
         if not column.null_count:
             empty: np.ndarray = as_numpy(lengths) == 0
         else:
@@ -74,8 +74,7 @@ def text_labels(column: pa.Array) -> pa.Array:
     """Strings, or a dictionary of strings that are all in use."""
     if pa.types.is_dictionary(column.type) and is_text(column.type.value_type):
         codes = as_numpy(column.indices)
-        used = np.zeros(len(column.dictionary), np.bool_)
-        used[codes] = True
+        used = np.bincount(codes, minlength=len(column.dictionary)) > 0
         words = column.dictionary.cast(pa.string())
         if not used.all():
             codes, words = (np.cumsum(used, dtype=np.int32) - 1)[codes], words.filter(as_arrow(used))
@@ -100,7 +99,7 @@ def check_range(labels: pa.Array, first: int, count: int | None) -> None:
 def values(column: pa.Array, *, decimal_comma_likely: bool) -> np.ndarray:
     column = decoded(column)
     if is_text(column.type):
-        column = _parse_numbers(column.cast(pa.string()), decimal_comma_likely)
+        column = _parse_numbers(column, decimal_comma_likely)
     elif pa.types.is_boolean(column.type):
         column = column.cast(pa.uint8())
     elif pa.types.is_decimal(column.type) or pa.types.is_float16(column.type):

@@ -240,7 +240,7 @@ def _date_order(table: Table, column: str, sample: pa.Array) -> DateOrder | None
 def _unrepeated(table: Table, column: str, sample: pa.Array) -> Unrepeated | None:
     def distinct_if_rare(cells: pa.Array) -> pa.Array | None:
         # Both rows of a repeat must fall in the sample, so its share of repeats shrinks with its size.
-        distinct = pc.unique(cells.cast(pa.string()) if is_text(cells.type) else cells)
+        distinct = pc.unique(cells)
         share = (1 - len(distinct) / len(cells)) * max(1, table.rows / len(cells))
         return distinct if share < REPEAT_SHARE else None
 

@@ -44,7 +44,7 @@ class ModeFacts(msgspec.Struct, frozen=True, kw_only=True):
     label_type: str
     size: int
     size_exact: bool
-    """If not, a long mode's size is right to about 1%, and a short mode may have labels that were not read."""
+    """If not, a long mode's size is right to about 1%; a short mode may have unread labels."""
     busiest_share: float
     """Of all rows, held by the busiest label."""
     busy_share: float | None

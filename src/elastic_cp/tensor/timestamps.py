@@ -77,7 +77,7 @@ def holds_timestamps(column: pa.Array) -> bool:
     column = decoded(column[:100]).drop_null()
     if not is_text(column.type):
         return bool(pa.types.is_timestamp(column.type))
-    cells = [cell for cell in pc.extract_regex(column.cast(pa.string()), _STAMP).to_pylist() if cell]
+    cells = [cell for cell in pc.extract_regex(column, _STAMP).to_pylist() if cell]
     return bool(cells and cells[0]["hour"]) and _is_day(cells[0]["day"])
 
 
@@ -100,7 +100,7 @@ def shown_date_order(column: pa.Array) -> DateOrder | None:
             ("dmy", r"^(1[3-9]|[23]\d)[-/]\d\d?[-/]"),
             ("mdy", r"^\d\d?[-/](1[3-9]|[23]\d)[-/]"),
         ):
-            if pc.any(pc.match_substring_regex(column.cast(pa.string()), pattern)).as_py():
+            if pc.any(pc.match_substring_regex(column, pattern)).as_py():
                 return "dmy" if order == "dmy" else "mdy"
     return None
 
@@ -108,7 +108,6 @@ def shown_date_order(column: pa.Array) -> DateOrder | None:
 def _seconds(column: pa.Array, order: DateOrder | None, *, needs_time: bool) -> tuple[np.ndarray, bool]:
     """Seconds since 1970, and whether they are UTC's rather than the local clock's."""
     if is_text(column.type):
-        column = column.cast(pa.string())
         if needs_time:
             refuse(column, as_numpy(pc.binary_length(column)) <= len("2024-01-31"), _NOT_A_TIME)
         stamps = _iso(column)

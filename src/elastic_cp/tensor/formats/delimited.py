@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import as_arrow, as_numpy
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.formats.lines import LONGEST_RECORD_BYTES, TextFile, parse_block
 from elastic_cp.tensor.formats.table import Chunk, Table
 
@@ -85,8 +85,8 @@ class DelimitedTable(Table):
         if not self.types:
             return
         for offset, block in self._text.blocks(piece, self._start, self._record_start, small=small):
-            self._refuse_second_header(offset, block)
             columns = self._parse(offset, block, names)
+            self._refuse_second_header(offset, block, columns)
             if _blank_rows(columns).any():
                 # Only the other columns can tell an empty row from an incomplete one.
                 blank = _blank_rows(self._parse(offset, block, self._names))
@@ -137,9 +137,13 @@ class DelimitedTable(Table):
         return {name: _trimmed(columns[name][:-1] if quoted else columns[name]) for name in names}
 
     def _skip_if_blank(self, row: arrow_csv.InvalidRow) -> Literal["skip", "error"]:
-        return "error" if row.text.strip(" \t\x1a" + self._delimiter) else "skip"
+        return "error" if row.text.strip('" \t' + self._delimiter) else "skip"
 
-    def _refuse_second_header(self, offset: int, block: bytes) -> None:
+    def _refuse_second_header(self, offset: int, block: bytes, columns: dict[str, pa.Array]) -> None:
+        # Comparing one column is faster than searching the text, and does not hold the GIL.
+        name, column = list(columns.items())[-1]
+        if name != self._names[0] and not pc.any(pc.equal(column, text_array([name])[0])).as_py():
+            return
         at = block.find(self._header_text)
         while at > 0 and not block.endswith((b"\n", b"\r", b"\xef\xbb\xbf"), 0, at):
             at = block.find(self._header_text, at + 1)
@@ -191,7 +195,14 @@ def _below_titles(records: list[_Record]) -> _Record | None:
 
 
 def _trimmed(column: pa.Array) -> pa.Array:
-    return pc.utf8_trim_whitespace(column)
+    """Trimming copies the column, so we first look at each cell's ends for a space or a non-ASCII byte."""
+    _, offset_buffer, text_buffer = column.buffers()
+    if not len(column) or not text_buffer:
+        return column
+    offsets = np.frombuffer(offset_buffer, np.int32, len(column) + 1, 4 * column.offset).astype(np.intp)
+    text = np.frombuffer(text_buffer, np.int8)
+    lowest = min(text.take(ends, mode="clip").min() for ends in (offsets[:-1], offsets[1:] - 1))
+    return column if lowest > ord(" ") else pc.utf8_trim_whitespace(column)
 
 
 def _blank_rows(columns: dict[str, pa.Array]) -> np.ndarray:

@@ -1,6 +1,7 @@
 """Text files as pieces, and pieces as blocks of whole records."""
 
 import os
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
@@ -19,6 +20,7 @@ LARGEST_PIECE_BYTES = 1 << 26
 
 _CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 _USUAL_COMPRESSION = 4
+_LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
 _BOM = b"\xef\xbb\xbf"
 
 RecordStart = Callable[[bytes], int | None]
@@ -58,12 +60,11 @@ class TextFile:
     def first_lines(self) -> Iterator[tuple[str, int]]:
         """The whole lines of the head, each with the offset of its end."""
         end = len(_BOM) if self.head.startswith(_BOM) else 0
-        lines = self.head[end:].splitlines(keepends=True)
-        if not self.is_short and len(lines) == 1:
-            raise self._too_long(0)
-        for line in lines if self.is_short else lines[:-1]:
-            yield self.decode(line, end), end + len(line)
-            end += len(line)
+        for line in _LINE.finditer(self.head, end):
+            if line.end() < len(self.head) or self.is_short:
+                yield self.decode(line[0], line.start()), line.end()
+            elif len(line[0]) > LONGEST_RECORD_BYTES:
+                raise self._too_long(line.start())
 
     def estimate_rows(self, start: int) -> int:
         """From the length of the first lines. It is 0 only if nothing but blanks follows `start`."""

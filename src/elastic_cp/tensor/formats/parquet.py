@@ -71,7 +71,7 @@ class ParquetTable(Table):
                 )
                 size = _SMALL_BATCH_ROWS if small else BATCH_ROWS
                 for batch in file.iter_batches(size, list(groups), list(names), use_threads=False):
-                    yield Chunk({name: batch.column(name) for name in names}, partial(_place, start))
+                    yield Chunk({name: _plain(batch.column(name)) for name in names}, partial(_place, start))
                     start += batch.num_rows
         except (pa.ArrowException, OSError) as error:
             raise InputError(f"{self.path}: damaged at or after row {start + 1:,} ({error})") from None
@@ -89,6 +89,11 @@ class ParquetTable(Table):
             stored.has_dictionary_page
             and stored.total_uncompressed_size < _CODED_BYTES_A_ROW * stored.num_values
         )
+
+
+def _plain(column: pa.Array) -> pa.Array:
+    """Arrow has three types of string, and only this one works with all its functions."""
+    return column.cast(pa.string()) if is_text(column.type) else column
 
 
 def _place(start: int, row: int) -> str:

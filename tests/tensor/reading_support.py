@@ -1,0 +1,53 @@
+"""Reads input as a job does, for the readers' tests."""
+
+from dataclasses import dataclass
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor.files import list_files
+from elastic_cp.tensor.formats import delimited, lines
+from elastic_cp.tensor.reading import merge_schemas, read_piece, read_schema
+from elastic_cp.tensor.source import InputOptions, Schema
+
+
+@dataclass
+class Read:
+    schema: Schema
+    rows: list[tuple]
+    dropped: int
+    pieces: int
+
+
+def read(path, loss="poisson", **options):
+    options = InputOptions(**options)
+    files = list_files([str(path)], None)
+    schema = merge_schemas([(file, schema) for file in files if (schema := read_schema(file, options))])
+    result = Read(schema, [], 0, sum(file.pieces for file in files))
+    for file in files:
+        for piece in range(file.pieces):
+            for batch in read_piece(file, piece, schema, options, loss_named(loss).first_bad):
+                labels = (column.to_pylist() for column in batch.labels)
+                result.rows += zip(*labels, batch.values.tolist(), strict=True)
+                result.dropped += batch.dropped
+    return result
+
+
+def write(path, content, **parquet_options):
+    """Text or bytes, compressed as the name says; or columns, as Parquet."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    if isinstance(content, str | bytes):
+        with pa.output_stream(path) as stream:
+            stream.write(content.encode() if isinstance(content, str) else content)
+    else:
+        pq.write_table(pa.table(content), path, **parquet_options)
+    return path
+
+
+def cut_finely(monkeypatch):
+    """Gives files of a few kilobytes the many pieces and blocks of large ones."""
+    for name, size in {"SMALLEST_PIECE_BYTES": 1100, "BLOCK_BYTES": 600, "SMALL_BLOCK_BYTES": 600}.items():
+        monkeypatch.setattr(lines, name, size)
+    for module in (lines, delimited):
+        monkeypatch.setattr(module, "LONGEST_RECORD_BYTES", 256)
