@@ -15,7 +15,7 @@ static void free_intake(Builder *builder) {
         buffer_free(&builder->chunk_codes[mode]);
     }
     buffer_free(&builder->chunk_buckets);
-    unmap_pages(builder->pending, sizeof(Pending));
+    release(builder->pending, sizeof(Pending));
     builder->pending = NULL;
 }
 
@@ -23,7 +23,7 @@ void builder_free_runs(Builder *builder) {
     while (builder->runs) {
         Run *run = builder->runs;
         builder->runs = run->next;
-        unmap_pages(run, run->mapped_bytes);
+        release(run, run->bytes);
     }
 }
 
@@ -42,7 +42,7 @@ Status builder_open(Builder **opened, int64_t modes, int64_t slice_mode, const b
     if (!builder) return NO_MEMORY;
     *builder = (Builder){.modes = modes, .slice_mode = slice_mode, .value_type = UINT8};
     for (int mode = 0; mode < modes; mode++) TRY(table_open(&builder->tables[mode], is_text[mode]));
-    builder->pending = map_pages(sizeof(Pending));
+    builder->pending = allocate(sizeof(Pending), WRITTEN_IN_PART);
     return builder->pending ? OK : NO_MEMORY;
 }
 
@@ -63,9 +63,9 @@ static Status flush_pending(Builder *builder) {
     int64_t stride = record_bytes(fields, modes + 1);
 
     size_t bytes = sizeof(Run) + rows * stride + BUCKETS * PADDING;
-    Run *run = map_filled_pages(bytes);
+    Run *run = allocate(bytes, WRITTEN_WHOLE);
     if (!run) return NO_MEMORY;
-    *run = (Run){.next = builder->runs, .mapped_bytes = bytes, .records = (uint8_t *)(run + 1)};
+    *run = (Run){.next = builder->runs, .bytes = bytes, .records = (uint8_t *)(run + 1)};
     memcpy(run->fields, fields, sizeof fields);
     builder->runs = run;
 
@@ -86,14 +86,16 @@ Status builder_seal(Builder *builder) {
 }
 
 /* Reads a chunk's list of labels for one mode from `*cursor`, and finds their codes. */
-static Status add_listed(Builder *builder, int mode, const uint8_t **cursor, const uint8_t *end, int64_t *listed) {
+static Status add_listed(Builder *builder, int mode, const uint8_t **cursor, const uint8_t *end,
+                         int64_t *listed) {
     const uint8_t *at = *cursor;
     if (end - at < 4) return MALFORMED;
     int64_t total = *listed = load(at, 4);
     at += 4;
     if (total > end - at) return MALFORMED;
     TRY(buffer_reserve(&builder->chunk_codes[mode], total * sizeof(uint32_t), 0));
-    if (mode == builder->slice_mode) TRY(buffer_reserve(&builder->chunk_buckets, total * sizeof(uint16_t), 0));
+    if (mode == builder->slice_mode)
+        TRY(buffer_reserve(&builder->chunk_buckets, total * sizeof(uint16_t), 0));
     uint32_t *codes = builder->chunk_codes[mode].data;
     uint16_t *buckets = builder->chunk_buckets.data;
 
@@ -191,8 +193,10 @@ VECTORISED static Status add_chunk(Builder *builder, const Chunk *chunk, const F
         for (int f = 0; f <= modes; field += fields[f++].bytes) {
             uint64_t numbers[TILE], mask = low_bits(8 * fields[f].bytes), base = fields[f].base;
             for (int i = 0; i < count; i++) numbers[i] = (load(field + i * stride, 8) & mask) + base;
-            if (f < modes) TRY(add_labels(builder, f, numbers, count, listed[f]));
-            else add_values(builder, numbers, count, type);
+            if (f < modes)
+                TRY(add_labels(builder, f, numbers, count, listed[f]));
+            else
+                add_values(builder, numbers, count, type);
         }
     }
     return OK;
@@ -200,7 +204,8 @@ VECTORISED static Status add_chunk(Builder *builder, const Chunk *chunk, const F
 
 /* `fields` has each chunk's, one after another. */
 Status builder_add(Builder *builder, const Chunk *chunks, const Field *fields, int64_t count) {
-    for (int64_t i = 0; i < count; i++) TRY(add_chunk(builder, &chunks[i], fields + i * (builder->modes + 1)));
+    for (int64_t i = 0; i < count; i++)
+        TRY(add_chunk(builder, &chunks[i], fields + i * (builder->modes + 1)));
     return OK;
 }
 

@@ -13,7 +13,7 @@ enum { BUCKET_BITS = 10, BUCKETS = 1 << BUCKET_BITS, RUN_ROWS = 1 << 17 };
 
 typedef struct Run {
     struct Run *next;
-    size_t mapped_bytes;
+    size_t bytes; /* of this header and the records that follow it */
     uint8_t *records;
     Field fields[MAX_FIELDS];
     uint32_t starts[BUCKETS + 1]; /* each bucket's first row; PADDING follows each bucket's records */

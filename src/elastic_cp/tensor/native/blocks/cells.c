@@ -1,4 +1,5 @@
-/* From runs to a block's cells: gather some buckets as keys, sort them, sum the repeats, and write them out. */
+/* From runs to a block's cells: gather some buckets as keys, sort them, sum the repeats, and write them out.
+ */
 #include <math.h>
 #include <unistd.h>
 
@@ -53,7 +54,8 @@ static Layout lay_out(const Builder *builder, const Cells *cells, int first_buck
     int64_t slices = cells->bucket_slices[end_bucket] - layout.first_slice;
     append_field(&layout, builder->slice_mode, bits_for(slices - 1), true, true);
     for (int mode = 0; mode < builder->modes; mode++)
-        if (mode != builder->slice_mode) append_field(&layout, mode, bits_for(cells->sizes[mode] - 1), true, true);
+        if (mode != builder->slice_mode)
+            append_field(&layout, mode, bits_for(cells->sizes[mode] - 1), true, true);
     /* A sum of floats depends on their order, which must not be the order of arrival. */
     append_field(&layout, builder->modes, 8 * builder->value_type, builder->value_type >= FLOAT32, false);
     return layout;
@@ -80,7 +82,8 @@ INLINE void make_keys(const Builder *builder, const Cells *cells, const Layout *
     }
 }
 
-INLINE void gather(const Builder *builder, const Cells *cells, const Layout *layout, int bucket, uint64_t *keys, int words) {
+INLINE void gather(const Builder *builder, const Cells *cells, const Layout *layout, int bucket,
+                   uint64_t *keys, int words) {
     for (const Run *run = builder->runs; run; run = run->next) {
         int64_t stride = record_bytes(run->fields, builder->modes + 1);
         int64_t rows = run->starts[bucket + 1] - run->starts[bucket];
@@ -100,10 +103,14 @@ INLINE void gather(const Builder *builder, const Cells *cells, const Layout *lay
 
 INLINE void store_values(uint8_t *to, const double *values, int count, int type) {
     for (int i = 0; i < count; i++) {
-        if (type == UINT8) to[i] = (int32_t)values[i];
-        else if (type == UINT16) ((uint16_t *)to)[i] = (int32_t)values[i];
-        else if (type == FLOAT32) ((float *)to)[i] = values[i];
-        else ((double *)to)[i] = values[i];
+        if (type == UINT8)
+            to[i] = (int32_t)values[i];
+        else if (type == UINT16)
+            ((uint16_t *)to)[i] = (int32_t)values[i];
+        else if (type == FLOAT32)
+            ((float *)to)[i] = values[i];
+        else
+            ((double *)to)[i] = values[i];
     }
 }
 
@@ -120,8 +127,10 @@ INLINE void write_values(Cells *cells, const double *values, int count, bool are
     cells->absolute += absolute;
     cells->squares += squares;
     cells->largest = largest;
-    if (are_counts && largest <= UINT16_MAX) type = type_for(largest, type);
-    else for (int i = 0; i < count; i++) type = type_for(values[i], type);
+    if (are_counts && largest <= UINT16_MAX)
+        type = type_for(largest, type);
+    else
+        for (int i = 0; i < count; i++) type = type_for(values[i], type);
 
     for (int64_t i = cells->count - 1; type != old_type && i >= 0; i--) {
         double value = value_of(load(cells->values + i * old_type, old_type), old_type);
@@ -143,7 +152,8 @@ INLINE void write_tile(const Builder *builder, Cells *cells, const Layout *layou
     for (int mode = 0; mode < builder->modes; mode++) {
         Place place = layout->places[mode];
         uint32_t rows[TILE], first = mode == builder->slice_mode ? layout->first_slice : 0;
-        for (int i = 0; i < count; i++) rows[i] = first + (keys[i * words + place.word] >> place.shift & place.mask);
+        for (int i = 0; i < count; i++)
+            rows[i] = first + (keys[i * words + place.word] >> place.shift & place.mask);
         double *margins = cells->margins[mode];
         if (mode == builder->slice_mode) {
             for (int i = 0, start = 0; start < count; start = i) {
@@ -201,7 +211,7 @@ static void release_buckets(const Builder *builder, int end_bucket) {
     for (Run *run = builder->runs; run; run = run->next) {
         uint8_t *unread = bucket_records(run, end_bucket, record_bytes(run->fields, builder->modes + 1));
         uintptr_t start = ((uintptr_t)run->records + page - 1) & -page, end = (uintptr_t)unread & -page;
-        if (start < end) madvise((void *)start, end - start, MADV_DONTNEED);
+        if (start < end && run->bytes >= MAPPED_BYTES) madvise((void *)start, end - start, MADV_DONTNEED);
     }
 }
 
@@ -220,16 +230,20 @@ VECTORISED static Status write_cells(const Builder *builder, Cells *cells, Buffe
         uint64_t *keys = scratch->data;
         for (int bucket = first; bucket < end; bucket++) {
             uint64_t *to = keys + (starts[bucket] - starts[first]) * words;
-            if (words == 1) gather(builder, cells, &layout, bucket, to, 1); /* the usual case, as a constant */
-            else gather(builder, cells, &layout, bucket, to, words);
+            if (words == 1)
+                gather(builder, cells, &layout, bucket, to, 1); /* the usual case, as a constant */
+            else
+                gather(builder, cells, &layout, bucket, to, words);
         }
         if (starts[end] - released > builder->rows / RELEASES) {
             release_buckets(builder, end);
             released = starts[end];
         }
         keys = sort_keys(&layout.shape, keys, keys + rows * words, rows);
-        if (words == 1) sum_repeats(builder, cells, &layout, keys, rows, 1);
-        else sum_repeats(builder, cells, &layout, keys, rows, words);
+        if (words == 1)
+            sum_repeats(builder, cells, &layout, keys, rows, 1);
+        else
+            sum_repeats(builder, cells, &layout, keys, rows, words);
     }
     return OK;
 }

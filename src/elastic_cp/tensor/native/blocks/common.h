@@ -70,32 +70,36 @@ INLINE uint64_t hash_text(Text text) {
     return hash_integer(hash ^ last);
 }
 
-#ifndef MAP_POPULATE
-#define MAP_POPULATE 0
+typedef enum {
+    WRITTEN_IN_PART, /* pages cost nothing until they are written */
+    WRITTEN_WHOLE,   /* one call for all pages costs less than a fault for each */
+    READ_AT_RANDOM,  /* huge pages save a miss in the page table for each read */
+} Use;
+
+/* Larger memory comes straight from the system, because malloc may keep what is freed. */
+enum { MAPPED_BYTES = 1 << 19, HUGE_BYTES = 3 << 20 };
+
+/* Zeroed memory, or NULL. */
+static inline void *allocate(size_t bytes, Use use) {
+    if (bytes < MAPPED_BYTES) return calloc(1, bytes);
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS;
+#ifdef __linux__
+    bool is_huge = use == READ_AT_RANDOM && bytes >= HUGE_BYTES;
+    if (use != WRITTEN_IN_PART && !is_huge) flags |= MAP_POPULATE;
 #endif
-
-/* Zeroed memory straight from the system, because malloc may keep what is freed. NULL if there is none. */
-static inline void *map_with(size_t bytes, int flags) {
-    void *pages = mmap(NULL, bytes ? bytes : 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
-    return pages == MAP_FAILED ? NULL : pages;
-}
-
-static inline void *map_pages(size_t bytes) { return map_with(bytes, 0); }
-
-/* For memory that will all be written: one call costs less than a fault for each page. */
-static inline void *map_filled_pages(size_t bytes) { return map_with(bytes, MAP_POPULATE); }
-
-/* For memory that is read at random, where small pages would add a miss in the page table to each read. */
-static inline void *map_huge_pages(size_t bytes) {
-    void *pages = map_pages(bytes);
-#ifdef MADV_HUGEPAGE
-    if (pages && bytes >= 3 << 20) madvise(pages, bytes, MADV_HUGEPAGE);
+    void *pages = mmap(NULL, bytes, PROT_READ | PROT_WRITE, flags, -1, 0);
+    if (pages == MAP_FAILED) return NULL;
+#ifdef __linux__
+    if (is_huge) madvise(pages, bytes, MADV_HUGEPAGE);
 #endif
     return pages;
 }
 
-static inline void unmap_pages(void *pages, size_t bytes) {
-    if (pages) munmap(pages, bytes ? bytes : 1);
+static inline void release(void *memory, size_t bytes) {
+    if (bytes < MAPPED_BYTES)
+        free(memory);
+    else if (memory)
+        munmap(memory, bytes);
 }
 
 typedef struct {
@@ -104,7 +108,7 @@ typedef struct {
 } Buffer;
 
 static inline void buffer_free(Buffer *buffer) {
-    unmap_pages(buffer->data, buffer->capacity);
+    release(buffer->data, buffer->capacity);
     *buffer = (Buffer){0};
 }
 
@@ -112,7 +116,7 @@ static inline void buffer_free(Buffer *buffer) {
 static inline Status buffer_reserve(Buffer *buffer, size_t bytes, size_t kept) {
     if (buffer->data && bytes <= buffer->capacity) return OK;
     Buffer larger = {.capacity = 2 * bytes + 4096};
-    if (!(larger.data = map_pages(larger.capacity))) return NO_MEMORY;
+    if (!(larger.data = allocate(larger.capacity, WRITTEN_IN_PART))) return NO_MEMORY;
     if (buffer->data) memcpy(larger.data, buffer->data, kept);
     buffer_free(buffer);
     *buffer = larger;

@@ -50,12 +50,14 @@ Status labels_encode(const Labels *labels, uint32_t *codes, int64_t *firsts, int
 }
 
 /* Hashes again, so that a label's part is independent of its shard, its row, and its part in other modes. */
-VECTORISED Status labels_parts_by_hash(const Labels *labels, int64_t mode, int64_t part_count, uint32_t *parts) {
+VECTORISED Status labels_parts_by_hash(const Labels *labels, int64_t mode, int64_t part_count,
+                                       uint32_t *parts) {
     uint64_t salt = hash_integer(mode), hashes[TILE];
     for (int64_t start = 0; start < labels->count; start += TILE) {
         int count = smaller(TILE, labels->count - start);
         hash_some(labels, start, count, hashes);
-        for (int i = 0; i < count; i++) parts[start + i] = (hash_integer(hashes[i] ^ salt) >> 32) * part_count >> 32;
+        for (int i = 0; i < count; i++)
+            parts[start + i] = (hash_integer(hashes[i] ^ salt) >> 32) * part_count >> 32;
     }
     return OK;
 }

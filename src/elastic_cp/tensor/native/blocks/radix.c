@@ -37,11 +37,14 @@ INLINE void move_by_digit(const uint64_t *from, uint64_t *to, int64_t count, int
 }
 
 /* Kept apart from the recursion, so that its counts are on the stack only once. */
-VECTORISED __attribute__((noinline)) static void radix_pass(const uint64_t *from, uint64_t *to, int64_t count, int words,
-                                                 int word, int shift, int bits) {
-    if (words == 1) move_by_digit(from, to, count, 1, 0, shift, bits);
-    else if (words == 2) move_by_digit(from, to, count, 2, word, shift, bits);
-    else move_by_digit(from, to, count, words, word, shift, bits);
+VECTORISED __attribute__((noinline)) static void radix_pass(const uint64_t *from, uint64_t *to, int64_t count,
+                                                            int words, int word, int shift, int bits) {
+    if (words == 1)
+        move_by_digit(from, to, count, 1, 0, shift, bits);
+    else if (words == 2)
+        move_by_digit(from, to, count, 2, word, shift, bits);
+    else
+        move_by_digit(from, to, count, words, word, shift, bits);
 }
 
 /* The keys agree in the words before `word`, and in its top `done` bits. */

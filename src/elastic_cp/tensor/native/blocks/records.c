@@ -25,8 +25,8 @@ INLINE void write_records(uint64_t (*words)[TILE], const int64_t *restrict offse
     }
 }
 
-VECTORISED Status records_scatter(const Column *columns, const Field *fields, int64_t field_count, int64_t rows,
-                                  const uint32_t *destinations, uint8_t **cursors) {
+VECTORISED Status records_scatter(const Column *columns, const Field *fields, int64_t field_count,
+                                  int64_t rows, const uint32_t *destinations, uint8_t **cursors) {
     /* Neighbouring fields are joined into words first, so that a record takes only a store or two. */
     uint64_t words[MAX_FIELDS][TILE];
     for (int64_t start = 0; start < rows; start += TILE) {
@@ -109,7 +109,8 @@ static uint8_t *list_texts(const Labels *labels, Sighting *sightings, uint32_t c
                 new_codes[new_count++] = codes[i];
                 __builtin_prefetch(text_at(labels, codes[i]).bytes);
             }
-            for (int byte = 0; byte < field_bytes; byte++) field[i * stride + byte] = sighting->code >> 8 * byte;
+            for (int byte = 0; byte < field_bytes; byte++)
+                field[i * stride + byte] = sighting->code >> 8 * byte;
         }
         for (int i = 0; i < new_count; i++) {
             Text text = text_at(labels, new_codes[i]);
@@ -133,8 +134,9 @@ Status records_list_texts(const Labels *const *dictionaries, Sighting *sightings
         Sighting *of_mode = sightings;
         for (int mode = 0; mode < modes; mode++) {
             if (!dictionaries[mode]) continue;
-            out = list_texts(dictionaries[mode], of_mode, chunk + 1, records[chunk] + record_bytes(fields, mode),
-                             fields[mode].bytes, stride, rows[chunk], out);
+            out = list_texts(dictionaries[mode], of_mode, chunk + 1,
+                             records[chunk] + record_bytes(fields, mode), fields[mode].bytes, stride,
+                             rows[chunk], out);
             of_mode += dictionaries[mode]->count;
         }
         text_ends[chunk] = out - texts;

@@ -43,8 +43,10 @@ INLINE double value_of(uint64_t bits, int type) {
 INLINE uint64_t bits_of(double number, int type) {
     ValueBits value = {0};
     if (type <= UINT16) return (uint32_t)number;
-    if (type == FLOAT32) value.float32 = (float)number;
-    else value.float64 = number;
+    if (type == FLOAT32)
+        value.float32 = (float)number;
+    else
+        value.float64 = number;
     return value.bits;
 }
 

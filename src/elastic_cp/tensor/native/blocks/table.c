@@ -2,23 +2,23 @@
 
 enum {
     SMALL_LABELS = 1 << 16,
-    FIRST_SLOTS = 1 << 10,
-    LOOKAHEAD = 32, /* a whole tile of prefetches at once overflows the processor's queue */
+    FIRST_SLOTS = 1 << 11,
+    LOOKAHEAD = 32,         /* a whole tile of prefetches at once overflows the processor's queue */
     CACHED_SLOTS = 1 << 15, /* up to here the table is kept sparse, and prefetching gains nothing */
 };
 
 Status table_open(Table *table, bool is_text) {
     *table = (Table){.is_text = is_text, .slot_count = FIRST_SLOTS};
-    table->slots = map_pages(FIRST_SLOTS * sizeof(Slot));
-    table->small = map_pages(SMALL_LABELS * sizeof(uint32_t));
-    if (!table->slots || !table->small) return NO_MEMORY;
+    table->slots = allocate(FIRST_SLOTS * sizeof(Slot), READ_AT_RANDOM);
+    if (!is_text) table->small = allocate(SMALL_LABELS * sizeof(uint32_t), READ_AT_RANDOM);
+    if (!table->slots || !(is_text || table->small)) return NO_MEMORY;
     TRY(buffer_reserve(&table->values, sizeof(int64_t), 0));
     return buffer_reserve(&table->text, 0, 0);
 }
 
 void table_close(Table *table) {
-    unmap_pages(table->slots, table->slot_count * sizeof(Slot));
-    unmap_pages(table->small, SMALL_LABELS * sizeof(uint32_t));
+    release(table->slots, table->slot_count * sizeof(Slot));
+    release(table->small, SMALL_LABELS * sizeof(uint32_t));
     buffer_free(&table->values);
     buffer_free(&table->text);
     *table = (Table){0};
@@ -32,7 +32,7 @@ static Status make_room(Table *table) {
     if (needed * (table->slot_count < CACHED_SLOTS ? 8 : 2) <= table->slot_count) return OK;
 
     uint64_t slot_count = table->slot_count * (table->slot_count < CACHED_SLOTS ? 4 : 2);
-    Slot *slots = map_huge_pages(slot_count * sizeof(Slot));
+    Slot *slots = allocate(slot_count * sizeof(Slot), READ_AT_RANDOM);
     if (!slots) return NO_MEMORY;
     for (Slot *old = table->slots; old < table->slots + table->slot_count; old++) {
         if (!old->number) continue;
@@ -40,7 +40,7 @@ static Status make_room(Table *table) {
         while (slots[at].number) at = (at + 1) & (slot_count - 1);
         slots[at] = *old;
     }
-    unmap_pages(table->slots, table->slot_count * sizeof(Slot));
+    release(table->slots, table->slot_count * sizeof(Slot));
     table->slots = slots;
     table->slot_count = slot_count;
     return OK;

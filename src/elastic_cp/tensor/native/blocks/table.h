@@ -24,7 +24,7 @@ typedef struct {
     int64_t count;
     uint64_t slot_count; /* a power of two */
     Slot *slots;
-    uint32_t *small; /* numbers of the smallest integers, by label, which then need no hashing */
+    uint32_t *small;     /* numbers of the smallest integers, by label, which then need no hashing */
     Buffer values, text; /* as in Labels */
 } Table;
 
@@ -33,4 +33,5 @@ PRIVATE void table_close(Table *table);
 
 /* Each takes at most TILE labels, and adds those that are new. */
 PRIVATE Status table_add_integers(Table *table, const int64_t *labels, int count, uint32_t *codes);
-PRIVATE Status table_add_texts(Table *table, const Text *labels, int count, uint64_t *hashes, uint32_t *codes);
+PRIVATE Status table_add_texts(Table *table, const Text *labels, int count, uint64_t *hashes,
+                               uint32_t *codes);
