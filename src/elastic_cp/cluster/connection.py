@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
+import ssl
 from collections.abc import Sequence
 from typing import cast
 
 from elastic_cp.cluster import frames
 from elastic_cp.cluster.frames import Kind, Message
 from elastic_cp.cluster.handshake import Handshake
+from elastic_cp.cluster.tls import Tls
 
 HANDSHAKE_S = 60.0
 """Long, because a machine packed with nodes may not run one for many seconds."""
@@ -18,8 +20,9 @@ log = logging.getLogger(__name__)
 class Connection(asyncio.Protocol):
     """Subclasses say what happens when it is trusted, when a message arrives and when it ends."""
 
-    def __init__(self, key: bytes, *, is_caller: bool) -> None:
+    def __init__(self, key: bytes, tls: ssl.SSLContext | None, *, is_caller: bool) -> None:
         self._key = key
+        self._tls = Tls(tls, is_caller=is_caller) if tls else None
         self._is_caller = is_caller
         self._stream: asyncio.Transport | None = None
         self._handshake: Handshake | None = None
@@ -76,16 +79,21 @@ class Connection(asyncio.Protocol):
         self._deadline = asyncio.get_running_loop().call_later(
             HANDSHAKE_S, self.close, TimeoutError("the handshake took too long")
         )
-        self._write(self._handshake.opening())
+        if self._tls is None:
+            self._write(self._handshake.opening())
+        else:
+            self._decrypt(self._tls, b"")
 
     def data_received(self, data: bytes) -> None:
         try:
+            if self._tls is not None:
+                data = self._decrypt(self._tls, data)
             while data and self._handshake is not None:
                 data = self._shake_hands(self._handshake, data)
             if not self.closed:
                 for message in self._assembler.feed(data):
                     self.on_message(message)
-        except ValueError as error:
+        except (ValueError, ssl.SSLError) as error:
             log.warning("dropped a connection: %s", error)
             self.close(error)
 
@@ -107,7 +115,19 @@ class Connection(asyncio.Protocol):
             while self._room is not None:
                 await asyncio.shield(self._room)
 
+    def _decrypt(self, tls: Tls, data: bytes) -> bytes:
+        was_established = tls.is_established
+        data = tls.decrypt(data)
+        self._write_raw(tls.output())
+        if tls.is_established and not was_established and self._handshake is not None:
+            self._write(self._handshake.opening())
+        return data
+
     def _write(self, data: bytes) -> None:
+        if not self.closed:
+            self._write_raw(self._tls.encrypt(data) if self._tls else data)
+
+    def _write_raw(self, data: bytes) -> None:
         if data and self._stream is not None and not self._stream.is_closing():
             self._stream.write(data)
 
@@ -122,7 +142,7 @@ class Connection(asyncio.Protocol):
         return rest
 
     def _channel(self, transport: asyncio.BaseTransport) -> bytes:
-        if transport.get_extra_info("ssl_object") is not None:
+        if self._tls is not None:
             return b"tls"  # TLS stops relays itself, and the two ends may see different addresses.
         ends = [transport.get_extra_info("sockname"), transport.get_extra_info("peername")]
         return repr(ends if self._is_caller else ends[::-1]).encode()

@@ -41,7 +41,7 @@ def write_temporary(folder: Path, data: bytes | memoryview) -> Path:
     return Path(name)
 
 
-def write_durably(path: Path, data: bytes) -> None:
+def write_durably(path: Path, data: bytes | memoryview) -> None:
     write_temporary(path.parent, data).replace(path)
     sync_folder(path.parent)
 

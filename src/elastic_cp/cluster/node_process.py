@@ -5,6 +5,7 @@ import logging.handlers
 import os
 import secrets
 import socket
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -20,6 +21,8 @@ from elastic_cp.cluster.threads import ThreadPools
 from elastic_cp.protocol.ports import Host, Ledger, Member, Network, Request
 
 LOG_BYTES = 2 << 20
+SWITCH_INTERVAL_S = 0.0005
+"""The loop gives up the interpreter lock for each TLS record, and may wait this long to get it back."""
 
 log = logging.getLogger(__name__)
 
@@ -49,6 +52,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
     )
     disk.claim(Path(me.data_dir), me)
     _log_to(Path(me.data_dir, "node.log"))
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
 
     async def main() -> None:
         async with connect(config) as (network, ledger):

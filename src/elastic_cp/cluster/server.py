@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 
 from elastic_cp.cluster import sockets
-from elastic_cp.cluster.connection import HANDSHAKE_S, Connection
+from elastic_cp.cluster.connection import Connection
 from elastic_cp.cluster.frames import Kind, Message
 from elastic_cp.errors import InputError
 from elastic_cp.protocol import codec
@@ -33,11 +33,9 @@ async def serve(
         sockets.watch(listener, CALLER_SILENCE_S)  # Accepted sockets inherit these options.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     server = await asyncio.get_running_loop().create_server(
-        lambda: _Caller(key, handler, callers, tasks),
+        lambda: _Caller(key, tls, handler, callers, tasks),
         sock=listener,
         backlog=sockets.BACKLOG,
-        ssl=tls,
-        ssl_handshake_timeout=HANDSHAKE_S if tls else None,
     )
     try:
         yield
@@ -51,8 +49,15 @@ async def serve(
 
 
 class _Caller(Connection):
-    def __init__(self, key: bytes, handler: Handler, callers: set["_Caller"], tasks: set[asyncio.Task[None]]):
-        super().__init__(key, is_caller=False)
+    def __init__(
+        self,
+        key: bytes,
+        tls: ssl.SSLContext | None,
+        handler: Handler,
+        callers: set["_Caller"],
+        tasks: set[asyncio.Task[None]],
+    ):
+        super().__init__(key, tls, is_caller=False)
         self._handler = handler
         self._callers = callers
         self._tasks = tasks

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import TypeVar, cast
 
 from elastic_cp.cluster import sockets
-from elastic_cp.cluster.connection import HANDSHAKE_S, Connection
+from elastic_cp.cluster.connection import Connection
 from elastic_cp.cluster.frames import Kind, Message
 from elastic_cp.errors import InputError
 from elastic_cp.protocol import codec
@@ -83,7 +83,7 @@ class _Line(Connection):
     """An outgoing connection, and the calls that wait on it."""
 
     def __init__(self, key: bytes, tls: ssl.SSLContext | None, address: str, forget: Callable[[], object]):
-        super().__init__(key, is_caller=True)
+        super().__init__(key, tls, is_caller=True)
         host, port = sockets.split_address(address)
         self._socket = socket.socket(sockets.family_of(host))
         self._socket.setblocking(False)
@@ -95,7 +95,7 @@ class _Line(Connection):
         self.waiting: dict[int, asyncio.Future[Message | None]] = {}
         self.last_used = self._loop.time()
         self.failure: BaseException | None = None
-        self.connecting = self._loop.create_task(self._connect(host, port, tls))
+        self.connecting = self._loop.create_task(self._connect(host, port))
         self.connecting.add_done_callback(self._close_unused_socket)
         self._loop_owns_socket = False
 
@@ -139,17 +139,11 @@ class _Line(Connection):
             if not answer.done():
                 answer.set_result(None)
 
-    async def _connect(self, host: str, port: int, tls: ssl.SSLContext | None) -> None:
+    async def _connect(self, host: str, port: int) -> None:
         try:
             await self._loop.sock_connect(self._socket, (host, port))
             self._loop_owns_socket = True
-            await self._loop.create_connection(
-                lambda: self,
-                sock=self._socket,
-                ssl=tls,
-                server_hostname="" if tls else None,
-                ssl_handshake_timeout=HANDSHAKE_S if tls else None,
-            )
+            await self._loop.create_connection(lambda: self, sock=self._socket)
         except OSError as error:
             self.close(error)
 

@@ -1,0 +1,49 @@
+"""TLS as bytes in and bytes out.
+
+The event loop's own TLS layer passes whole reads and writes through OpenSSL's memory buffers, which never
+shrink. This one passes a record at a time, so a connection that has carried bulk data stays small.
+"""
+
+import contextlib
+import ssl
+
+RECORD_BYTES = 16 << 10
+
+
+class Tls:
+    """Methods raise ssl.SSLError at a stranger or at damaged data."""
+
+    def __init__(self, context: ssl.SSLContext, *, is_caller: bool) -> None:
+        self._incoming = ssl.MemoryBIO()
+        self._outgoing = ssl.MemoryBIO()
+        self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=not is_caller)
+        self.is_established = False
+
+    def decrypt(self, data: bytes) -> bytes:
+        """Also advances the handshake, which a caller begins by passing nothing. Send `output()` after."""
+        pieces = []
+        view = memoryview(data)
+        for start in range(0, max(len(view), 1), RECORD_BYTES):
+            self._incoming.write(view[start : start + RECORD_BYTES])
+            with contextlib.suppress(ssl.SSLWantReadError):
+                if not self.is_established:
+                    self._session.do_handshake()
+                    self.is_established = True
+                while self._incoming.pending:
+                    piece = self._session.read(RECORD_BYTES)
+                    if not piece:
+                        raise ssl.SSLEOFError("the peer ended the session")
+                    pieces.append(piece)
+        return b"".join(pieces)
+
+    def encrypt(self, data: bytes) -> bytes:
+        records = []
+        view = memoryview(data)
+        for start in range(0, len(view), RECORD_BYTES):
+            self._session.write(view[start : start + RECORD_BYTES])
+            records.append(self._outgoing.read())
+        return b"".join(records)
+
+    def output(self) -> bytes:
+        """What TLS itself has to say to the peer."""
+        return self._outgoing.read()
