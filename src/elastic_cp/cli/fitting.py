@@ -4,11 +4,11 @@ import tempfile
 from pathlib import Path
 from typing import Annotated
 
-from typer import Option
+from typer import Exit, Option
 
 import elastic_cp
 from elastic_cp.cli import parameters as p
-from elastic_cp.cli.output import answer, answer_json, say
+from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, say
 from elastic_cp.cli.watching import announce, watching
 from elastic_cp.client.staging import check_destination
 from elastic_cp.client.status import STALL_TIMEOUT_S
@@ -54,6 +54,8 @@ def fit(
             **flags.options(),
         )
     announce(result.summary, out, as_json)
+    if not result.converged:
+        raise Exit(NOT_CONVERGED)
 
 
 @p.with_flags
@@ -86,3 +88,5 @@ def demo(out: p.Out = Path("demo-result"), overwrite: p.Overwrite = False) -> No
     page = result.report()
     announce(result.summary, out, as_json=False)
     answer(f"report: {page}")
+    if not result.converged:
+        raise Exit(NOT_CONVERGED)

@@ -7,9 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-import typer
-
-from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, progress_line, say
+from elastic_cp.cli.output import answer, answer_json, progress_line, say
 from elastic_cp.client.status import OnStatus, Stalled, Status
 from elastic_cp.client.wording import duration
 
@@ -19,9 +17,11 @@ if TYPE_CHECKING:
 
 def status_line(status: Status) -> str:
     parts = [status.state]
-    if status.phase:
+    if status.phase and status.state != "stalled":
+        # The ledger's state lags a moment behind the coordinator's phase.
+        state = "loading" if status.state == "queued" else status.state
         done = "" if status.phase_done is None else f" {status.phase_done:.0%}"
-        parts[0] += f" ({status.phase}{done})"
+        parts = [f"{state} ({status.phase}{done})"]
     if status.version is not None:
         parts.append(f"version {status.version}, fit {status.fit:.4f}")
     if status.exchanges:
@@ -58,7 +58,7 @@ def watching(cluster: Path | None) -> Iterator[OnStatus]:
         if (latest is None or latest.shape is None) and status.shape is not None:
             say("\n".join(tensor_lines(status)))
         latest = status
-        stage = status.state, status.phase, status.version, status.reason
+        stage = status.phase or status.state, status.version, status.reason
         show(stage, f"[{duration(time.monotonic() - began)}] {status_line(status)}")
 
     try:
@@ -77,7 +77,7 @@ def watching(cluster: Path | None) -> Iterator[OnStatus]:
 
 
 def announce(summary: "Summary", folder: Path, as_json: bool) -> None:
-    """Says what was written, and exits with status 3 if it had not converged."""
+    """Says what was written."""
     if as_json:
         answer_json(summary)
     else:
@@ -88,5 +88,3 @@ def announce(summary: "Summary", folder: Path, as_json: bool) -> None:
         if summary.copies_on_one_host:
             answer("note: both saved copies were on one host")
         answer(f"result: {folder}")
-    if not summary.converged:
-        raise typer.Exit(NOT_CONVERGED)

@@ -118,6 +118,8 @@ def _changes(
 ) -> list[tuple[float, tuple[tuple[str, float], ...]]]:
     """Rows are matched by label. A label that only one of the results has is zero in the other."""
     labels, old_labels = result.labels(mode), previous[LABEL].combine_chunks()
+    if pa.types.is_boolean(labels.type) and pa.types.is_integer(old_labels.type):
+        old_labels = old_labels.cast(pa.bool_())  # Nodes keep booleans as integers.
     texts, old_texts = labels.cast(pa.string()), old_labels.cast(pa.string())
     union = pa.concat_arrays([texts, old_texts]).unique()
     old_rows = pc.index_in(old_texts, value_set=union).to_numpy()
@@ -143,8 +145,10 @@ def describe_week(values: list[float]) -> str:
     if week.sum() <= 0:
         return "Empty"
     week = week / week.sum()
-    weekend = week[5:].sum()
-    days = "Weekend" if weekend > 0.5 else "Weekday" if weekend < 0.15 else "All-week"
+    weekday, weekend_day = week[:5].sum() / 5, week[5:].sum() / 2
+    days = "All-week"
+    if max(weekday, weekend_day) > 1.5 * min(weekday, weekend_day):
+        days = "Weekday" if weekday > weekend_day else "Weekend"
     by_hour = week.sum(axis=0)
     spans = {
         "mornings": by_hour[5:10].sum(),
@@ -157,4 +161,4 @@ def describe_week(values: list[float]) -> str:
         return f"{days} {first}"
     if spans[first] + spans[second] >= 0.7:
         return f"{days} " + " and ".join(span for span in spans if span in (first, second))
-    return f"{days}, all day"
+    return f"{days}, all hours"

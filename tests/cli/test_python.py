@@ -1,0 +1,90 @@
+"""The Python interface, on data in memory."""
+
+import asyncio
+import gc
+import subprocess
+import sys
+
+import numpy as np
+import polars as pl
+import pytest
+import pyttb
+
+import elastic_cp
+from elastic_cp import Coordinates, InputError
+from tests.cli.running import TAP_MODES, taps
+
+
+def planted():
+    random = np.random.default_rng(0)
+    truth = pyttb.ktensor([random.gamma(0.5, size=(size, 2)) for size in (30, 20, 10)], np.array([9.0, 6.0]))
+    return truth, pyttb.tensor(random.poisson(truth.full().data).astype(float)).to_sptensor()
+
+
+@pytest.mark.parametrize(
+    "convert",
+    [lambda table: table, lambda table: table.to_pandas().astype({"fare": "category"}), pl.from_arrow],
+    ids=["arrow", "pandas", "polars"],
+)
+def test_tables_give_the_same_patterns(cluster, convert):
+    result = elastic_cp.fit(convert(taps()), 3, cluster=cluster, modes=TAP_MODES)
+    stations = result.factor("station").to_pandas().set_index("label")
+    assert set(stations.idxmax()) == {"Mill Lane", "Exchange", "Harbour"}
+    assert elastic_cp.verify(result, taps()).agrees
+
+
+def test_the_index_of_a_grouped_frame_holds_labels(cluster):
+    counts = taps().to_pandas().groupby(["card", "station"]).size().to_frame("count")
+    assert elastic_cp.fit(counts, 3, cluster=cluster).modes == ("card", "station")
+
+
+def test_a_sptensor_comes_back_as_the_planted_ktensor(cluster):
+    truth, tensor = planted()
+    result = elastic_cp.fit(tensor, 2, cluster=cluster)
+    assert result.to_ktensor().score(truth)[0] > 0.9
+
+
+def test_a_fit_of_its_own_works_inside_an_event_loop_and_cleans_up():
+    _, tensor = planted()
+    seen = []
+
+    async def notebook_cell():
+        return elastic_cp.fit((tensor.subs, tensor.vals, (31, 20, 10)), np.int64(2), on_status=seen.append)
+
+    result = asyncio.run(notebook_cell())
+    assert result.shape == (31, 20, 10) and seen[-1].state == "converged"
+    path = result.path
+    del result
+    gc.collect()
+    assert not path.exists()
+
+
+@pytest.mark.parametrize(
+    ("data", "options", "cause"),
+    [
+        (np.ones((2, 2)), {}, "cannot fit a ndarray"),
+        ([], {}, "no input"),
+        ({"a": [1], "b": [1, 2]}, {}, "table"),
+        (Coordinates([[0.5, 1]], [1]), {}, "integers"),
+        (Coordinates([[0, 5]], [1], shape=(2, 2)), {}, "outside the shape"),
+        ({"a": [1], "b": [1]}, {"speed": 1}, "unknown option"),
+        ({"a": [1], "b": [1]}, {"method": "fast"}, "--method"),
+        ({"a": [1], "b": [1]}, {"modes": "a,b"}, "--modes"),
+    ],
+)
+def test_mistakes_are_named(cluster, data, options, cause):
+    with pytest.raises(InputError, match=cause):
+        elastic_cp.fit(data, 2, cluster=cluster, **options)
+
+
+def test_every_exported_name_exists():
+    assert all(getattr(elastic_cp, name) for name in elastic_cp.__all__)
+
+
+@pytest.mark.parametrize(
+    ("module", "spared"),
+    [("protocol.node", "elastic_cp.client"), ("cli", "numpy"), ("client.fitting", "numpy")],
+)
+def test_imports_stay_light(module, spared):
+    check = f"import sys, elastic_cp.{module}; sys.exit({spared!r} in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", check]).returncode == 0

@@ -1,0 +1,172 @@
+"""A standing cluster that several analysts share."""
+
+import os
+import shutil
+import signal
+import urllib.error
+import urllib.request
+from pathlib import Path
+from subprocess import PIPE, Popen
+
+import pytest
+
+from elastic_cp import Cluster, InputError, Result, verify
+from tests.cli.running import COMMAND, ENDLESS, TAP_MODES, eventually, read_until, run, run_json, start, taps
+
+MODES = ("--modes", ",".join(TAP_MODES))
+
+
+@pytest.fixture
+def at(cluster):
+    yield "--cluster", cluster.config.path.parent
+    for status in cluster.jobs():
+        cluster.job(status.job).delete()
+
+
+def running_job(cluster, path):
+    job = cluster.submit(path, 2, modes=TAP_MODES, **ENDLESS)
+    eventually(lambda: job.status().state == "running")
+    return job
+
+
+def test_a_job_from_submit_to_a_shared_export(at, taps_csv, tmp_path):
+    job = run("submit", taps_csv, *MODES, "--rank", 3, *at).stdout.strip()
+    run("wait", job, *at)
+    status, versions = run_json("status", job, *at), run_json("versions", job, *at)
+    assert (status["state"], status["version"]) == ("converged", versions[-1]["version"])
+    assert job in run("jobs", *at).stdout
+    assert "converged" in run("logs", job, *at).stdout
+
+    summary = run_json("export", job, *at, "--out", tmp_path / "shared", "--omit-mode", "card")
+    assert (summary["fit"], summary["omitted_modes"]) == (versions[-1]["fit"], ["card"])
+    run("report", tmp_path / "shared")
+    assert sorted(os.listdir(tmp_path / "shared/factors")) == ["fare", "hour-of-week", "station"]
+    assert "without the mode" in run("verify", tmp_path / "shared", taps_csv, status=2).stderr
+    for mistake in (("--omit-mode", "rider"), ("--version", 99)):
+        run("export", job, *at, "--out", tmp_path / "never", *mistake, status=2)
+    assert os.listdir(tmp_path) == ["shared"]
+    assert "no job" in run("status", "unknown", *at, status=2).stderr
+
+
+def test_jobs_queue_and_one_ending_badly_does_not_touch_the_next(cluster, at, taps_csv):
+    first = running_job(cluster, taps_csv)
+    bad, good = cluster.submit(taps_csv, 3), cluster.submit(taps_csv, 3, modes=TAP_MODES)
+    assert [status.state for status in cluster.jobs()] == ["running", "queued", "queued"]
+    nodes = run_json("status", *at)["nodes"]
+    assert {role for node in nodes for role in node["roles"]} == {"coordinator", "owner", "worker"}
+    assert all(node["alive"] and Path(node["data_dir"]).is_dir() for node in nodes)
+
+    run("cancel", first.id, *at)
+    assert "cancelled" in run("wait", first.id, *at, status=1).stderr
+    assert "raw timestamps" in run("wait", bad.id, *at, status=2).stderr
+    assert good.wait().state == "converged"
+
+
+def test_restart_reads_the_corrected_input(cluster, at, tmp_path):
+    path = tmp_path / "taps.csv"
+    path.write_text("card,stop,count\na,b,-1\n")
+    job = cluster.submit(path, 1)
+    with pytest.raises(InputError, match="negative"):
+        job.wait()
+    path.write_text("card,stop,count\na,b,1\nc,d,2\n")
+    run("restart", job.id, *at)
+    assert run_json("wait", job.id, *at, "--out", tmp_path / "out")["nnz"] == 2
+
+
+def test_ctrl_c_says_how_to_reattach_and_leaves_the_job(cluster, at, taps_csv):
+    job = running_job(cluster, taps_csv)
+    with start("wait", job.id, *at) as process:
+        read_until(process, "running")
+        process.send_signal(signal.SIGINT)
+        said = process.stderr.read()
+    assert f"elastic-cp wait {job.id}" in said and f"elastic-cp cancel {job.id}" in said
+    assert (process.returncode, job.status().state) == (130, "running")
+
+
+def test_uploaded_input_and_a_warm_start_outlive_their_folders(cluster, at, taps_csv, tmp_path):
+    cold = cluster.submit(taps_csv, 3, modes=TAP_MODES)
+    cold.wait()
+    earlier = cold.export(tmp_path / "earlier")
+    leaders = earlier.labels("station").take(earlier.matrix("station").argmax(axis=0))
+    with pytest.raises(InputError, match="--rank 3"):
+        cluster.submit(taps_csv, 4, modes=TAP_MODES, warm_start=earlier)
+
+    blocker = running_job(cluster, taps_csv)
+    warm = cluster.submit(taps(week=1), 3, modes=TAP_MODES, warm_start=earlier)
+    shutil.rmtree(earlier.path)
+    blocker.cancel()
+    warm.wait()
+    result = warm.export(tmp_path / "next")
+    assert verify(result, taps(week=1)).agrees
+    assert result.labels("station").take(result.matrix("station").argmax(axis=0)) == leaders
+    cards = result.labels("card").to_pylist()
+    assert "C000659" in cards and "C000000" not in cards
+    assert "Similarity 1.00" in result.report().read_text()
+
+    shared = warm.export(tmp_path / "shared", omit=["station"])
+    assert sorted(os.listdir(shared.path / "previous")) == ["fare.parquet", "hour-of-week.parquet"]
+    assert "Harbour" not in shared.report().read_text()
+
+
+def test_jobs_survive_a_restart_and_a_stall_gives_status_4(taps_csv, tmp_path):
+    folder = tmp_path / "cluster"
+    at = "--cluster", folder
+    run("cluster", "up", folder, "--nodes", 2)
+    try:
+        with Cluster(folder) as cluster:
+            done = cluster.submit(taps_csv, 3, modes=TAP_MODES)
+            done.wait()
+            interrupted = running_job(cluster, taps_csv)
+            queued = cluster.submit(taps_csv, 3, modes=TAP_MODES)
+            run("cluster", "down", folder)
+            assert interrupted.status().state == "stalled"
+            run("wait", interrupted.id, *at, "--stall-timeout", 0.2, "--out", tmp_path / "no", status=4)
+            epoch = interrupted.status().epoch
+
+            run("cluster", "up", folder)
+            eventually(lambda: (now := interrupted.status()).state == "running" and now.epoch > epoch)
+            interrupted.cancel()
+            assert queued.wait().state == "converged"
+            assert verify(done.export(tmp_path / "out"), taps_csv).agrees
+    finally:
+        run("cluster", "down", folder)
+    assert Result(tmp_path / "out").converged and not (tmp_path / "no").exists()
+
+
+def test_delete_reaches_a_node_that_returns_later(cluster, at, taps_csv):
+    job = cluster.submit(taps_csv, 3, modes=TAP_MODES, upload=True)
+    job.wait()
+
+    def holders():
+        return [node for node in cluster.nodes() if any(Path(node.data_dir).rglob(job.id))]
+
+    absent = holders()[-1]
+    os.kill(absent.pid, signal.SIGKILL)
+    run("delete", job.id, *at)
+    eventually(lambda: [node.id for node in holders()] == [absent.id])
+    run("cluster", "up", at[1])
+    eventually(lambda: not holders())
+    assert "deleted" in run("status", job.id, *at, status=2).stderr
+
+
+def test_the_dashboard_answers_only_holders_of_its_token(cluster, at, taps_csv):
+    def get(url, **headers):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(urllib.request.Request(url, headers=headers)) as response:
+            return response.read().decode()
+
+    job = running_job(cluster, taps_csv)
+    with Popen([*COMMAND, "dashboard", *at, "--port", "0"], stdout=PIPE, text=True) as server:
+        try:
+            page = server.stdout.readline().split()[-1]
+            root, token = page.split("?token=")
+            assert root.startswith("http://127.0.0.1:")
+            assert job.id in get(page) and "node-2" in get(page)
+            metrics = get(f"{root}metrics", Authorization=f"Bearer {token}").splitlines()
+            assert 'elastic_cp_jobs{state="running"} 1.0' in metrics
+            assert f'elastic_cp_job_stalled{{job_id="{job.id}"}} 0.0' in metrics
+            for url in (root, f"{root}metrics", f"{root}?token=wrong"):
+                with pytest.raises(urllib.error.HTTPError, match="401"):
+                    get(url)
+        finally:
+            server.terminate()
