@@ -86,7 +86,7 @@ def measure(path: Path, options: InputOptions) -> tuple[float, float, int]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="for the input files, which are written once")
-    parser.add_argument("--rows", type=int, default=8_000_000)
+    parser.add_argument("--rows", type=int, default=4_000_000)
     parser.add_argument("--only", default="", help="time only the files with this in their name")
     arguments = parser.parse_args()
     folder = arguments.folder / str(arguments.rows)

@@ -43,7 +43,7 @@ class DelimitedTable(Table):
         super().__init__(path)
         self._text = TextFile(path)
         self.types, self.rows, self.pieces = {}, 0, 1
-        lines = list(islice(self._text.first_lines(), 10 * _LINES_LOOKED_AT))
+        lines = list(islice(self._text.first_lines(), 3 * _LINES_LOOKED_AT))
         self._delimiter, header = self._find_header([line for line, _ in lines])
         if header is None:
             return
