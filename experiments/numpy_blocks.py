@@ -1,6 +1,6 @@
 """The plain way to build a block: keep the rows, number labels with np.unique, and sort one packed key.
 
-The loser in journal/building-blocks.md. It does less than BlockBuilder: integer labels and at most 2^63 cells.
+The loser in journal/building-blocks.md. It takes only integer labels and at most 2^63 cells.
 
     python experiments/numpy_blocks.py 24e6
 """

@@ -98,26 +98,20 @@ def _integer_column(arrays: list[pa.Array]) -> _Column:
 
 
 def _text_column(arrays: list[pa.Array]) -> _Column:
-    lists, numbers = [], []
-    is_worth_encoding = None
-    for array in arrays:
-        if pa.types.is_dictionary(array.type):
-            labels, codes = Labels.from_arrow(array.dictionary), as_numpy(array.indices)
-        else:
-            labels = Labels.from_arrow(array)
-            if is_worth_encoding is None:
-                is_worth_encoding = _repeats_often(labels)
-            labels, codes = labels.encode() if is_worth_encoding else (labels, _in_order(len(labels)))
-        lists.append(labels)
-        numbers.append(codes)
-
+    is_coded = [pa.types.is_dictionary(array.type) for array in arrays]
+    lists = [
+        Labels.from_arrow(a.dictionary if coded else a) for a, coded in zip(arrays, is_coded, strict=True)
+    ]
     dictionary = Labels.concatenate(lists)
-    if len(lists) > 1 and _repeats_often(dictionary):
-        dictionary, merged = dictionary.encode()
+    if _repeats_often(dictionary):
+        dictionary, codes = dictionary.encode()
     else:
-        merged = _in_order(len(dictionary))
-    starts = itertools.accumulate(map(len, lists), initial=0)
-    numbers = [merged[start:].take(codes) for start, codes in zip(starts, numbers, strict=False)]
+        codes = np.arange(len(dictionary), dtype=np.uint32)
+    by_batch = np.split(codes, offsets_of(np.array([len(labels) for labels in lists]))[1:-1])
+    numbers = [
+        of_batch.take(as_numpy(array.indices)) if coded else of_batch
+        for array, coded, of_batch in zip(arrays, is_coded, by_batch, strict=True)
+    ]
     return _Column(numbers, 0, _bytes_for(len(dictionary) - 1), dictionary)
 
 
@@ -125,10 +119,6 @@ def _repeats_often(labels: Labels) -> bool:
     """Finding repeats makes chunks of stations smaller. Among millions of riders it only costs time."""
     trial = labels.slice(0, min(len(labels), _TRIAL_LABELS))
     return len(trial.encode()[0]) < 0.75 * len(trial)
-
-
-def _in_order(count: int) -> Array:
-    return np.arange(count, dtype=np.uint32)
 
 
 def _value_column(arrays: list[Array]) -> _Column:
