@@ -36,7 +36,7 @@ The salt differs by mode. Without it, a diagonal tensor would fill only the diag
 
 ## Where it stands
 
-`python benchmarks/blocks.py` with these options; split + add + offers, and the rest is under 6 ns.
+`python benchmarks/blocks.py` with these options; split + add + offers, and the rest is at most 6 ns.
 
 | Options | CPU ns a row | Peak bytes a row | Sent bytes a row |
 |---|---|---|---|
@@ -44,8 +44,9 @@ The salt differs by mode. Without it, a diagonal tensor would fill only the diag
 | `--rows 94e6` (random order) | 15 + 33 + 33 = 81 | 9.3 | 9.0 |
 | `--rows 6e6 --blocks 512` | 21 + 50 + 36 = 108 | 15.3 | 9.0 |
 | `--rows 30e6 --floats` | 20 + 59 + 59 = 138 | 18.5 | 15.0 |
-| `--rows 12e6 --blocks 8 --labels text --repeats` | 127 + 55 + 24 = 206 | 18 to 28 | 24.0 |
-| `--rows 6e6 --blocks 512 --labels text` | 144 + 121 + 49 = 319 | 28 to 34 | 32.9 |
+| `--rows 12e6 --blocks 8 --labels text --repeats` | 138 + 61 + 26 = 225 | 17.6 | 24.0 |
+| `--rows 100e6 --blocks 1 --labels dictionary --repeats` | 64 + 80 + 48 = 191 | 12.3 | 21.8 |
+| `--rows 6e6 --blocks 512 --labels text` | 210 + 142 + 51 = 410 | 29.8 | 32.9 |
 
 The memory aim is met for the weekly tensor and the time aim is not. The peaks of the small cases are mostly the fixed
 buffers of one call to `split`.
