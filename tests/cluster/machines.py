@@ -133,6 +133,7 @@ class Machines(list):
     def __exit__(self, *_):
         for machine in self:
             machine.kill()
+        for machine in self:
             if machine.log_path.exists():
                 print(f"--- {machine.name}\n{machine.log()[-4000:]}")  # pytest shows it on a failure.
 

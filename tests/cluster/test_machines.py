@@ -12,7 +12,7 @@ import pytest
 import uvloop
 
 from elastic_cp.cluster.config import connect
-from elastic_cp.cluster.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.etcd_ledger import EtcdLedger, Gateway
 from elastic_cp.cluster.machine import MachineOptions, run_machine
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.ports import LedgerUnavailable
@@ -158,3 +158,34 @@ def test_two_wiped_members_never_found_a_second_ledger(cluster):
     cluster[2].start()
     eventually(lambda: all("waiting for a majority" in machine.log() for machine in cluster[:2]))
     assert not any((machine.data_dir / "etcd/member").exists() for machine in cluster[:2])
+
+
+def test_one_of_five_is_replaced_while_another_is_down(tmp_path):
+    with Machines(tmp_path, count=5, ledgers=5, nodes=0) as cluster:
+        count_up(cluster)
+        cluster[0].kill()
+        cluster[1].kill()
+        cluster[1].wipe()
+        cluster[1].start()
+        cluster.wait_ready()
+        cluster[2].kill()
+        assert count_up(cluster) == 2
+
+
+def test_a_swap_whose_answer_is_lost_is_never_reported_as_not_written(cluster, monkeypatch):
+    post_once, attempts = Gateway._post_once, []
+
+    async def lose_first_answer(*arguments):
+        attempts.append(await post_once(*arguments))
+        if len(attempts) == 1:
+            raise TimeoutError
+        return attempts[-1]
+
+    async def main():
+        async with connect(cluster.config) as (_, ledger):
+            with pytest.raises(LedgerUnavailable, match="may have landed"):
+                await ledger.swap("key", 0, b"mine")
+            assert (await ledger.read("key")).value == b"mine"
+
+    monkeypatch.setattr(Gateway, "_post_once", lose_first_answer)
+    uvloop.run(main())
