@@ -1,0 +1,1 @@
+"""A seeded simulator that drives the production nodes and client through whole jobs, under faults."""

@@ -1,0 +1,85 @@
+"""P2, and the completeness of loading, judged on the numbers that workers read and versions hold."""
+
+import itertools
+from dataclasses import dataclass
+
+import numpy as np
+
+from elastic_cp.tensor.labels import Labels
+from tests.simulation import counting, inputs
+
+
+def as_labels(labels):
+    return Labels.from_strings(labels) if isinstance(labels[0], str) else Labels(np.array(labels, np.int64))
+
+
+LABELS = [sorted(set(column)) for column in zip(*inputs.ENTRIES, strict=True)]
+MARKS = [dict(zip(each, counting.marks(as_labels(each).hashes()).tolist(), strict=True)) for each in LABELS]
+MARKED_ENTRIES = sorted(
+    (*(marks[label] for marks, label in zip(MARKS, cell, strict=True)), value)
+    for cell, value in inputs.ENTRIES.items()
+)
+
+
+@dataclass(frozen=True, eq=False)
+class Exchange:
+    serial: int
+    owner: tuple | None
+    """The job's seed and the block."""
+    sequence: int
+    parent: "Exchange | None"
+    """The block's exchange before it."""
+
+    def follows(self, earlier):
+        while self.sequence > earlier.sequence:
+            self = self.parent
+        return self is earlier
+
+
+ORIGIN = Exchange(counting.FIRST_SERIAL, None, 0, None)
+
+
+class CenterChecker:
+    def __init__(self, random, complain):
+        self._exchanges = {ORIGIN.serial: ORIGIN}
+        self._serial = ORIGIN.serial
+        self._random = random
+        self._complain = complain
+
+    def block_holds(self, index, factors, cells, values):
+        marks = [factor[:, 0] for factor in factors]
+        columns = [each[indices].tolist() for each, indices in zip(marks, cells, strict=True)]
+        rows, modes = [set(each.tolist()) for each in marks], range(len(marks))
+        wanted = [entry for entry in MARKED_ENTRIES if all(entry[mode] in rows[mode] for mode in modes)]
+        if sorted(zip(*columns, values.tolist(), strict=True)) != wanted:
+            self._complain(f"loading: block {index} does not hold exactly the entries of its layers")
+
+    def exchanging(self, problem, block, factors):
+        """Judges a worker's read, and returns the increment of its next exchange."""
+        layers = _layers(problem.grid)[block]
+        read = self.applied(problem, zip(itertools.count(), layers, factors), f"what block {block} read")
+        last = read.get(block, ORIGIN)
+        # Uneven steps, so that a doubled increment seldom lands on another serial.
+        self._serial += self._random.randint(1, 64)
+        owner = (problem.settings.seed, block)
+        self._exchanges[self._serial] = Exchange(self._serial, owner, last.sequence + 1, last)
+        return self._serial - last.serial
+
+    def applied(self, problem, pieces, what):
+        """Each block's last exchange, on which all the pieces of (mode, layer, rows) must agree."""
+        layers, last = _layers(problem.grid), {}
+        for mode, layer, rows in pieces:
+            for row in {tuple(row) for row in rows[:, 1:].tolist()}:
+                for block, serial in enumerate(row):
+                    exchange = self._exchanges.get(serial)
+                    touches = block < len(layers) and layers[block][mode] == layer
+                    owners = (None, (problem.settings.seed, block)) if touches else (None,)
+                    if exchange is None or exchange.owner not in owners:
+                        self._complain(f"P2: in {what}, an exchange of block {block} is not counted once")
+                    elif touches and last.setdefault(block, exchange) is not exchange:
+                        self._complain(f"P2: in {what}, an exchange of block {block} is applied in part")
+        return last
+
+
+def _layers(grid):
+    return list(itertools.product(*map(range, grid)))

@@ -1,0 +1,194 @@
+"""P1 to P5, judged at every write of a job's record, every deletion of a file, and every export."""
+
+import math
+from collections import defaultdict
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import xxhash
+
+from elastic_cp.protocol import packing
+from elastic_cp.protocol.owner import Shard
+from elastic_cp.tensor.dictionary import Dictionary
+from tests.simulation import counting, inputs
+from tests.simulation.checkers.center import LABELS, MARKS, ORIGIN
+
+FINISHED = ("converged", "stopped")
+ENDED = (*FINISHED, "failed", "cancelled")
+
+
+def folder_files(folder):
+    return {f"{folder.path}/{index}": stored for index, stored in enumerate(folder.files)}
+
+
+def kept_files(record):
+    """By name, every file that the record promises to keep."""
+    folders = [manifest.shards for manifest in record.manifests]
+    if record.layout:
+        folders += filter(None, (record.layout.dictionaries, record.layout.blocks))
+    if record.warm_start:
+        folders.append(record.warm_start.rows)
+    files = {upload.name: upload.stored for upload in record.uploads if record.state not in FINISHED}
+    return files | {name: stored for folder in folders for name, stored in folder_files(folder).items()}
+
+
+def is_sound(file, stored):
+    return file is not None and xxhash.xxh3_64_intdigest(file.content()) == stored.checksum
+
+
+class RecordChecker:
+    def __init__(self, center, written, complain):
+        self._center, self._written, self._complain = center, written, complain
+        self._records = {}
+        self._last_exchanges = {}
+        """By job and run: each block's, in the latest version."""
+        self._versions = {}
+        """By job and version: each mode's rows by label."""
+
+    def wrote(self, record):
+        old, self._records[record.id] = self._records.get(record.id), record
+        if old is None or record.deleted:
+            return
+        self._check_succession(old, record)
+        if record.layout and not old.layout:
+            self._check_layout(record.layout)
+        if record.version != old.version:
+            self._check_version(record, record.manifests[-1])
+        if record.state in FINISHED and record.state != old.state:
+            self._check_finish(record)
+
+    def deleting(self, file):
+        record = self._records.get(file.name.split("/")[0])
+        if record and (stored := kept_files(record).get(file.name)) and is_sound(file, stored):
+            self._complain(f"P1: {file.place} deletes {file.name}, which the ledger keeps")
+
+    def exported(self, job, exported, files):
+        """`files` are the result's Parquet files by path."""
+        version = exported.manifest.version
+        center = self._versions[job, version]
+        sums = [np.sum(list(rows.values()), axis=0, dtype=np.float64) for rows in center]
+        weights = math.prod(sums)
+        order = np.argsort(-weights, kind="stable") if not exported.layout.problem.warm else slice(None)
+        found = defaultdict(list)
+        for path, data in files.items():
+            table = pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False)
+            found[path.split("/")[1]] += zip(*(column.to_pylist() for column in table.columns), strict=True)
+        for mode, name in enumerate(inputs.MODES):
+            rows = sorted(found[name])
+            wanted = (np.array([center[mode][label] for label in LABELS[mode]]) / sums[mode])[:, order]
+            if [row[0] for row in rows] != LABELS[mode] or not _close([row[1:] for row in rows], wanted):
+                self._complain(f"P4: the exported rows of {name} are not those of version {version}")
+        if not _close(exported.weights, weights[order]):
+            self._complain(f"P4: the exported weights are not those of version {version}")
+        record = self._records[job]
+        if (
+            exported.converged
+            and not record.deleted
+            and (record.state, record.version) != ("converged", version)
+        ):
+            self._complain(f"P4: version {version} is exported as converged")
+
+    def _check_succession(self, old, new):
+        same_run = new.run == old.run
+        if old.deleted or (same_run and old.state in ENDED and new.state != old.state):
+            self._complain(f"P5: a job that was {old.state} became {new.state}")
+        if new.epoch < old.epoch or new.run < old.run:
+            self._complain("P5: the epoch went backwards")
+        if new.history[: len(old.history)] != old.history or len(new.history) > len(old.history) + 1:
+            self._complain("P3: the history was rewritten")
+        elif len(new.history) > len(old.history) and new.version <= (old.version or 0):
+            self._complain(f"P3: version {new.version} follows version {old.version}")
+        if same_run and old.manifests and [each.version for each in new.manifests[-1:]] != [new.version]:
+            self._complain("P1: the latest saved version was given up")
+        if same_run and old.layout and (new.layout and new.layout.epoch) != old.layout.epoch:
+            self._complain("P1: the layout was replaced")
+
+    def _check_layout(self, layout):
+        totals = layout.problem.totals
+        found = (totals.nnz, totals.total, layout.repeats, layout.problem.shape)
+        repeats = len(inputs.ROWS) - len(inputs.ENTRIES)
+        wanted = (len(inputs.ENTRIES), sum(inputs.ENTRIES.values()), repeats, tuple(map(len, LABELS)))
+        if found != wanted:
+            self._complain(f"loading: found {found} (nonzeros, total, repeats, shape), and not {wanted}")
+        self._check_durable(layout.dictionaries, "a dictionary")
+
+    def _check_durable(self, folder, what):
+        """There was a moment, after the last file was complete, when every file was on two machines."""
+        copies = {
+            name: [file for file in self._copies(name, stored) if not file.deleted or file.damaged]
+            for name, stored in folder_files(folder).items()
+        }
+
+        def on_two_machines(files, time):
+            return len({file.place.machine for file in files if file.durable_at <= time < file.lost_at}) >= 2
+
+        times = {file.durable_at for files in copies.values() for file in files}
+        if not any(all(on_two_machines(files, time) for files in copies.values()) for time in times):
+            self._complain(f"P1: {what} is committed, and was never durable on two machines")
+        for name, stored in folder_files(folder).items():
+            if not set(stored.holders) <= {file.place.id for file in self._copies(name, stored)}:
+                self._complain(f"P1: the ledger names a holder that never made {name} durable")
+
+    def _check_version(self, record, manifest):
+        layout, what = record.layout, f"version {manifest.version}"
+        self._check_durable(manifest.shards, what)
+        shards, dictionaries = self._load(manifest.shards, Shard), self._load(layout.dictionaries, Dictionary)
+        if None in shards:
+            return
+        pieces, center = [], [[] for _ in LABELS]
+        for index, (shard, dictionary) in enumerate(zip(shards, dictionaries, strict=True)):
+            for mode, rows in shard.rows.items():
+                pieces.append((mode, layout.sharding.layer_of(index, mode), rows))
+                center[mode] += zip(dictionary.labels[mode].to_list(), rows, strict=True)
+            if any(manifest.sequences[block] != sequence for block, sequence in shard.sequences.items()):
+                self._complain(f"P2: shard {index} of {what} is of another step than its manifest")
+        for rows, marks in zip(center, MARKS, strict=True):
+            if sorted((label, row[0]) for label, row in rows) != list(marks.items()):
+                self._complain(f"loading: {what} does not have each label's row once")
+                return
+        self._versions[record.id, manifest.version] = center = [dict(rows) for rows in center]
+        self._check_exchanges(record, manifest, self._center.applied(layout.problem, pieces, what))
+        self._check_fit(record, manifest, center)
+
+    def _check_exchanges(self, record, manifest, last):
+        sequences = [exchange.sequence for _, exchange in sorted(last.items())]
+        remembered = msgspec.json.decode(manifest.controller, type=counting.Memory).exchanges
+        if not sequences == list(manifest.sequences) == remembered:
+            self._complain(f"P2: the center holds {sequences} exchanges; steps named {manifest.sequences}")
+        before = self._last_exchanges.get((record.id, record.run), {})
+        if not all(exchange.follows(before.get(block, ORIGIN)) for block, exchange in last.items()):
+            self._complain(f"P1: version {manifest.version} does not descend from the one before")
+        self._last_exchanges[record.id, record.run] = last
+
+    def _check_fit(self, record, manifest, center):
+        cell_rows = [
+            np.array([rows[cell[mode]] for cell in inputs.ENTRIES]) for mode, rows in enumerate(center)
+        ]
+        loss, line = counting.loss(cell_rows, np.array(list(inputs.ENTRIES.values()))), record.history[-1]
+        if (manifest.score.loss, line.loss, line.version) != (loss, loss, manifest.version):
+            self._complain(f"P3: version {line.version} reports a loss of {line.loss}; its rows give {loss}")
+        if abs(line.fit - (1 - loss / counting.NULL_LOSS)) > 1e-14:
+            self._complain(f"P3: version {line.version} reports a fit that its loss does not give")
+
+    def _check_finish(self, record):
+        memory = msgspec.json.decode(record.manifests[-1].controller, type=counting.Memory)
+        enough = min(memory.exchanges) >= record.spec.settings.period
+        if not memory.refitted or (record.state == "converged" and not enough):
+            self._complain(f"P4: the job is {record.state}, but its last version is not the final center")
+
+    def _copies(self, name, stored):
+        return [
+            file
+            for file in self._written[name]
+            if file.durable_at < math.inf and xxhash.xxh3_64_intdigest(file.data) == stored.checksum
+        ]
+
+    def _load(self, folder, kind):
+        copies = (self._copies(name, stored) for name, stored in folder_files(folder).items())
+        return [packing.unpack(packing.as_array(files[0].data), kind) if files else None for files in copies]
+
+
+def _close(found, wanted):
+    return np.allclose(found, wanted, rtol=3e-7, atol=0)

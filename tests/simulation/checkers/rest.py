@@ -1,0 +1,89 @@
+"""What must come true once the faults have stopped. Each function says what is still wrong, or None."""
+
+from collections import Counter
+
+from tests.simulation.checkers.records import FINISHED, folder_files, is_sound, kept_files
+
+IDLE_TASKS = {"follower": 3, "leader": 12}
+
+
+def running(world):
+    return [place for place in world.places if place.process]
+
+
+def lost(world, files):
+    """The names of those files of which no running node has a sound copy."""
+    return [
+        name
+        for name, stored in files.items()
+        if not any(is_sound(place.platter.files.get(name), stored) for place in running(world))
+    ]
+
+
+def version_files(record, manifest):
+    return folder_files(record.layout.dictionaries) | folder_files(manifest.shards)
+
+
+def is_stalled_for_good(world, record):
+    """Whether the job says that it is stalled, and indeed every copy of something it needs is gone."""
+    needed = {upload.name: upload.stored for upload in record.uploads}
+    if record.manifests:
+        needed |= version_files(record, record.manifests[-1])
+    elif record.layout:
+        needed |= folder_files(record.layout.dictionaries)
+    if record.warm_start and not record.manifests:
+        needed |= folder_files(record.warm_start.rows)
+    return record.state == "stalled" and bool(record.reason) and bool(lost(world, needed))
+
+
+def was_refused_for_room(world, record):
+    """A job that finds every disk full is refused before it is loaded."""
+    full = {place.machine for place in world.places if place.platter.seen_full}
+    enough = len(full) >= (1 if world.one_host else 2)
+    return record.state == "failed" and "of disk" in record.reason and not record.layout and enough
+
+
+def unfinished(world):
+    for record in world.records.values():
+        excused = is_stalled_for_good(world, record) or was_refused_for_room(world, record)
+        if record.state not in (*FINISHED, "cancelled") and not excused:
+            return f"progress: job {record.id} is {record.state} ({record.reason})"
+    return None
+
+
+def litter(world):
+    """Files that no record keeps."""
+    kept = {name for record in world.records.values() for name in kept_files(record)}
+    for place in running(world):
+        if extra := place.platter.files.keys() - kept:
+            return f"cleanup: {place} still has {min(extra)}"
+    return None
+
+
+def wanting_copies(world):
+    """Kept files that could be on more machines than they are. Damage shows only when a file is read."""
+    usable = [place for place in running(world) if not world.roster.is_drained(place.member)]
+    wanted = min(2 if world.one_host else 3, len({place.machine for place in usable}))
+    for record in world.records.values():
+        files = kept_files(record)
+        for name in sorted(files.keys() - lost(world, files)):
+            machines = {place.machine for place in usable if name in place.platter.files}
+            if len(machines) < wanted:
+                return f"repair: {name} is on {sorted(machines)}, and should be on {wanted} machines"
+    return None
+
+
+def leaked_tasks(world):
+    for place in running(world):
+        if len(place.process.tasks) > IDLE_TASKS["leader" if place is world.leader else "follower"]:
+            names = Counter(task.get_coro().__qualname__ for task in place.process.tasks)
+            return f"leak: {place} is idle, and runs {dict(names)}"
+    return None
+
+
+def leaked_epochs(world):
+    """A node that has nothing to do holds no block or shard in memory."""
+    for place in running(world):
+        if place.node._roles:
+            return f"leak: {place} still holds an epoch of {min(place.node._roles)}"
+    return None

@@ -1,0 +1,133 @@
+"""A model whose center counts exchanges, so that its numbers show what was applied to them.
+
+Column 0 of a row is its label's mark, and never changes. Column 1 + b starts at 1 and belongs to block b.
+Each exchange draws a serial that no other has, and proposes to add the difference between that and the value
+that it read. So the column holds the serial of b's last exchange exactly when each of b's exchanges was
+added once.
+
+The settings steer it: `seed` tells jobs apart, `period` is the exchanges that each block must make, `batch`
+is the milliseconds of a period, `pull` is how often the fit diverges, and `sync` puts a barrier everywhere.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.exchange import Baseline, Decision, Plan, Proposal, Report, Rule, Score, Verdict
+from elastic_cp.protocol.numerics import Numerics
+
+MOST_BLOCKS = 8
+RANK = 1 + MOST_BLOCKS
+FIRST_SERIAL = 1
+NULL_LOSS = 2.0**50
+GATHER_S = 0.02
+BARRIER_EVERY = 5
+
+
+def marks(hashes):
+    return (hashes % np.uint64(2**20) + np.uint64(1)).astype(np.float32)
+
+
+def loss(cell_rows, values):
+    """Exact, and changed by any change to a row or an entry. `cell_rows`: by mode, each entry's row."""
+    terms = math.prod(rows.astype(np.int64) % 251 + 1 for rows in cell_rows)
+    return float(terms.sum(axis=1) @ values.astype(np.int64))
+
+
+def numerics(witness, spend):
+    """`witness` is shown all that workers read, and hands out serials. `spend` lets time pass."""
+    return Numerics(
+        make_replica=lambda problem, index, block, _: Replica(problem, index, block, witness, spend),
+        baseline=lambda problem, *_: Baseline(NULL_LOSS / problem.blocks, 0.0),
+        initial_rows=initial_rows,
+        merge=merge,
+        make_controller=Controller,
+    )
+
+
+def initial_rows(problem, mode, margins, hashes, earlier):
+    rows = np.full((len(hashes), RANK), FIRST_SERIAL, np.float32)
+    rows[:, 0] = marks(hashes)
+    assert (earlier is not None) == (problem.warm and mode != problem.slice_mode)
+    return rows if earlier is None else np.where(np.isnan(earlier), rows, earlier)
+
+
+def merge(problem, rule, mode, center, proposals):
+    return sum((proposal.rows for proposal in proposals), center)
+
+
+class Replica:
+    def __init__(self, problem, index, block, witness, spend):
+        self._problem, self._index, self._witness, self._spend = problem, index, witness, spend
+        self._values = block.values
+        self._cells = list(block.indices.T)
+        self._cells.insert(
+            block.slice_mode, np.repeat(np.arange(len(block.starts) - 1), np.diff(block.starts))
+        )
+        self._checked_entries = False
+
+    def train(self, plan, factors, stopped):
+        if not self._checked_entries:
+            self._checked_entries = True
+            self._witness.block_holds(self._index, factors, self._cells, self._values)
+        increment = self._witness.exchanging(self._problem, self._index, factors)
+        self._spend(self._problem.settings.batch / 1000)
+        proposals = [Proposal(np.zeros(factor.shape, np.float32), np.ones(1)) for factor in factors]
+        for proposal in proposals:
+            proposal.rows[:, 1 + self._index] = increment
+        return proposals, Report()
+
+    def score(self, factors):
+        rows = [factor[cells] for factor, cells in zip(factors, self._cells, strict=True)]
+        return Score(loss(rows, self._values))
+
+
+class Memory(msgspec.Struct):
+    exchanges: list[int]
+    refitted: bool = False
+
+
+class Controller:
+    def __init__(self, problem, memory, setbacks):
+        self._settings, self._setbacks = problem.settings, setbacks
+        self._exchanges = (
+            msgspec.json.decode(memory, type=Memory).exchanges if memory else [0] * problem.blocks
+        )
+        self._steps = 0
+        self._stopping = self._refitted = False
+        self.plan = Plan(barrier=self._settings.method == "sync")
+
+    def seal_at(self, ready, now):
+        if len(ready) == len(self._exchanges):
+            return now
+        return math.inf if self.plan.barrier else min(ready.values()) + GATHER_S
+
+    def step(self, reports, now):
+        full = len(reports) == len(self._exchanges)
+        assert full or not self.plan.barrier, "a step behind a barrier left a block out"
+        self._steps += 1
+        for block in reports:
+            self._exchanges[block] += 1
+        enough, verdict = min(self._exchanges) >= self._settings.period, Verdict.CONTINUE
+        if enough and self._setbacks < (self._settings.pull or 0):
+            verdict = Verdict.DIVERGED
+        elif self.plan.final:
+            self._refitted, verdict = True, Verdict.CONVERGED if enough else Verdict.STOPPED
+        elif enough or self._stopping:
+            self.plan = Plan(barrier=True, refit=full, final=full)
+        else:
+            self.plan = Plan(barrier=self._settings.method == "sync" or self._steps % BARRIER_EVERY == 0)
+        return Decision(rule=Rule(full=full), plan=self.plan, verdict=verdict)
+
+    def stop(self):
+        self._stopping = True
+
+    def memory(self):
+        return msgspec.json.encode(Memory(self._exchanges, self._refitted))
+
+    def status(self):
+        return {}
+
+    def stragglers(self):
+        return []

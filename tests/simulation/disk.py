@@ -1,0 +1,159 @@
+"""A node's disk and threads. A file is visible first and durable later, as with a rename and an fsync."""
+
+import errno
+import math
+import os
+from dataclasses import dataclass
+
+from tests.simulation import inputs
+from tests.simulation.loop import settle
+
+
+@dataclass(eq=False)
+class File:
+    """One write of one file, and what became of it."""
+
+    place: object
+    name: str
+    data: bytes
+    durable_at: float = math.inf
+    lost_at: float = math.inf
+    """When it went with its disk, or in a power loss."""
+    deleted: bool = False
+    damaged: bool = False
+
+    def content(self):
+        return self.data[:-1] + bytes([self.data[-1] ^ 1]) if self.damaged else self.data
+
+
+class Platter:
+    """What outlives a node's process."""
+
+    def __init__(self, world, place):
+        self.files = {}
+        self.latency_s = 0.005
+        self.full = self.seen_full = False
+        self._world, self._place = world, place
+        self._random = world.random(f"disk {place.id}")
+
+    def delay_s(self):
+        return self.latency_s * (0.1 + self._random.expovariate(1.0))
+
+    def free_bytes(self):
+        self.seen_full |= self.full
+        return 0 if self.full else 10**12
+
+    def put(self, name, data):
+        if self.full:
+            return OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        file = self.files.get(name)
+        if file is None or file.content() != data:
+            file = self.files[name] = File(self._place, name, data)
+            self._world.written[name].append(file)
+        self._world.happen("write", name, self._place, file)
+        return file
+
+    def sync(self, file):
+        file.durable_at = min(file.durable_at, self._world.now)
+
+    def delete(self, name):
+        for file in [file for file in self.files.values() if f"{file.name}/".startswith(f"{name}/")]:
+            self._world.checker.deleting(file)
+            self.files.pop(file.name).deleted = True
+
+    def names_in(self, folder):
+        prefix = f"{folder}/" if folder else ""
+        return sorted({name[len(prefix) :].split("/")[0] for name in self.files if name.startswith(prefix)})
+
+    def lose_power(self):
+        self.become({name: file for name, file in self.files.items() if file.durable_at < math.inf})
+
+    def become(self, files):
+        """The disk is swapped for an empty one, or for an earlier copy of its `files`."""
+        for name, file in self.files.items():
+            if files.get(name) is not file:
+                file.lost_at = self._world.now
+        self.files = dict(files)
+
+
+class Disk:
+    """One process's port. Work that has begun goes on when its caller is cancelled."""
+
+    def __init__(self, platter, process):
+        self._platter, self._process = platter, process
+
+    async def write(self, name, data):
+        self._process.check()
+        done, data = self._process.create_future(), bytes(data)
+
+        def put():
+            file = self._platter.put(name, data)
+            if isinstance(file, OSError):
+                settle(done, file)
+            else:
+                self._later(lambda: settle(done, self._platter.sync(file)))
+
+        self._later(put)
+        await done
+
+    async def read(self, name):
+        file = await self._run(lambda: self._platter.files.get(name), share=0.1)
+        return file and file.content()
+
+    async def list(self, folder):
+        return await self._run(lambda: self._platter.names_in(folder), share=0.02)
+
+    async def delete(self, name):
+        await self._run(lambda: self._platter.delete(name), share=0.1)
+
+    def path(self, name):
+        file = self._platter.files.get(name)
+        return inputs.real_path(name, file and file.content())
+
+    def free_bytes(self):
+        return self._platter.free_bytes()
+
+    def _run(self, work, share):
+        self._process.check()
+        done = self._process.create_future()
+        self._later(lambda: settle(done, work()), share)
+        return done
+
+    def _later(self, work, share=1.0):
+        self._process.call_later(share * self._platter.delay_s(), lambda: self._process.alive and work())
+
+
+class Threads:
+    """Work runs whole, at one random moment within its duration, even if its caller is cancelled."""
+
+    def __init__(self, place, process, random):
+        self._place, self._process, self._random = place, process, random
+        self._spent_s = 0.0
+
+    def spend(self, seconds):
+        """Makes the work that is running take this much longer."""
+        self._spent_s += seconds
+
+    async def compute(self, work):
+        return await self._run(work, 0.005)
+
+    async def quick(self, work):
+        return await self._run(work, 0.001)
+
+    def _run(self, work, typical_s):
+        process = self._process
+        process.check()
+        done = process.create_future()
+
+        def run():
+            if not process.alive:
+                return
+            self._spent_s = self._random.expovariate(1 / typical_s)
+            try:
+                outcome = work()
+            except Exception as error:
+                outcome = error
+            process.call_later(self._spent_s * self._place.slowness, settle, done, outcome)
+
+        process.call_later(self._random.expovariate(1 / typical_s), run)
+        return done

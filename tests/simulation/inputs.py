@@ -1,0 +1,111 @@
+"""The tiny tensor that every simulated job fits, as real Parquet files whose reading is cached."""
+
+import contextlib
+import functools
+import os
+import random
+import tempfile
+from collections import Counter
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import xxhash
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.tensor import files, reading
+
+MODES = ("rider", "station", "fare")
+FILE_COUNT = 4
+ROWS_A_FILE = 40
+
+
+def _rows():
+    draw = random.Random(0)
+    return [
+        (7 * draw.randrange(30), f"stop {draw.randrange(8)}", draw.randrange(3), draw.randint(1, 5))
+        for _ in range(FILE_COUNT * ROWS_A_FILE)
+    ]
+
+
+def _entries():
+    summed = Counter()
+    for *cell, count in ROWS:
+        summed[tuple(cell)] += count
+    return dict(summed)
+
+
+ROWS = _rows()
+ENTRIES = _entries()
+"""The tensor: each cell's labels, and its value."""
+
+
+@functools.cache
+def _scratch():
+    return tempfile.TemporaryDirectory(prefix="simulation-")
+
+
+@functools.cache
+def folder():
+    path = Path(_scratch().name, "taps")
+    path.mkdir()
+    for index in range(FILE_COUNT):
+        columns = zip(*ROWS[index::FILE_COUNT], strict=True)
+        table = pa.table(dict(zip((*MODES, "count"), map(np.array, columns), strict=True)))
+        pq.write_table(table, path / f"day-{index}.parquet")
+    return str(path)
+
+
+def real_path(name, content):
+    """A real file with a simulated file's content, since the readers open uploads by path."""
+    digest = "absent" if content is None else xxhash.xxh3_64_hexdigest(content)
+    path = Path(_scratch().name, f"{digest}-{Path(name).name}")
+    if content is not None and not path.exists():
+        unfinished = path.with_suffix(f".{os.getpid()}")
+        unfinished.write_bytes(content)
+        with contextlib.suppress(FileExistsError):  # Runs in other processes share the folder.
+            path.hardlink_to(unfinished)
+    return str(path)
+
+
+_real_list_files, _real_read_piece = files.list_files, reading.read_piece
+_listed = functools.cache(lambda patterns: _real_list_files(patterns, None))
+_schema = functools.cache(reading.read_schema)
+_batches = functools.cache(lambda *arguments: list(_real_read_piece(*arguments)))
+
+
+def all_files():
+    return _listed((folder(),))
+
+
+@contextlib.contextmanager
+def seen_through(mtime_shift):
+    """Gives each machine its own view of the folder.
+
+    `mtime_shift(index)` says how much newer the running machine's copy of a file is, or None if it has none.
+    """
+    indices = {file.path: index for index, file in enumerate(all_files())}
+
+    def as_seen(file):
+        shift = mtime_shift(indices[file.path]) if file.path in indices else 0
+        return None if shift is None else replace(file, mtime_ns=file.mtime_ns + shift)
+
+    def original(file):
+        if file.path not in indices:
+            return file
+        if as_seen(real := all_files()[indices[file.path]]) != file:
+            raise InputError(f"{file.path}: the file has vanished or changed")
+        return real
+
+    def list_files(patterns, allowed):
+        return list(filter(None, map(as_seen, _listed(tuple(patterns)))))
+
+    with (
+        mock.patch.object(files, "list_files", list_files),
+        mock.patch.object(reading, "read_schema", lambda file, options: _schema(original(file), options)),
+        mock.patch.object(reading, "read_piece", lambda file, *rest: iter(_batches(original(file), *rest))),
+    ):
+        yield

@@ -1,0 +1,80 @@
+"""A linearizable ledger that has outages, and whose swaps may time out and yet land, at once or later."""
+
+from elastic_cp.protocol.ports import Entry, LedgerUnavailable
+from tests.simulation.loop import settle
+
+TIMEOUT_S = 2.0
+LATEST_LANDING_S = 6.0
+
+
+class Store:
+    def __init__(self, world):
+        self.entries = {}
+        self.latency_s = 0.002
+        self.timeout_chance = 0.0
+        self.stranded = []
+        """Places that cannot reach the ledger."""
+        self.landings = []
+        """Functions of a swap's key and value. One that gives seconds makes it time out and land then."""
+        self._revision = 0
+        self._world = world
+        self._random = world.random("ledger")
+
+    def read(self, key):
+        return self.entries.get(key)
+
+    def scan(self, prefix):
+        return {key: entry for key, entry in self.entries.items() if key.startswith(prefix)}
+
+    def swap(self, key, revision, value, place):
+        found = self.entries.get(key)
+        if revision != (found.revision if found else 0):
+            return None
+        self._revision += 1
+        self.entries[key] = Entry(value, self._revision)
+        self._world.ledger_wrote(key, self.entries[key], place)
+        return self._revision
+
+    def request(self, place, answer, operation, *arguments):
+        after, draw = self._world.scheduler.after, self._random
+        landing_s = None
+        if operation == self.swap:
+            landing_s = next(filter(None, (landing(*arguments[:3:2]) for landing in self.landings)), None)
+        if landing_s is None and place not in self.stranded and draw.random() >= self.timeout_chance:
+            after(self._latency(), lambda: after(self._latency(), settle, answer, operation(*arguments)))
+            return
+        after(draw.choice((0.01, TIMEOUT_S)), settle, answer, LedgerUnavailable("the ledger did not answer"))
+        if operation == self.swap and (landing_s or draw.random() < 0.5):
+            after(landing_s or draw.choice((0, draw.uniform(0, LATEST_LANDING_S))), self._land, *arguments)
+
+    def _land(self, *arguments):
+        if self.swap(*arguments):
+            self._world.counts["swaps that timed out and landed"] += 1
+
+    def _latency(self):
+        return self.latency_s * (0.1 + self._random.expovariate(1.0))
+
+
+class Ledger:
+    """One process's port."""
+
+    def __init__(self, store, place, process):
+        self._store, self._place, self._process = store, place, process
+
+    async def read(self, key):
+        return await self._request(self._store.read, key)
+
+    async def scan(self, prefix):
+        return await self._request(self._store.scan, prefix)
+
+    async def swap(self, key, revision, value):
+        return await self._request(self._store.swap, key, revision, value, self._place)
+
+    async def close(self):
+        pass
+
+    def _request(self, operation, *arguments):
+        self._process.check()
+        answer = self._process.create_future()
+        self._store.request(self._place, answer, operation, *arguments)
+        return answer

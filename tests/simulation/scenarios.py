@@ -1,0 +1,79 @@
+"""Words for writing scenarios: a story for the client, in a world that is calm unless the story says so."""
+
+import pytest
+
+from tests.simulation import users
+from tests.simulation.checkers.records import FINISHED
+from tests.simulation.world import World
+
+SEEDS = 2
+
+
+def scenario(machines=4, nodes_a_machine=1, **options):
+    """Makes a test of a story. All checkers run throughout, and every job is seen through afterwards."""
+
+    def make_test(story):
+        @pytest.mark.parametrize("seed", range(SEEDS))
+        def test(seed):
+            play(story, World(seed, machines, nodes_a_machine, **options))
+
+        test.__doc__ = story.__doc__
+        return test
+
+    return make_test
+
+
+def play(story, world):
+    async def whole(world):
+        await users.assembled(world)
+        await story(world)
+        await users.see_through(world)
+
+    world.run(whole)
+
+
+def request(kind, at=None):
+    return lambda seen: (seen.what, seen.name) == ("request", kind) and at in (None, seen.place)
+
+
+def reply(kind, at=None):
+    return lambda seen: (seen.what, seen.name) == ("reply", kind) and at in (None, seen.place)
+
+
+def written(condition):
+    """A job's record that meets the condition has just been written."""
+    return lambda seen: seen.what == "swap" and seen.detail is not None and condition(seen.detail)
+
+
+async def training(world, **options):
+    """A job that has just saved its first version, and has several to go."""
+    job = await users.submit(world, **{"exchanges": 14} | options)
+    await world.when(written(lambda record: record.id == job and record.version))
+    return job
+
+
+async def finished(world, job, within_s=60):
+    await users.until(world, lambda: world.records[job].state in FINISHED, within_s)
+    return world.records[job]
+
+
+async def stalled(world, job, words, within_s=60):
+    def is_so():
+        return world.records[job].state == "stalled" and words in world.records[job].reason
+
+    await users.until(world, is_so, within_s)
+    return world.records[job]
+
+
+async def role(world, name):
+    """A node with this role, other than the leader."""
+    nodes = await world.control.nodes()
+    return next(world.place(n.member.id) for n in nodes if name in n.roles and "coordinator" not in n.roles)
+
+
+def followers(world):
+    return [place for place in world.places if place is not world.leader]
+
+
+def holders(world, name):
+    return [place for place in world.places if name in place.platter.files]

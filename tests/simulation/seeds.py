@@ -1,0 +1,95 @@
+"""A run from a seed: a random cluster, random users and random faults, and then calm."""
+
+import asyncio
+import contextlib
+
+from elastic_cp.errors import ElasticError
+from tests.simulation import inputs, users
+from tests.simulation.faults import Faults
+from tests.simulation.world import World
+
+GRIDS = (None, None, None, (1, 1, 1), (2, 1, 1), (3, 1, 1), (2, 2, 1), (1, 3, 1), (1, 1, 5), (3, 2, 1))
+
+
+def make_world(seed, log=None):
+    draw = World(seed, machines=0).random("cluster")
+    machines, nodes_a_machine = draw.choice(((2, 1), (2, 2), (3, 1), (3, 1), (3, 2), (4, 1), (4, 1), (6, 1)))
+    world = World(seed, machines, nodes_a_machine, one_host=draw.random() < 0.15, log=log)
+    world.wires.latency_s = draw.choice((0.0002, 0.002, 0.02))
+    world.ledger.latency_s = draw.choice((0.001, 0.005, 0.05))
+    if draw.random() < 0.3:
+        for place in world.places:
+            place.clock_rate, place.wall_skew_s = draw.uniform(0.8, 1.25), draw.uniform(-3600, 3600)
+    return world
+
+
+async def story(world):
+    draw = world.random("users")
+    machines = sorted({place.machine for place in world.places})
+    expendable = machines.pop(draw.randrange(len(machines))) if len(machines) > 2 else None
+    if not world.one_host and draw.random() < 0.25:
+        extra = [expendable] if expendable else []
+        world.input_holders = [
+            draw.sample(machines, draw.randint(1, 2)) + extra * draw.randint(0, 1)
+            for _ in range(inputs.FILE_COUNT)
+        ]
+    # A machine that has never joined cannot be waited for, so its files would be left out.
+    if world.input_holders or draw.random() < 0.8:
+        await users.assembled(world)
+
+    faults, stormy_s = Faults(world, expendable), draw.choice((3.0, 6.0, 12.0, 20.0))
+    faults.plan(draw.choice((1, 2, 4, 6, 10)), stormy_s)
+    people = [_analyst(world, draw, 0.0, stormy_s)]
+    people += [_analyst(world, draw, stormy_s / 2, stormy_s) for _ in range(draw.choice((0, 0, 0, 1, 2)))]
+    if draw.random() < 0.15:
+        people.append(_operator(world, draw, expendable, stormy_s))
+    busy = asyncio.gather(*people)
+    await asyncio.sleep(stormy_s * draw.uniform(1.0, 1.5))
+    world.note("CALM")
+    await faults.stop()
+    await users.until(world, busy.done)
+    busy.result()
+    await users.see_through(world)
+
+
+async def _analyst(world, draw, start_within_s, stormy_s):
+    control = world.control
+    await asyncio.sleep(draw.uniform(0, start_within_s))
+    exchanges = draw.randint(2, 8)
+    try:
+        job = await users.submit(
+            world,
+            exchanges=exchanges,
+            period_ms=int(1000 * draw.uniform(0.1, 0.7) * stormy_s / exchanges),
+            method=draw.choice(("elastic", "elastic", "sync")),
+            divergences=int(draw.random() < 0.1),
+            upload=draw.random() < 0.2,
+            warm=draw.random() < 0.1,
+            grid=draw.choice(GRIDS),
+            owners=draw.choice((None, None, 1, 3)),
+            time_limit_s=draw.uniform(0, stormy_s) if draw.random() < 0.1 else None,
+        )
+    except ElasticError:
+        world.counts["requests refused"] += 1
+        return
+    export = (lambda job: users.export(world, job),)
+    plans = ((), (), (), export, export * 2, (control.restart,), (control.delete,), (control.cancel, *export))
+    for act in draw.choice((*plans, (control.cancel, control.restart))):
+        await asyncio.sleep(draw.uniform(0, stormy_s / 2))
+        try:
+            await act(job)
+        except ElasticError:
+            world.counts["requests refused"] += 1
+
+
+async def _operator(world, draw, expendable, stormy_s):
+    """Drains a machine. It stays drained only if the cluster can do without it."""
+    machine = draw.choice(world.places).machine
+    await asyncio.sleep(draw.uniform(0, stormy_s))
+    world.counts["drains"] += 1
+    with contextlib.suppress(ElasticError):
+        await world.control.drain(machine)
+    await asyncio.sleep(draw.uniform(0, stormy_s))
+    while machine != expendable and machine in world.roster.drained:
+        with contextlib.suppress(ElasticError):
+            await world.control.drain(machine, undo=True)

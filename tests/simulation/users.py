@@ -1,0 +1,115 @@
+"""What a user does to the simulated cluster, through the production client."""
+
+import asyncio
+
+import numpy as np
+
+from elastic_cp.errors import ElasticError
+from elastic_cp.model.problem import Settings
+from elastic_cp.protocol import exporting
+from elastic_cp.protocol.records import Spec
+from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.source import InputOptions
+from tests.simulation import counting, inputs
+from tests.simulation.checkers import Violation, rest
+from tests.simulation.checkers.center import LABELS, MARKS, as_labels
+from tests.simulation.checkers.records import FINISHED
+
+PATIENCE_S = 180.0
+"""For anything that must come true without faults. It spans a node's time set aside, and a late sweep."""
+EXPORT_STALL_S = 10.0
+
+
+async def submit(
+    world, *, exchanges=10, period_ms=300, method="elastic", divergences=0, upload=False, warm=False, **spec
+):
+    world.counts["jobs"] += 1
+    settings = Settings(
+        rank=counting.RANK,
+        method=method,
+        period=exchanges,
+        batch=period_ms,
+        pull=divergences,
+        seed=world.counts["jobs"],
+    )
+    spec = Spec(
+        inputs=(inputs.folder(),), options=InputOptions(modes=inputs.MODES), settings=settings, **spec
+    )
+    return await world.control.submit(
+        spec, inputs.all_files() if upload else (), _earlier() if warm else None
+    )
+
+
+async def export(world, job, version=None):
+    """Exports and has the result judged."""
+    files = {}
+
+    async def write(path, data):
+        files[path] = bytes(data)
+
+    destination = exporting.Destination(write)
+    exported = await exporting.export(world.control, job, version, destination, EXPORT_STALL_S)
+    world.checker.exported(job, exported, files)
+    world.counts["exports checked"] += 1
+    return exported
+
+
+async def eventually(world, complaint, within_s=PATIENCE_S):
+    """Waits until `complaint(world)` is None."""
+    deadline = world.now + within_s
+    while (text := complaint(world)) is not None:
+        if world.now > deadline:
+            raise Violation(f"at {world.now:.3f} s: {text}")
+        await asyncio.sleep(0.25)
+
+
+async def until(world, condition, within_s=PATIENCE_S):
+    await eventually(world, lambda _: None if condition() else "progress: a wait ran out", within_s)
+
+
+async def assembled(world):
+    await until(world, lambda: len(world.roster.members) == len(rest.running(world)))
+
+
+async def see_through(world):
+    """Without further faults, every job ends or stalls for good, results export, and nothing is left."""
+    for record in list(world.records.values()):
+        if record.uploading:  # Its client lost the ledger, and could not take it back.
+            await world.control.delete(record.id)
+    await eventually(world, rest.unfinished)
+    for record in list(world.records.values()):
+        if record.state == "stalled":
+            world.counts["outcome: stalled, with every copy of a file gone"] += 1
+            await world.control.restart(record.id)
+    await eventually(world, rest.unfinished)
+    for record in list(world.records.values()):
+        world.counts[f"outcome: {'deleted' if record.deleted else record.state}"] += 1
+        if record.state in FINISHED:
+            await _export_result(world, record)
+        elif record.state == "stalled":
+            await world.control.cancel(record.id)
+    await eventually(world, lambda _: rest.litter(world) or rest.wanting_copies(world))
+    await eventually(world, lambda _: rest.leaked_epochs(world) or rest.leaked_tasks(world))
+    for record in await world.control.jobs():
+        await world.control.delete(record.id)
+    await eventually(world, rest.litter)
+
+
+async def _export_result(world, record):
+    try:
+        await export(world, record.id)
+    except ElasticError as error:
+        lost = rest.lost(world, rest.version_files(record, record.manifests[-1]))
+        if not (lost and isinstance(error, exporting.ExportStalled)):
+            raise Violation(f"progress: the export of {record.id} failed: {error}") from error
+        world.counts["outcome: export stalled, with every copy of a file gone"] += 1
+
+
+def _earlier():
+    """A result that knows every other label."""
+    modes = {}
+    for name, labels, marks in zip(inputs.MODES, LABELS, MARKS, strict=True):
+        rows = np.full((len(labels[::2]), counting.RANK), counting.FIRST_SERIAL, np.float32)
+        rows[:, 0] = [marks[label] for label in labels[::2]]
+        modes[name] = EarlierRows(as_labels(labels[::2]), rows)
+    return inputs.MODES, modes

@@ -1,0 +1,265 @@
+"""A simulated cluster: production nodes and a production client, on simulated ports."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import secrets
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from unittest import mock
+
+import xxhash
+
+from elastic_cp.protocol import book
+from elastic_cp.protocol.control import Control
+from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.ports import Host, Member
+from elastic_cp.protocol.records import JobRecord, Roster, Seat
+from tests.simulation import counting, inputs
+from tests.simulation.checkers import Violation
+from tests.simulation.checkers.center import CenterChecker
+from tests.simulation.checkers.records import RecordChecker
+from tests.simulation.disk import Disk, Platter, Threads
+from tests.simulation.ledger import Ledger, Store
+from tests.simulation.loop import Process, Scheduler, settle
+from tests.simulation.network import Network, Wires
+
+START_OF_TIME = 1_800_000_000.0
+LONGEST_RUN_S = 3600.0
+
+
+@dataclass(frozen=True)
+class Happening:
+    """A point at which a fault can strike: a `request` arrives, a `reply` does, a `write`, or a `swap`."""
+
+    what: str
+    name: str
+    """Of the request's kind, the file or the key."""
+    place: "Place"
+    detail: object
+
+
+class Place:
+    """One node across its restarts. Its `process` is None while it is down."""
+
+    def __init__(self, world, id, machine, *, works=True):
+        self.id, self.machine, self.works = id, machine, works
+        self.powered = True
+        self.slowness = 1.0
+        self.clock_rate, self.wall_skew_s = 1.0, 0.0
+        self.process = self.node = self.member = self.threads = None
+        self.platter = Platter(world, self)
+        self._world = world
+        self._starts = 0
+
+    def __repr__(self):
+        return self.id
+
+    def listens_at(self, address):
+        return self.process is not None and self.member.address == address
+
+    def wall_clock(self):
+        return START_OF_TIME + self._world.now + self.wall_skew_s
+
+    def start(self):
+        if self.process is not None:
+            return
+        world = self._world
+        self._starts += 1
+        self.powered = True
+        self.member = Member(
+            id=self.id,
+            incarnation=secrets.token_hex(4),
+            address=f"{self.id}:{self._starts if world.one_host else 0}",
+            machine=self.machine,
+            host="host" if world.one_host else self.machine,
+            pid=self._starts,
+            data_dir=self.id,
+            memory_bytes=10**12,
+            works=self.works,
+        )
+        draw = world.random(f"{self.id} {self._starts}")
+        self.process = Process(
+            world.scheduler, self.id, world.complain, self.clock_rate, draw.uniform(0, 1e4)
+        )
+        self.threads = Threads(self, self.process, draw)
+        network, ledger = world.ports(self)
+        disk = Disk(self.platter, self.process)
+        host = Host(self.member, network, ledger, disk, self.threads, None, self.wall_clock)
+        self.node = Node(host, counting.numerics(world.center, self.threads.spend))
+        world.wires.by_address[self.member.address] = self
+        world.note(f"{self} starts")
+        self.process.create_task(self._live(self.node, self.process))
+
+    def kill(self):
+        """The process ends. Its machine stays up, with all that was written."""
+        if self.process is not None:
+            self._world.note(f"{self} is killed")
+            self.process.kill()
+            if self.powered:
+                self._world.wires.reset(self.process)
+            self.process = self.node = None
+
+    def lose_power(self):
+        self._world.note(f"{self} loses power")
+        self.powered = False
+        self._world.wires.notice_silence()
+        self.kill()
+        self.platter.lose_power()
+
+    def pause(self):
+        """Returns the function that resumes it."""
+        if (process := self.process) is None:
+            return lambda: None
+        self._world.note(f"{self} is paused")
+        process.paused = True
+        return process.resume
+
+    async def _live(self, node, process):
+        try:
+            await node.run()
+        finally:
+            if process.alive:
+                logging.getLogger("elastic_cp").exception("%s ended by itself", self)
+
+
+class World:
+    def __init__(self, seed, machines=4, nodes_a_machine=1, *, one_host=False, log=None):
+        """`one_host` is a local cluster: stand-in machines, and a new port at each start."""
+        self.seed, self.one_host = seed, one_host
+        self.scheduler = Scheduler()
+        self.counts = Counter()
+        self.complaints = []
+        self.digest = xxhash.xxh3_64()
+        """Of everything that happened, with its time."""
+        self.written = defaultdict(list)
+        """Every write of every file, by name."""
+        self.records = {}
+        self.input_holders = None
+        """For each input file, the machines that have a copy of their own. None: they share a folder."""
+        self.watchers = []
+        self.wires, self.ledger = Wires(self), Store(self)
+        self.center = CenterChecker(self.random("serials"), self.complain)
+        self.checker = RecordChecker(self.center, self.written, self.complain)
+        self.places = []
+        for machine in range(machines):
+            for _ in range(nodes_a_machine):
+                self.add_place(f"m{machine}")
+        self.client = Place(self, "client", "client")
+        self.client.process = Process(self.scheduler, "client", self.complain)
+        self.control = Control(*self.ports(self.client), self.client.wall_clock)
+        self._log = log
+
+    @property
+    def now(self):
+        return self.scheduler.now
+
+    @property
+    def leader(self):
+        """The place that has the seat."""
+        entry = self.ledger.read("seat")
+        return entry and self.place(book.decode(entry, Seat).leader.id)
+
+    @property
+    def roster(self):
+        entry = self.ledger.read("roster")
+        return book.decode(entry, Roster) if entry else Roster()
+
+    def random(self, purpose):
+        return random.Random(f"{self.seed} {purpose}")
+
+    def add_place(self, machine, **options):
+        self.places.append(Place(self, f"{machine}.{len(self.on(machine))}", machine, **options))
+        return self.places[-1]
+
+    def place(self, id):
+        return next(place for place in self.places if place.id == id)
+
+    def on(self, machine):
+        return [place for place in self.places if place.machine == machine]
+
+    def ports(self, place):
+        return Network(self.wires, place, place.process), Ledger(self.ledger, place, place.process)
+
+    def complain(self, text):
+        self.complaints.append(f"at {self.now:.3f} s: {text}")
+
+    def note(self, text):
+        if self._log:
+            self._log(f"{self.now:9.4f} {text}")
+
+    def happen(self, what, name, place, detail):
+        self.digest.update(f"{self.now!r} {what} {name} {place.id}".encode())
+        if self._log and name not in ("Heartbeat", "seat"):
+            sender = f" from {detail.caller.place}" if what in ("request", "reply") else ""
+            self.note(f"    {what} {name} at {place}{sender}")
+        for watcher in list(self.watchers):
+            watcher(Happening(what, name, place, detail))
+
+    def when(self, condition, action=lambda happening: None):
+        """Acts at the first happening that meets the condition, before anything else runs. Awaitable."""
+        done = self.client.process.create_future()
+
+        def watcher(happening):
+            if watcher in self.watchers and condition(happening):
+                self.watchers.remove(watcher)
+                action(happening)
+                settle(done, happening)
+
+        self.watchers.append(watcher)
+        return done
+
+    def ledger_wrote(self, key, entry, place):
+        record = None
+        if key.startswith("jobs/"):
+            record = self.records[key.removeprefix("jobs/")] = book.decode(entry, JobRecord)
+            self.note(
+                f"{place} writes {record.id}: {record.state}, epoch {record.epoch}, "
+                f"version {record.version}, {record.reason}"
+            )
+            self.checker.wrote(record)
+        self.happen("swap", key, place, record)
+
+    def run(self, story):
+        """Starts the nodes and runs `story(world)` as the client. Raises Violation at the first complaint."""
+        with self._surroundings():
+            for place in self.places:
+                place.start()
+            task = self.client.process.create_task(story(self))
+            try:
+                self.scheduler.run(lambda: task.done() or self.complaints or self.now > LONGEST_RUN_S)
+                complaints, ended = list(self.complaints), task.done()
+            finally:
+                processes = [place.process for place in (*self.places, self.client) if place.process]
+                self.watchers.clear()
+                for process in processes:
+                    process.kill()
+                until = self.now
+                self.scheduler.after(1.0, lambda: None)
+                self.scheduler.run(lambda: self.now > until)
+        if complaints or not ended:
+            raise Violation(complaints[0] if complaints else "progress: the story never ended")
+        return task.result()
+
+    def _mtime_shift(self, index):
+        if self.input_holders is None:
+            return 0
+        machine, holders = self.place(asyncio.get_running_loop().name).machine, self.input_holders[index]
+        return holders.index(machine) if machine in holders else None
+
+    @contextlib.contextmanager
+    def _surroundings(self):
+        draw, handler = self.random("tokens"), logging.Handler(logging.WARNING)
+
+        def emit(record):
+            if asyncio.get_running_loop().alive:
+                self.complain(f"logged: {handler.format(record)}")
+
+        handler.emit = emit
+        with (
+            inputs.seen_through(self._mtime_shift),
+            mock.patch.object(secrets, "token_hex", lambda size: draw.randbytes(size).hex()),
+            mock.patch.object(logging.getLogger("elastic_cp"), "handlers", [handler]),
+        ):
+            yield
