@@ -9,9 +9,9 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.protocol import messages as m
-from elastic_cp.protocol import packing, placement
+from elastic_cp.protocol import placement
 from elastic_cp.protocol.book import Book
-from elastic_cp.protocol.inventory import Inventory
+from elastic_cp.protocol.inventory import Inventory, folders_of
 from elastic_cp.protocol.membership import Membership
 from elastic_cp.protocol.numerics import Numerics
 from elastic_cp.protocol.peers import Peers
@@ -150,10 +150,7 @@ class Crew:
             return m.Open(self.epoch, member.incarnation, me.address, layout_epoch, its_keepers, copies)
 
         self.opened = await self.each(self.members, request)
-        paths = [folder.path for folder in record.folders()]
-        if record.uploads:
-            paths.append(packing.upload_path(record.id))
-        members = self.cluster.members
+        members, paths = self.cluster.members, folders_of(record.files())
         self.inventory = await Inventory.take(
             self.cluster.peers, members.alive(), paths, 2 * members.patience_s
         )

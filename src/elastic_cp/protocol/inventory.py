@@ -7,7 +7,7 @@ every read checks the checksum, so an old or empty disk can only look like a mis
 import asyncio
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -16,7 +16,7 @@ from elastic_cp.protocol import placement
 from elastic_cp.protocol.messages import Copy, ListFolders, Located
 from elastic_cp.protocol.peers import Caller, ask
 from elastic_cp.protocol.ports import Member, Refused, Unreachable
-from elastic_cp.protocol.records import Folder, JobRecord
+from elastic_cp.protocol.records import Folder, JobRecord, Stored
 from elastic_cp.protocol.tasks import every
 
 COPY_TIMEOUT_S = 300.0
@@ -55,54 +55,55 @@ class Inventory:
 
 async def repair(
     caller: Caller,
-    folders: Sequence[Folder],
+    files: Mapping[str, Stored],
     alive: Sequence[Member],
     usable: Sequence[Member],
     timeout_s: float,
-) -> tuple[dict[str, Folder], bool]:
+) -> tuple[dict[str, Stored], bool]:
     """Brings every file to its number of copies on usable machines.
 
-    Returns the folders by path with their holders as they now are, and whether no copy is wanting.
+    Returns the files with their holders as they now are, and whether no copy is wanting.
     """
-    inventory = await Inventory.take(caller, alive, (folder.path for folder in folders), timeout_s)
+    inventory = await Inventory.take(caller, alive, folders_of(files), timeout_s)
     keepers, copies = placement.keepers(usable), placement.copy_count(usable)
     complete = True
 
-    async def mend(folder: Folder, index: int) -> tuple[str, ...]:
+    async def mend(turn: int, name: str) -> Stored:
         nonlocal complete
-        found = list(inventory.of(folder.name(index)))
+        file, found = files[name], list(inventory.of(name))
         kept = [member for member in found if member.id in keepers]
-        start = index % len(usable)
+        start = turn % len(usable)
         nearby = keepers[kept[0].id] if kept else []
+        source = Located(name, file.checksum, tuple(member.address for member in found))
         for target in itertools.islice(itertools.chain(nearby, usable[start:], usable[:start]), 64):
             machines = {member.machine for member in kept}
             if len(machines) >= copies or not found:
                 break
-            if target.machine not in machines and await _copy(
-                caller, target, inventory.locate(folder, index)
-            ):
+            if target.machine not in machines and await _copy(caller, target, source):
                 kept.append(target)
                 found.append(target)
-        if len({member.machine for member in kept}) >= copies:
-            return tuple(member.id for member in found)
-        complete = False
-        return tuple(dict.fromkeys([*(member.id for member in found), *folder.files[index].holders]))
+        holders = [member.id for member in found]
+        if len({member.machine for member in kept}) < copies:
+            complete = False
+            holders += file.holders
+        return replace(file, holders=tuple(dict.fromkeys(holders)))
 
-    mended = {}
-    for folder in folders:
-        holders = await every(mend(folder, index) for index in range(len(folder.files)))
-        files = (replace(file, holders=ids) for file, ids in zip(folder.files, holders, strict=True))
-        mended[folder.path] = Folder(folder.path, tuple(files))
-    return mended, complete
+    mended = await every(itertools.starmap(mend, enumerate(files)))
+    return dict(zip(files, mended, strict=True)), complete
 
 
-def with_holders(record: JobRecord, mended: dict[str, Folder]) -> JobRecord:
-    """The record with the holders of those folders that it still keeps. The same object if none changed."""
-    if all(mended.get(folder.path, folder) == folder for folder in record.folders()):
+def folders_of(names: Iterable[str]) -> list[str]:
+    return list(dict.fromkeys(name.rpartition("/")[0] for name in names))
+
+
+def with_holders(record: JobRecord, mended: Mapping[str, Stored]) -> JobRecord:
+    """The record with the holders of those files that it still keeps. The same object if none changed."""
+    if all(mended.get(name, file) == file for name, file in record.files().items()):
         return record
 
     def fresh(folder: Folder) -> Folder:
-        return mended.get(folder.path, folder)
+        files = (mended.get(folder.name(index), file) for index, file in enumerate(folder.files))
+        return Folder(folder.path, tuple(files))
 
     layout, warm = record.layout, record.warm_start
     if layout:
@@ -114,6 +115,7 @@ def with_holders(record: JobRecord, mended: dict[str, Folder]) -> JobRecord:
         layout=layout,
         manifests=tuple(replace(manifest, shards=fresh(manifest.shards)) for manifest in record.manifests),
         warm_start=warm and replace(warm, rows=fresh(warm.rows)),
+        uploads=tuple(replace(each, stored=mended.get(each.name, each.stored)) for each in record.uploads),
     )
 
 

@@ -23,6 +23,8 @@ RESCAN_EVERY_S = 5.0
 """Clients nudge the leader after they write, so this only covers a lost nudge."""
 REPAIR_AFTER_S = 2.0
 REPAIR_AGAIN_S = 30.0
+AUDIT_EVERY_S = 120.0
+"""Copies also go missing with no change of nodes: a third one fails, or a damaged one is deleted."""
 
 log = logging.getLogger(__name__)
 
@@ -208,18 +210,19 @@ class Leader:
             self._jobs_changed.notify()
 
     async def _repair(self) -> None:
-        """Replaces every job's lost copies, when nodes have come or gone and when the job has ended."""
+        """Replaces every job's lost copies, when nodes come or go, when the job ends, and now and then."""
         members = self._members
-        repaired: dict[str, tuple[int, bool]] = {}
+        repaired: dict[str, tuple[int, int, bool]] = {}
         while True:
             await asyncio.sleep(REPAIR_AFTER_S)
             generation, complete = members.generation, True
             if not members.settled() or not members.usable():
                 continue
             for record in list(self._records.values()):
-                if record.folders() and repaired.get(record.id) != (generation, record.ended):
+                occasion = (generation, int(members.clock / AUDIT_EVERY_S), record.ended)
+                if repaired.get(record.id) != occasion and record.files():
                     if await self._repair_job(record):
-                        repaired[record.id] = (generation, record.ended)
+                        repaired[record.id] = occasion
                     else:
                         complete = False
             if complete:
@@ -230,7 +233,7 @@ class Leader:
     async def _repair_job(self, record: JobRecord) -> bool:
         members = self._members
         mended, complete = await inventory.repair(
-            self._cluster.peers, record.folders(), members.alive(), members.usable(), members.patience_s
+            self._cluster.peers, record.files(), members.alive(), members.usable(), members.patience_s
         )
         self._learn(
             await self._cluster.book.update_job(record.id, lambda old: inventory.with_holders(old, mended))

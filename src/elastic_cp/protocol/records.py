@@ -225,6 +225,13 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             found.append(self.warm_start.rows)
         return found
 
+    def files(self) -> dict[str, Stored]:
+        """Every file that the record keeps, by name."""
+        found = {upload.name: upload.stored for upload in self.uploads if self.state not in SUCCEEDED}
+        for folder in self.folders():
+            found |= {folder.name(index): file for index, file in enumerate(folder.files)}
+        return found
+
     def given_up(self, state: State, reason: str | None, *, bad_input: bool = False) -> "JobRecord":
         """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
