@@ -1,0 +1,54 @@
+# Founding the ledger, and replacing its members
+
+## The problem
+
+One command a machine has to start etcd. With an empty disk it cannot tell the first day from the day after a disk
+was lost, and the two need opposite actions. Started as "new", a wiped member takes its old identity with no memory of
+its votes, and two wiped members of three form a second, empty ledger.
+
+| Option | Why not |
+|---|---|
+| Found if no peer answers | A partition or a power cut looks the same. |
+| A `--bootstrap` flag | It stays in the service unit, and is still there when the disk is lost. |
+| A marker in the cluster file | The file is a copy, and is copied again to the replacement machine. |
+| The first host founds alone and the others join | For a while the ledger is on one disk, and the first host still has the same question. |
+| **Found only when every ledger host says that it is blank** | Chosen. It costs a port, and all ledger hosts must be up once. |
+
+These were reasoned, not built. The chosen rule has a race: once the first host has founded, the second no longer hears
+"blank" from all. So each empty disk draws a random mark, the founding is the list of marks, and a host that finds its own mark in
+the list may still take part. A wiped disk has a new mark, and must be removed and added again by a serving majority.
+The marks also make etcd's cluster token, so members of two foundings cannot talk to each other.
+
+A wiped member was serving again 0.9 to 1.3 s after its command started (`benchmarks/ledger.py`). etcd's strict
+reconfiguration check is off: it refuses additions unless all members are connected, which would block a replacement
+while another of five is down. We only add back a seat that we just removed, through a majority that has just committed
+without it.
+
+## An old disk
+
+Nothing on a restored disk says that it is old. Replacing the member at every start would be safe, but each reboot
+would then discard a good copy, and it cannot work after a power cut, when nobody is serving.
+
+The danger is an entry that only the leader and this member held. So before resuming, the member has the others
+commit a read **without it**. After that, a majority of the others hold every earlier entry. If etcd then gives up on the data three
+times, the member is replaced. What remains: when the others have no majority, the member has to trust its disk. An old
+disk, a lagging second member and a dead third can then lose writes. The manual says to leave the folder empty and never restore it.
+
+## Reads and lost answers
+
+- Upstream reports stale reads after a process pause (etcd-io/etcd#20418). A transaction of only reads takes the same
+  shortcut as a plain read: `isTxnReadonly` in etcd's source looks at both branches. So each read carries a delete in the
+  branch that is never taken, and goes through the log. A test watches the raft index rise. The cost: a read takes
+  3.2 ms, almost a write's 4.0 ms, and one client reached 2,500 a second. Nodes must not poll the ledger quickly.
+- A swap that timed out is repeated on the next member, since only one attempt can match the revision. If the repeat
+  wins, the swap succeeded. If it loses, the first attempt may be what beat it, so the answer is `LedgerUnavailable`, and never
+  "not written".
+- With a first deadline of 2 s, the ledger was back 2.0 to 3.1 s after its leader was killed, and 2.0 to 5.0 s after it
+  was paused. An attempt sent before the election ends is lost whole, and later deadlines are longer (3 s, 4 s, ...) so that a slow
+  disk does not make the ledger unusable.
+
+## SQLite
+
+With 1,000 processes each reading and swapping at the same instant, all succeeded: the median took 1.6 s and the slowest
+6.7 s, against a limit of 10 s (one run, 12 busy cores). A process paused in the middle of its own commit blocks other writers,
+though not readers, until it resumes or dies. That is why fault tests use etcd.
