@@ -23,7 +23,7 @@ _POISSON = {
     "sync": Tuning(1, 1, 1),
 }
 _OTHER_LOSSES = {
-    "elastic": Tuning(1, 4, 1 / 16, 2.0),
+    "elastic": Tuning(1, 4, 1 / 16, 0.5),
     "average": Tuning(1, 4, 1 / 16),
     "tied": Tuning(1, 1, 1 / 16),
     "sync": Tuning(1, 1, 1 / 16),

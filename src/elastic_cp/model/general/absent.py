@@ -6,7 +6,6 @@ tensor hardly ever meets the cells where the model is large.
 """
 
 import ctypes
-import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -36,15 +35,17 @@ class Sampler:
     def __init__(self, guide: Sequence[Array], random: np.random.Generator) -> None:
         """`guide` holds the rows of the modes other than the slice mode."""
         self._random = random
-        self._mass = math.prod(rows.sum(axis=0, dtype=np.float64) for rows in guide)
+        mass = np.prod([rows.sum(axis=0, dtype=np.float64) for rows in guide], axis=0)
+        self.mass = (mass / (mass.max() or 1)).astype(np.float32)
+        """Each component's total, against the largest."""
         self._chances = [aligned(_chances(rows, axis=0)) for rows in guide]
         self._tables = [self._table(chances) for chances in self._chances]
         self.size = sum(table.size for table in self._tables)
         """A measure of what the sampler cost to build."""
 
     def draw(self, rows: Array, counts: Array) -> tuple[Cells, Array]:
-        """About `counts[i]` cells of the slice whose guide is `rows[i]`, and how many each stands for."""
-        chances = _chances(rows * (self._mass / (np.max(self._mass) or 1)).astype(np.float32), axis=1)
+        """About `counts[i]` cells of slice i, shared out by `rows[i]`, and how many each stands for."""
+        chances = _chances(rows, axis=1)
         whole = (counts + self._random.random(len(counts))).astype(np.int64)
         starts = np.concatenate([[0], np.cumsum(whole)])
         cells = Cells(starts, np.empty((starts[-1], len(self._tables)), np.uint32))
@@ -62,11 +63,11 @@ class Sampler:
         count, rank = chances.shape
         length = max(LEAST_TABLE, 2 * count)
         ends = np.cumsum(chances.T, axis=1, dtype=np.float64)
-        ends = (ends * (length / ends[:, -1:]) + self._random.random((rank, 1))).astype(np.int64)
-        ends = np.minimum(ends, length)
+        ends *= length / ends[:, -1:]
+        ends = np.minimum(ends + self._random.random((rank, 1)), length)
         ends[:, -1] = length
         rows = np.tile(np.arange(count, dtype=np.uint32), rank)
-        return np.repeat(rows, np.diff(ends, prepend=0).ravel()).reshape(rank, length)
+        return np.repeat(rows, np.diff(ends.astype(np.int64), prepend=0).ravel()).reshape(rank, length)
 
 
 def _chances(guide: Array, axis: int) -> Array:

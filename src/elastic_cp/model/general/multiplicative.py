@@ -20,20 +20,20 @@ LEAST_SHARE = 1e-5
 """No component holds less of a row than this, since a multiplicative step cannot bring back a zero."""
 PRIOR_SHARE = 0.01
 """The weight of "no discount" against the sample, which decides where no drawn cell touches an entry."""
+NOISY_DRAWS_PER_ENTRY = 0.5
+"""Where the zeros need more draws than this, a slice's step shrinks with the plan's, to average the noise."""
 LEAST_RISE = 0.2
 """A sampled rise is not believed below this part of what the component would have alone."""
 
 
 class MultiplicativeSteps(Steps):
-    refits = 2
     pace = 1.0
 
     def __init__(
         self, loss: NonnegativeLoss, ridge: float, block: Block, blocks: int, random: np.random.Generator
     ) -> None:
-        super().__init__(block, blocks, random)
+        super().__init__(ridge, block, blocks, random)
         self._loss = loss
-        self._ridge = ridge
         self._power = loss.degree or 1.0
         self._discounted = loss.near_zero is not None and not self.listed
         self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0
@@ -52,8 +52,8 @@ class MultiplicativeSteps(Steps):
             self._squares = [column_sums(other * other) for other in others]
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        rows = np.maximum(rows, LEAST_MODEL)
-        fall = chunk.nonzeros.sum_into_slices(self._fall_weights(chunk, rows), self.others)
+        chunk.falls = rows, self._fall_weights(chunk, rows)
+        fall = chunk.nonzeros.sum_into_slices(chunk.falls[1], self.others)
         cells, stands_for, slopes = self._absent(chunk, rows)
         rise = cells.sum_into_slices(stands_for * slopes, self.others)
         product = np.prod(self._sums, axis=0)
@@ -64,10 +64,16 @@ class MultiplicativeSteps(Steps):
         if self._ridge:
             rise += _narrow(2 * self._ridge * np.prod(self._squares, axis=0)) * rows
         rise += TINY
-        return _revived(rows * self._damped(fall / rise), rise)
+        ratio = self._damped(fall / rise)
+        if self._draws_per_entry > NOISY_DRAWS_PER_ENTRY and not self.listed:
+            ratio = 1 + step * (ratio - 1)
+        return _revived(rows * ratio, rise)
 
     def add(self, chunk: Chunk, rows: Array) -> None:
-        falls = chunk.nonzeros.sum_into_others(self._fall_weights(chunk, rows), rows, self.others)
+        # The weights of the refit serve again, with the rows that they were computed from.
+        assert chunk.falls is not None
+        rows, weights = chunk.falls
+        falls = chunk.nonzeros.sum_into_others(weights, rows, self.others)
         cells, stands_for, slopes = self._absent(chunk, rows)
         rises = cells.sum_into_others(stands_for * slopes, rows, self.others)
         products = all_but_each([column_sums(self._guide(rows)), *self._sums])[1:]
@@ -107,8 +113,14 @@ class MultiplicativeSteps(Steps):
         products = all_but_each([column_sums(self._guide(part)) for part in (rows, *others)])
         return [product[None] for product in products]
 
-    def bounded(self, moved: Array, rows: Array) -> Array:
-        return np.asarray(np.maximum(moved, np.maximum(0.1 * rows, LEAST_MODEL)))
+    def bounded(self, moved: Array, rows: Array | None) -> Array:
+        return np.asarray(
+            np.maximum(moved, LEAST_MODEL if rows is None else np.maximum(0.1 * rows, LEAST_MODEL))
+        )
+
+    def extrapolate(self, rows: Array, before: Array, part: float) -> Array:
+        growth = np.clip(rows / (before + TINY), 1 / 2, 2)
+        return np.asarray(rows * (1 + part * (growth - 1)))
 
     def _guide(self, rows: Array) -> Array:
         return rows if self._power == 1 else rows**self._power
@@ -149,7 +161,7 @@ class MultiplicativeSteps(Steps):
         return sampled
 
     def _steadied(self, fall: Array, rise: Array, rows: Array, product: Array) -> tuple[Array, Array]:
-        """Lifts a sampled rise to where it is safe to divide by, and the fall with it to keep the gradient."""
+        """Lifts a sampled rise until it is safe to divide by, and the fall alike to keep the gradient."""
         alone = _narrow(product) * np.maximum(rows, LEAST_MODEL) ** (self._power - 1)
         lift = np.maximum(LEAST_RISE * alone - rise, 0)
         return fall + lift, rise + lift

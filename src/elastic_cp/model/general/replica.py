@@ -8,13 +8,14 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.budget import Budget
-from elastic_cp.model.exchange import Plan, Proposal, Report, Score
+from elastic_cp.model.exchange import Plan, Probe, Proposal, Report, Score
 from elastic_cp.model.general import scoring
 from elastic_cp.model.general.cells import Cells, aligned
 from elastic_cp.model.general.center import pack_share, unit_of
+from elastic_cp.model.general.log_link import LogLinkSteps, SampledLogLinkSteps
 from elastic_cp.model.general.multiplicative import MultiplicativeSteps
-from elastic_cp.model.general.newton import NewtonSteps
-from elastic_cp.model.general.steps import Chunk, Steps
+from elastic_cp.model.general.newton import LeastSquaresSteps, NewtonSteps, is_quadratic
+from elastic_cp.model.general.steps import Chunk, Steps, lists_its_cells
 from elastic_cp.model.losses import FreeLoss, NonnegativeLoss, loss_named
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.zeros import AllCells
@@ -25,8 +26,6 @@ CHUNK_NUMBERS = 1 << 18
 ENTRIES_PER_ROW = 40
 """A full local step rests on at least this many entries for each row that it moves."""
 MOST_STEPS_PER_PASS = 8
-FULL_REFITS = 4
-"""Times as many refits as usual, in a period that does nothing else."""
 
 
 class GeneralReplica:
@@ -39,24 +38,34 @@ class GeneralReplica:
         self._margins = margins
         self._loss = loss_named(problem.settings.loss)
         self._all_cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
-        self._other_modes = [mode for mode in range(len(block.sizes)) if mode != block.slice_mode]
+        self._modes = [block.slice_mode, *(n for n in range(len(block.sizes)) if n != block.slice_mode)]
         self._private = problem.is_private(block.slice_mode)
 
         self._unit = unit_of(self._loss, problem)
         self._scales: list[float] = []
-        """What each other mode is divided by. The slice mode makes up for them and for the unit."""
+        """What each of `_modes` is divided by. Their product is the unit."""
         self._steps = self._make_steps()
 
         # Whole modes leave a component's scale to the slice mode. Split ones have a scale for each layer.
-        split = [problem.grid[mode] > 1 for mode in self._other_modes]
+        split = [problem.grid[mode] > 1 for mode in self._modes[1:]]
         self._scale_shares = [is_split / (1 + sum(split)) for is_split in split]
-        other_rows = sum(block.sizes[mode] for mode in self._other_modes)
+        other_rows = sum(block.sizes[mode] for mode in self._modes[1:])
         self._steps_per_pass = min(
             max(len(block.values) / (ENTRIES_PER_ROW * other_rows + 1), 1), MOST_STEPS_PER_PASS
         )
         self._chunk_entries = max(CHUNK_ENTRIES, 8 * other_rows)
+        self._chunk_slices = max(CHUNK_NUMBERS // problem.settings.rank, other_rows)
+        if self._steps.listed:
+            slice_cells = math.prod(block.sizes[mode] for mode in self._modes[1:])
+            self._chunk_slices = min(self._chunk_slices, self._chunk_entries // (slice_cells or 1) + 1)
+
         self._next_slice = 0
-        self._tied: list[Array] | None = None
+        self._tied: list[Array] = []
+        self._last_center: list[Array] = []
+        self._last_loss = math.inf
+        self._last_step = 1.0
+        self._periods = 0
+        """Since the momentum was last dropped."""
 
     def score(self, factors: list[Array]) -> Score:
         return scoring.score(self._loss, self._block, self._all_cells, factors)
@@ -68,138 +77,168 @@ class GeneralReplica:
         batch = entries if self._steps_per_pass < 2 else math.ceil(entries / (2 * self._steps_per_pass))
         budget = Budget(self._problem.settings, plan, entries, batch, stopped)
         proposals: list[Proposal | None] = [None] * len(factors)
-        with np.errstate(all="ignore"):
-            probe = self._prober.probe(factors) if plan.probe else None
-            if all(self._block.sizes):
+        probe, finite = Probe(0.0, 0.0) if plan.probe else None, True
+        if all(self._block.sizes):
+            # Overflow ends in a proposal that is not finite, which the controller answers by backing off.
+            with np.errstate(all="ignore"):
                 try:
-                    proposals = self._propose(plan, factors, budget, stopped)
+                    center = self._working_copy(factors)
+                    probe = self._probe(factors, center) if plan.probe else None
+                    moved = (
+                        self._refit(center, budget, stopped)
+                        if plan.refit
+                        else self._period(plan, center, budget)
+                    )
+                    proposals = self._proposals(moved, center)
                 except np.linalg.LinAlgError:
-                    return proposals, Report(seconds=budget.seconds, finite=False, probe=probe)
-        finite = all(np.isfinite(part).all() for p in proposals if p for part in (p.rows, p.share))
+                    finite = False
+        finite &= all(np.isfinite(part).all() for p in proposals if p for part in (p.rows, p.share))
         return proposals, Report(
             seconds=budget.seconds, entries=budget.done, passes=budget.passes, finite=finite, probe=probe
         )
 
-    def _propose(
-        self, plan: Plan, factors: list[Array], budget: Budget, stopped: Callable[[], bool]
-    ) -> list[Proposal | None]:
-        slice_mode = self._block.slice_mode
+    def _working_copy(self, factors: list[Array]) -> list[Array]:
+        """The slice mode's rows and then the others', rescaled."""
         if not self._scales:
-            self._scales = [float(np.abs(factors[mode]).max()) or 1.0 for mode in self._other_modes]
-        scales = [self._unit / math.prod(self._scales), *self._scales]
-        modes = [slice_mode, *self._other_modes]
-        rows, *seen = (_scaled(factors[mode], 1 / scale) for mode, scale in zip(modes, scales, strict=True))
-        seen = [aligned(self._steps.bounded(other, other)) for other in seen]
-
+            scales = [float(np.abs(factors[mode]).max()) or 1.0 for mode in self._modes[1:]]
+            self._scales = [self._unit / math.prod(scales), *scales]
+        parts = [
+            _scaled(factors[mode], 1 / scale) for mode, scale in zip(self._modes, self._scales, strict=True)
+        ]
+        parts = [self._steps.bounded(part, None) for part in parts]
         self._steps.forget_sampler()
-        if plan.refit:
-            self._refit(plan, rows, seen, budget, stopped)
-            moved = [rows]
-        else:
-            moved = [rows, *self._run_period(plan, rows, seen, budget)]
+        return [parts[0], *map(aligned, parts[1:])]
 
-        proposals: list[Proposal | None] = [None] * len(factors)
-        curvatures = self._steps.curvatures(
-            rows if self._private else _scaled(factors[slice_mode], 1 / scales[0]), seen
-        )
-        for mode, part, scale, curvature in zip(modes, moved, scales, curvatures, strict=False):
+    def _proposals(self, moved: list[Array], center: list[Array]) -> list[Proposal | None]:
+        proposals: list[Proposal | None] = [None] * len(center)
+        curvatures = self._steps.curvatures(moved[0] if self._private else center[0], center[1:])
+        power = (self._loss.degree or 1) if self._loss.nonnegative else 2
+        for mode, rows, scale, curvature in zip(self._modes, moved, self._scales, curvatures, strict=False):
             # Blocks scale their rows differently, so curvatures are compared in the center's units.
-            curvature = curvature / scale ** (self._loss.degree or (1 if self._loss.nonnegative else 2))
-            share = pack_share(self._problem.grid[mode] / self._problem.blocks, curvature)
-            proposals[mode] = Proposal(_scaled(part, scale), share)
+            share = pack_share(self._problem.grid[mode] / self._problem.blocks, curvature / scale**power)
+            proposals[mode] = Proposal(_scaled(rows, scale), share)
         return proposals
 
-    def _refit(
-        self, plan: Plan, rows: Array, others: list[Array], budget: Budget, stopped: Callable[[], bool]
-    ) -> None:
-        """Moves the slice mode's rows alone."""
-        self._steps.begin(others)
-        repeats = self._steps.refits * FULL_REFITS if self._private else 1
-        self._next_slice = 0
-        for run, chunk in self._chunks(len(self._block.values) + 1):
-            if stopped():
-                return
-            for _ in range(repeats):
-                rows[run] = self._steps.refit(chunk, rows[run], plan.step)
-            budget.spend(len(chunk.x))
+    def _probe(self, factors: list[Array], center: list[Array]) -> Probe:
+        if self._private:
+            # Private rows were fitted to this replica's own rows, and that would hide the center's progress.
+            rows = center[0][: self._prober.slices].copy()
+            self._steps.begin(center[1:])
+            for run, chunk in self._chunks(0, len(rows), math.inf):
+                rows[run] = self._steps.refit(chunk, rows[run], self._last_step)
+            factors = list(factors)
+            factors[self._block.slice_mode] = _scaled(rows, self._scales[0])
+        probe = self._prober.probe(factors)
+        if probe.loss > self._last_loss:
+            self._periods //= 2
+        self._last_loss = probe.loss
+        return probe
 
-    def _run_period(self, plan: Plan, rows: Array, seen: list[Array], budget: Budget) -> list[Array]:
-        """Moves `rows` in place, and returns the proposal for each other mode."""
+    def _refit(self, center: list[Array], budget: Budget, stopped: Callable[[], bool]) -> list[Array]:
+        """Moves the slice mode's rows alone."""
+        rows = center[0].copy()
+        self._steps.begin(center[1:])
+        self._periods = 0
+        for run, chunk in self._chunks(0, len(rows), math.inf):
+            if stopped():
+                break
+            for _ in range(self._steps.full_refits if self._private else 1):
+                rows[run] = self._steps.refit(chunk, rows[run], self._last_step)
+            budget.spend(len(chunk.x))
+        return [rows]
+
+    def _period(self, plan: Plan, center: list[Array], budget: Budget) -> list[Array]:
         steps, method = self._steps, self._problem.settings.method
         pull = plan.pull if method == "elastic" else 0.0
-        others = seen if self._tied is None else self._tied
-        # A row that other blocks share must not follow this block alone, so the local steps see it unmoved.
-        fixed = rows if self._private else rows.copy()
-        left = 1.0
-        first = True
-        while first or budget.more():
-            first = False
+        start, *seen = center if method == "tied" else self._ahead_of(center)
+        rows, others = start.copy(), self._tied or seen
+        self._last_step = plan.step
+        while True:
             steps.begin(others)
-            slices = entries = 0
-            for run, chunk in self._chunks(budget.batch):
-                if self._private:
-                    for _ in range(steps.refits):
-                        rows[run] = steps.refit(chunk, rows[run], plan.step)
-                else:
-                    rows[run] = steps.refit(chunk, fixed[run], plan.step)
-                steps.add(chunk, fixed[run])
-                slices += run.stop - run.start
-                entries += len(chunk.x)
-            budget.spend(entries)
-
-            fraction = slices / len(rows)
+            fraction = self._visit_batch(rows, start, plan.step, budget)
             reach = 1.0 if method == "sync" else min(self._steps_per_pass * fraction, 1.0)
             rate = min(plan.step * steps.pace * reach, 1.0)
             moves = steps.finish(fraction, rate, self._scale_shares)
             others = [
-                aligned(steps.bounded(other + rate / (1 + pull) * (move - pull * (other - center)), other))
-                for other, move, center in zip(others, moves, seen, strict=True)
+                aligned(steps.bounded(x + rate / (1 + pull) * (move - pull * (x - anchor)), x))
+                for x, move, anchor in zip(others, moves, seen, strict=True)
             ]
-            left *= 1 - rate
+            if not budget.more():
+                break
 
+        pairs = list(zip(others, seen, strict=True))
         if method == "tied":
-            self._tied = [
-                aligned(x + plan.pull * (center - x)) for x, center in zip(others, seen, strict=True)
-            ]
-        if method != "elastic":
-            return others
-        gain = (1 + pull) * min(plan.step * steps.pace / (1 - left), 1) if left > 1 - steps.pace else 1 + pull
-        gain = max(gain, 1.0)
-        return [
-            steps.bounded(center + gain * (x - center), np.minimum(x, center))
-            for x, center in zip(others, seen, strict=True)
-        ]
+            self._tied = [aligned(x + plan.pull * (anchor - x)) for x, anchor in pairs]
+        if pull:
+            # The spring has shortened the way from the center by 1 + pull.
+            others = [steps.bounded(x + pull * (x - anchor), x) for x, anchor in pairs]
+        return [rows, *others]
 
-    def _chunks(self, entries: int) -> Iterator[tuple[slice, Chunk]]:
-        """The next slices, until they hold `entries` or every slice has come once."""
+    def _ahead_of(self, center: list[Array]) -> list[Array]:
+        """Where a period starts: Nesterov's momentum, with the exchanges as its steps."""
+        before, self._last_center = (
+            self._last_center,
+            center if not self._private else [center[0][:0], *center[1:]],
+        )
+        self._periods += 1
+        part = min(self._steps.momentum, (self._periods - 2) / (self._periods + 2))
+        if part <= 0:
+            return center
+        ahead = [
+            self._steps.extrapolate(now, then, part) if len(then) else now
+            for now, then in zip(center, before, strict=True)
+        ]
+        return [ahead[0], *map(aligned, ahead[1:])]
+
+    def _visit_batch(self, rows: Array, start: Array, step: float, budget: Budget) -> float:
+        """Refits the next slices' `rows` and adds up their gradients. Returns their part of the block."""
+        steps, visited = self._steps, 0
+        entries = math.inf if budget.batch >= len(self._block.values) else budget.batch
+        for run, chunk in self._chunks(self._next_slice, len(rows), entries):
+            if self._private:
+                rows[run] = steps.refit(chunk, rows[run].copy(), step)
+                steps.add(chunk, rows[run])
+            else:
+                # A row that other blocks share must not follow this one alone, so it takes a single step
+                # from the center, and the other modes see it unmoved.
+                rows[run] = steps.refit(chunk, start[run], step)
+                steps.add(chunk, start[run])
+            budget.spend(len(chunk.x))
+            visited += run.stop - run.start
+        self._next_slice = (self._next_slice + visited) % len(rows)
+        return visited / len(rows)
+
+    def _chunks(self, first: int, count: int, entries: float) -> Iterator[tuple[slice, Chunk]]:
+        """The slices from `first` on, going round, until they number `count` or hold `entries`."""
         block = self._block
-        slices = left = block.sizes[block.slice_mode]
-        most_slices = CHUNK_NUMBERS // self._problem.settings.rank
-        if self._steps.listed:
-            most_slices = min(most_slices, max(self._chunk_entries * slices // math.prod(block.sizes), 1))
-        whole = entries >= len(block.values)
-        while left and (entries > 0 or whole):
-            first = self._next_slice
-            last = scoring.slices_holding(
-                block, first, self._chunk_entries if whole else min(entries, self._chunk_entries)
-            )
-            last = min(last, first + most_slices, first + left)
+        while count and entries > 0:
+            last = scoring.slices_holding(block, first, int(min(entries, self._chunk_entries)))
+            last = min(last, first + self._chunk_slices, first + count)
             values = block.values[block.starts[first] : block.starts[last]]
             x = values.astype(np.float32) if self._unit == 1 else _scaled(values, 1 / self._unit)
-            self._next_slice = last % slices
-            entries -= len(x)
-            left -= last - first
             yield slice(first, last), Chunk(Cells.of_slices(block, first, last), x)
+            entries -= len(x)
+            count -= last - first
+            first = last % block.sizes[block.slice_mode]
 
     def _make_steps(self) -> Steps:
         settings, loss = self._problem.settings, self._loss.in_units(self._unit)
         random = np.random.default_rng([settings.seed % 2**64, self._index, 1])
         ridge = min(settings.ridge * self._unit ** (2 - (loss.degree or 0)), 1e20)
+        common = ridge, self._block, self._problem.blocks, random
         if isinstance(loss, NonnegativeLoss):
-            return MultiplicativeSteps(loss, ridge, self._block, self._problem.blocks, random)
+            return MultiplicativeSteps(loss, *common)
         assert isinstance(loss, FreeLoss)
-        margins = [self._margins[mode] for mode in self._other_modes]
-        return NewtonSteps(loss, ridge, self._block, self._problem.blocks, random, margins)
+        listed = lists_its_cells(self._block, self._problem.blocks)
+        if loss.signed:
+            return (
+                NewtonSteps(loss, *common)
+                if listed and not is_quadratic(loss)
+                else LeastSquaresSteps(loss, *common)
+            )
+        if listed:
+            return LogLinkSteps(loss, *common)
+        return SampledLogLinkSteps(loss, *common, [self._margins[mode] for mode in self._modes[1:]])
 
     @functools.cached_property
     def _prober(self) -> scoring.Prober:

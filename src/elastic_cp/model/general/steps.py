@@ -23,26 +23,32 @@ class Chunk(msgspec.Struct, eq=False):
     x: Array
     absent: tuple[Cells, Array] | None = None
     """A sample of all its cells, kept for the length of a visit."""
+    falls: tuple[Array, Array] | None = None
+    """The rows last refitted, and the weights of the nonzeros under them."""
 
 
 class Steps:
-    """Moves a replica's rows. A mini-batch is `begin`, then `refit` and `add` on each chunk, then `finish`."""
+    """Moves a replica's rows. A mini-batch is `begin`, then `refit` and `add` on each chunk, and `finish`."""
 
-    refits: int
-    """Times that a private row is refitted at each visit."""
+    full_refits = 8
+    """Times that a private row is refitted in a period that does nothing else."""
     pace: float
     """The part of the way to a mini-batch's own optimum that all modes can safely go at once."""
+    momentum = 0.8
+    """The part of the center's last move by which a period starts ahead of it."""
 
-    def __init__(self, block: Block, blocks: int, random: np.random.Generator) -> None:
+    def __init__(self, ridge: float, block: Block, blocks: int, random: np.random.Generator) -> None:
         sizes = [size for mode, size in enumerate(block.sizes) if mode != block.slice_mode]
-        cells, entries = math.prod(block.sizes), len(block.values)
-        self.dense = entries == cells
-        self.listed = cells <= max(LISTED_CELLS_PER_ENTRY * entries, LISTED_TENSOR_CELLS // blocks)
+        entries = len(block.values)
+        self.dense = entries == math.prod(block.sizes)
+        self.listed = lists_its_cells(block, blocks)
+        self._ridge = ridge
         self._every_cell = EveryCell(sizes) if self.listed and not self.dense and entries else None
         self._mean_entries = entries / max(block.sizes[block.slice_mode], 1)
         self._random = random
         self._sampler: Sampler | None = None
-        self._entries_since_built = 0
+        self._entries_served = 0
+        self._rebuild_at = 0
         self.others: Sequence[Array] = ()
 
     def begin(self, others: Sequence[Array]) -> None:
@@ -69,9 +75,13 @@ class Steps:
         """How firmly the block holds the slice mode and each other mode: (1, rank) or (rank, rank)."""
         raise NotImplementedError
 
-    def bounded(self, moved: Array, rows: Array) -> Array:
-        """Where `rows` may go when a step would take them to `moved`."""
+    def bounded(self, moved: Array, rows: Array | None) -> Array:
+        """Where `rows` may go when a step would take them to `moved`. Without them, any allowed place."""
         return moved
+
+    def extrapolate(self, rows: Array, before: Array, part: float) -> Array:
+        """Carries on `part` of the way that led from `before` to `rows`."""
+        return np.asarray(rows + part * (rows - before))
 
     def forget_sampler(self) -> None:
         self._sampler = None
@@ -80,17 +90,30 @@ class Steps:
         """Turns a mode's rows into those of the model that the zeros are drawn from."""
         raise NotImplementedError
 
+    def _guides(self) -> list[Array]:
+        return [self._guide(other) for other in self.others]
+
+    def _slice_guide(self, rows: Array, mass: Array) -> Array:
+        """How each slice's draws are shared among the guide's components, whose totals are `mass`."""
+        return np.asarray(self._guide(rows) * mass)
+
     def _all_cells(self, chunk: Chunk, rows: Array, draws_per_entry: float) -> tuple[Cells, Array]:
         """Cells that stand for all those of the chunk, and how many each stands for."""
         if self.listed:
             cells = self._every_cell.cells(len(rows)) if self._every_cell else chunk.nonzeros
             return cells, np.ones(1, np.float32)
-        if self._sampler is None or self._entries_since_built > 16 * self._sampler.size:
-            self._sampler = Sampler([self._guide(other) for other in self.others], self._random)
-            self._entries_since_built = 0
-        self._entries_since_built += len(chunk.x)
+        if self._sampler is None or self._entries_served >= self._rebuild_at:
+            self._sampler = Sampler(self._guides(), self._random)
+            # The model changes fastest at first, so the first samplers are the shortest lived.
+            self._rebuild_at = self._entries_served + min(self._entries_served // 4, 16 * self._sampler.size)
+        self._entries_served += len(chunk.x)
         counts = draws_per_entry * (np.diff(chunk.nonzeros.starts) + self._mean_entries) / 2
-        return self._sampler.draw(self._guide(rows), counts)
+        return self._sampler.draw(self._slice_guide(rows, self._sampler.mass), counts)
+
+
+def lists_its_cells(block: Block, blocks: int) -> bool:
+    cells = math.prod(block.sizes)
+    return cells <= max(LISTED_CELLS_PER_ENTRY * len(block.values), LISTED_TENSOR_CELLS // blocks)
 
 
 def all_but_each(parts: Sequence[Array]) -> list[Array]:
