@@ -4,6 +4,7 @@ import ctypes
 import functools
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,10 +14,20 @@ from elastic_cp.model.block import Array, Block
 _VALUE_TYPES = ("uint8", "uint16", "float32", "float64")
 _BUFFER_FLOATS = 1 << 16
 """A slice's products stay in the level-2 cache. A longer slice is taken in pieces."""
-SLICE_FLOOR = 1e-5
-"""Before an inner step, a slice's entries are raised to this part of their sum."""
 ROW_FLOOR = 1e-5
 """A replica's entries are at least this part of their column's mean."""
+
+
+class Inner(NamedTuple):
+    """How a slice's own row is fitted at a visit."""
+
+    most: int
+    """EM steps."""
+    tolerance: float = 0.0
+    """They stop at one that moves less than this part of the row's sum."""
+    floor: float = 1e-3
+    """Before the first, entries are raised to this part of the row's mean, so that they can grow again."""
+    boost: float = 0.0
 
 
 def _fields(kind: type, names: str) -> list[tuple[str, type]]:
@@ -34,10 +45,10 @@ class _State(ctypes.Structure):
         ("buffered", ctypes.c_int64),
         *_fields(ctypes.c_void_p, "products amounts ratios slice_rows exposure slice_counts"),
         ("most_inner", ctypes.c_int64),
-        *_fields(ctypes.c_double, "tolerance slice_floor ridge"),
+        *_fields(ctypes.c_double, "tolerance boost slice_floor ridge"),
         ("drop_negligible", ctypes.c_int64),
-        *_fields(ctypes.c_void_p, "rows counts spilled average prior"),
-        *_fields(ctypes.c_double, "weight memory pull anchor row_floor"),
+        *_fields(ctypes.c_void_p, "rows counts spilled average proposal prior"),
+        *_fields(ctypes.c_double, "weight memory span pull anchor row_floor"),
         *_fields(ctypes.c_int64, "slices batch cursor in_batch unspilled inner_steps"),
     ]
 
@@ -46,14 +57,12 @@ class _State(ctypes.Structure):
 def _library() -> ctypes.CDLL:
     library = libraries.load("model", "poisson")
     state, integer, pointer = ctypes.POINTER(_State), ctypes.c_int64, ctypes.c_void_p
-    for function, result, arguments in (
-        (library.poisson_most_lanes, integer, []),
-        (library.poisson_advance, integer, [state, integer]),
-        (library.poisson_end_batch, None, [state]),
-        (library.poisson_loss, ctypes.c_double, [state, integer, integer, ctypes.c_double]),
-        (library.poisson_column_sums, None, [pointer, integer, integer, pointer]),
-    ):
-        function.restype, function.argtypes = result, arguments
+    library.poisson_most_lanes.restype = library.poisson_advance.restype = integer
+    library.poisson_loss.restype = ctypes.c_double
+    library.poisson_advance.argtypes = [state, integer]
+    library.poisson_end_batch.argtypes = [state]
+    library.poisson_loss.argtypes = [state, integer, integer, ctypes.c_double]
+    library.poisson_column_sums.argtypes = [pointer, integer, integer, pointer]
     return library
 
 
@@ -97,7 +106,6 @@ class Kernel:
             first_row=tuple(self._first_row),
             unit=unit,
             buffered=_BUFFER_FLOATS // width // 16 * 16,
-            slice_floor=SLICE_FLOOR,
             row_floor=ROW_FLOOR,
             slices=len(block.starts) - 1,
         )
@@ -111,7 +119,7 @@ class Kernel:
             exposure=_aligned(1, width),
             **{
                 name: _aligned(self._first_row[-1], width)
-                for name in ("rows", "counts", "spilled", "average", "prior")
+                for name in ("rows", "counts", "spilled", "average", "proposal", "prior")
             },
         )
         self.row_scale = math.prod(map(math.sqrt, sizes))
@@ -136,23 +144,25 @@ class Kernel:
         self._arrays["exposure"][0, : self._rank] = exposure / self._unit
         self._state.slices = len(rows)
 
-    def set_inner(self, most: int, tolerance: float, ridge: float = 0.0) -> None:
-        """A slice's row takes EM steps until one moves less than `tolerance` of its sum, `most` at most."""
-        self._state.most_inner, self._state.tolerance, self._state.ridge = most, tolerance, ridge
+    def set_inner(self, inner: Inner, ridge: float = 0.0) -> None:
+        state = self._state
+        state.most_inner, state.tolerance, state.ridge = inner.most, inner.tolerance, ridge
+        state.boost = inner.boost
+        state.slice_floor = inner.floor / self._rank
 
     def start(self, shared: Sequence[Array], scales: Sequence[Array]) -> None:
         """Begins a period. The block's expected counts by the center are `shared[m] * scales[m]`."""
         for prior, rows, scale in zip(self._by_mode("prior"), shared, scales, strict=True):
             np.multiply(rows, (scale / self._unit).astype(np.float32), out=prior)
-        self._arrays["average"][:] = 0
+        self._arrays["average"][:] = self._arrays["proposal"][:] = 0
         self._state.weight = 0
-        self.set_steps(batch=1, memory=1.0, pull=0.0, anchor=0.0)
+        self.set_steps(batch=1, memory=1.0, span=1.0, pull=0.0, anchor=0.0)
         _library().poisson_end_batch(self._state)
 
-    def set_steps(self, *, batch: int, memory: float, pull: float, anchor: float) -> None:
+    def set_steps(self, *, batch: int, memory: float, span: float, pull: float, anchor: float) -> None:
         """`memory` is the running average's time constant in passes, and `anchor` is in mean values."""
         state = self._state
-        state.batch, state.memory, state.pull, state.anchor = batch, memory, pull, anchor
+        state.batch, state.memory, state.span, state.pull, state.anchor = batch, memory, span, pull, anchor
 
     def seek(self, slice_index: int) -> None:
         self._state.cursor = slice_index
@@ -176,7 +186,7 @@ class Kernel:
         """
         if self._state.in_batch:
             _library().poisson_end_batch(self._state)
-        return self._by_mode("average"), self._state.weight
+        return self._by_mode("proposal"), self._state.weight
 
     def probe(self, slices: int) -> float:
         """The loss on the leading slices after inner steps that are not kept, with `row_scale` left in."""
@@ -187,7 +197,7 @@ class Kernel:
         for rows, given in zip(self._by_mode("rows"), shared, strict=True):
             rows[:] = given
         self.set_slices(own, np.full(self._rank, self._unit))
-        self.set_inner(0, 0.0)
+        self.set_inner(Inner(0))
         return -float(_library().poisson_loss(self._state, 0, len(own), guard))
 
     @property

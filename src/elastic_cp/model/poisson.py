@@ -12,18 +12,18 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.budget import Budget
 from elastic_cp.model.exchange import Plan, Probe, Proposal, Report, Score
-from elastic_cp.model.kernel import Kernel, column_sums
+from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.losses import EPSILON
 from elastic_cp.model.problem import Problem
 
 PROBE_ENTRIES = 1_000_000
 """Over all blocks. Enough to tell two centers apart by 0.02% of the fit."""
-PROBE_INNER_STEPS = 3
-INNER = (8, 0.03)
-"""The most EM steps on a private row in one visit, and the movement below which they stop."""
-REFIT_INNER = (30, 0.003)
+PROBE_INNER = Inner(3)
+INNER = Inner(8, 0.03, 0.03)
+REFIT_INNER = Inner(30, 0.003)
 MEMORY = 0.15
 ANCHOR = 2.0
+SPAN = 0.5
 BATCH_ENTRIES_PER_ROW = 8
 """The end of a mini-batch touches every shared row, and should cost a small part of it."""
 BATCH_SLICES = 64
@@ -140,14 +140,14 @@ class PoissonReplica:
     def _chunk(self, entries: int) -> int:
         return min(POLL_FLOATS // max(16, self._settings.rank), max(4096, entries // 32))
 
-    def _set_inner(self, most: int, tolerance: float) -> None:
+    def _set_inner(self, inner: Inner) -> None:
         if self._private:
-            self._kernel.set_inner(most, tolerance, self._settings.ridge)
+            self._kernel.set_inner(inner, self._settings.ridge)
         else:
-            self._kernel.set_inner(1, 0.0)
+            self._kernel.set_inner(Inner(1))
 
     def _refit(self, budget: Budget, entries: int, final: bool, stopped: Callable[[], bool]) -> None:
-        self._set_inner(*REFIT_INNER)
+        self._set_inner(REFIT_INNER)
         self._kernel.seek(0)
         while budget.done < entries and not stopped():
             budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), final))
@@ -173,10 +173,12 @@ class PoissonReplica:
             ]
             sums = [column_sums(rows) for rows in shared]
             self._start(shared, sums, mass)
-        self._set_inner(*INNER)
+        self._set_inner(INNER)
+        memory = max(MEMORY, BATCH_SLICES / self._variety) / plan.step
         self._kernel.set_steps(
             batch=budget.batch,
-            memory=max(MEMORY, BATCH_SLICES / self._variety) / plan.step,
+            memory=memory,
+            span=max(memory, SPAN) if method == "elastic" else memory,
             pull=plan.pull if method == "elastic" else 0.0,
             anchor=ANCHOR if method == "elastic" else 0.0,
         )
@@ -197,7 +199,7 @@ class PoissonReplica:
     def _probe(self) -> Probe:
         if self._probe_total == 0:
             return Probe(0.0, 0.0)
-        self._set_inner(PROBE_INNER_STEPS, 0.0)
+        self._set_inner(PROBE_INNER)
         loss = self._kernel.probe(self._probe_slices)
         loss += self._probe_total * math.log(self._kernel.row_scale / self._unit)
         weight = self._total / self._probe_total

@@ -24,7 +24,7 @@ struct state {
     const float *slice_rows, *exposure;
     float *slice_counts;
     int64_t most_inner;
-    double tolerance, slice_floor, ridge;
+    double tolerance, boost, slice_floor, ridge;
     int64_t drop_negligible;
 
     /* Shared rows. */
@@ -32,9 +32,10 @@ struct state {
     float *counts;      /* Expected counts of the mini-batch under way, or NULL to gather none. */
     float *spilled;     /* Where `counts` is emptied before float32 stops adding small terms. */
     float *average;     /* Running average of the mini-batches' counts, scaled to a pass. */
+    float *proposal;    /* The same, with the time constant `span` in place of `memory`. */
     const float *prior; /* The counts by the center. */
     double weight;      /* Of the running average: rises from 0 toward 1. */
-    double memory, pull, anchor, row_floor;
+    double memory, span, pull, anchor, row_floor;
 
     /* Progress through the first `slices` slices, which repeat. */
     int64_t slices, batch, cursor, in_batch, unspilled, inner_steps;

@@ -8,7 +8,7 @@
 #include "poisson.h"
 #include "vector.h"
 
-#define EACH(v) _Pragma("GCC unroll 8") for (int v = 0; v < n; v++)
+#define EACH(v) _Pragma("GCC unroll 8") for (int64_t v = 0; v < n; v++)
 
 enum { MOST_VECTORS = MOST_WIDTH / LANES, SPILL_ENTRIES = 1 << 18 };
 
@@ -27,21 +27,21 @@ INLINE double value_at(const struct state *s, int64_t entry) {
     }
 }
 
-INLINE void read_amounts(const struct state *s, int64_t first, int count) {
+INLINE void read_amounts(const struct state *s, int64_t first, int64_t count) {
     float *restrict amounts = s->amounts;
     const float scale = 1 / s->unit;
     if (s->value_type == UINT8 && first + count + LANES <= s->starts[s->slices]) {
         /* The usual case, in whole vectors: the excess is cleared below. */
         const uint8_t *restrict values = (const uint8_t *)s->values + first;
-        for (int e = 0; e < count; e += LANES)
-            for (int lane = 0; lane < LANES; lane++) amounts[e + lane] = values[e + lane] * scale;
+        for (int64_t e = 0; e < count; e += LANES)
+            for (int64_t lane = 0; lane < LANES; lane++) amounts[e + lane] = values[e + lane] * scale;
     } else {
-        for (int e = 0; e < count; e++) amounts[e] = value_at(s, first + e) * scale;
+        for (int64_t e = 0; e < count; e++) amounts[e] = value_at(s, first + e) * scale;
     }
     *(vector *)(amounts + count) = splat(0);
 }
 
-INLINE void multiply_rows(const struct state *s, int64_t first, int count, int n, int modes, int wide) {
+INLINE void multiply_rows(const struct state *s, int64_t first, int64_t count, int64_t n, int64_t modes, int wide) {
     const vector *rows[MOST_MODES];
     for (int m = 0; m < modes; m++) rows[m] = (const vector *)s->rows + s->first_row[m] * n;
     const void *indices = s->indices;
@@ -60,7 +60,7 @@ INLINE void multiply_rows(const struct state *s, int64_t first, int count, int n
 
 /* Buffers the values of some entries, and the products of their shared rows. Entries are then taken LANES
  * at a time: those past the end have no amount, so their stale products count for nothing. */
-INLINE void gather(const struct state *s, int64_t first, int count, int n) {
+INLINE void gather(const struct state *s, int64_t first, int64_t count, int64_t n) {
     read_amounts(s, first, count);
     if (s->modes == 3 && !s->wide_indices) multiply_rows(s, first, count, n, 3, 0);
     else if (s->modes == 2) multiply_rows(s, first, count, n, 2, s->wide_indices);
@@ -68,10 +68,10 @@ INLINE void gather(const struct state *s, int64_t first, int count, int n) {
 }
 
 /* The model at LANES buffered entries. */
-INLINE vector predict(const vector *products, const vector *own, int n) {
+INLINE vector predict(const vector *products, const vector *own, int64_t n) {
     vector terms[LANES];
 #pragma GCC unroll 16
-    for (int e = 0; e < LANES; e++) {
+    for (int64_t e = 0; e < LANES; e++) {
         terms[e] = products[e * n] * own[0];
         EACH(v) if (v) terms[e] += products[e * n + v] * own[v];
     }
@@ -79,35 +79,35 @@ INLINE vector predict(const vector *products, const vector *own, int n) {
 }
 
 /* Each buffered value over the model there. The guards keep a ratio finite. */
-INLINE void find_ratios(const struct state *s, int count, const vector *own, int n) {
+INLINE void find_ratios(const struct state *s, int64_t count, const vector *own, int64_t n) {
     const vector *products = (const vector *)s->products, *amounts = (const vector *)s->amounts;
     vector *ratios = (vector *)s->ratios;
-    for (int group = 0; group * LANES < count; group++) {
+    for (int64_t group = 0; group * LANES < count; group++) {
         vector guard = amounts[group] * 1e-30f + 1e-37f;
         ratios[group] = amounts[group] / (predict(products + group * LANES * n, own, n) + guard);
     }
 }
 
-INLINE void add_growth(const struct state *s, int count, vector *growth, int n) {
+INLINE void add_growth(const struct state *s, int64_t count, vector *growth, int64_t n) {
     const vector *products = (const vector *)s->products;
     const float *ratios = s->ratios;
     vector even[MOST_VECTORS], odd[MOST_VECTORS]; /* Two sums, to hide an addition's latency. */
     EACH(v) even[v] = odd[v] = splat(0);
-    for (int e = 0; e < count; e += 2) {
+    for (int64_t e = 0; e < count; e += 2) {
         EACH(v) even[v] += ratios[e] * products[e * n + v];
         EACH(v) odd[v] += ratios[e + 1] * products[(e + 1) * n + v];
     }
     EACH(v) growth[v] += even[v] + odd[v];
 }
 
-INLINE void add_counts(const struct state *s, int64_t first, int count, const vector *own, int n, int modes,
+INLINE void add_counts(const struct state *s, int64_t first, int64_t count, const vector *own, int64_t n, int64_t modes,
                        int wide) {
     vector *counts[MOST_MODES];
     for (int m = 0; m < modes; m++) counts[m] = (vector *)s->counts + s->first_row[m] * n;
     const void *indices = s->indices;
     const vector *products = (const vector *)s->products;
     const float *ratios = s->ratios;
-    for (int e = 0; e < count; e++) {
+    for (int64_t e = 0; e < count; e++) {
         vector part[MOST_VECTORS];
         EACH(v) part[v] = products[e * n + v] * ratios[e];
         for (int m = 0; m < modes; m++) {
@@ -126,7 +126,7 @@ static TARGET void spill(struct state *s) {
 }
 
 /* Shares each buffered value among the components, and adds the parts to its rows' counts. */
-INLINE void scatter(struct state *s, int64_t first, int count, const vector *own, int n) {
+INLINE void scatter(struct state *s, int64_t first, int64_t count, const vector *own, int64_t n) {
     if (s->modes == 3 && !s->wide_indices) add_counts(s, first, count, own, n, 3, 0);
     else if (s->modes == 2) add_counts(s, first, count, own, n, 2, s->wide_indices);
     else add_counts(s, first, count, own, n, s->modes, s->wide_indices);
@@ -135,13 +135,13 @@ INLINE void scatter(struct state *s, int64_t first, int count, const vector *own
     if (s->unspilled > SPILL_ENTRIES + 16 * s->first_row[s->modes]) spill(s);
 }
 
-INLINE float total(const vector *row, int n) {
+INLINE float total(const vector *row, int64_t n) {
     vector lanes = splat(0);
     EACH(v) lanes += row[v];
     return sum(lanes);
 }
 
-INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int n) {
+INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int64_t n) {
     const float *row = s->slice_rows + slice * s->rank;
     vector padded[MOST_VECTORS];
     if (s->rank != n * LANES) {
@@ -151,7 +151,7 @@ INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int 
     EACH(v) own[v] = ((const vector *)row)[v] * ((const vector *)s->exposure)[v];
 }
 
-INLINE void write_own_row(const struct state *s, int64_t slice, const vector *own, int n) {
+INLINE void write_own_row(const struct state *s, int64_t slice, const vector *own, int64_t n) {
     float *row = s->slice_counts + slice * s->rank;
     vector padded[MOST_VECTORS], *out = s->rank == n * LANES ? (vector *)row : padded;
     vector least = splat(s->drop_negligible ? total(own, n) * s->slice_floor * 10 : 0);
@@ -161,22 +161,22 @@ INLINE void write_own_row(const struct state *s, int64_t slice, const vector *ow
 
 /* Minimises row - counts * log(row) + ridge * row^2, entry by entry. */
 static TARGET __attribute__((noinline)) vector shrink(vector counts, double ridge) {
-    for (int lane = 0; lane < LANES; lane++) counts[lane] *= 2 / (1 + sqrt(1 + 8 * ridge * counts[lane]));
+    for (int64_t lane = 0; lane < LANES; lane++) counts[lane] *= 2 / (1 + sqrt(1 + 8 * ridge * counts[lane]));
     return counts;
 }
 
 /* Takes EM steps on a slice's own row until it settles. `before` is the row before the last step. */
-INLINE void fit_own_row(struct state *s, int64_t first, int64_t end, vector *own, vector *before, int n) {
+INLINE void fit_own_row(struct state *s, int64_t first, int64_t end, vector *own, vector *before, int64_t n) {
     float mass = total(own, n);
     for (int step = 0; step < s->most_inner; step++) {
         /* An entry at zero could never grow again. Padding has no exposure, and stays at zero. */
-        vector least = splat(mass * s->slice_floor + 1e-12f), growth[MOST_VECTORS];
+        vector least = splat((step ? 0 : mass * s->slice_floor) + 1e-12f), growth[MOST_VECTORS];
         EACH(v) {
             before[v] = larger((vector)((mask)least & (((const vector *)s->exposure)[v] > 0)), own[v]);
             growth[v] = splat(0);
         }
         for (int64_t piece = first; piece < end; piece += s->buffered) {
-            int count = smaller(end - piece, s->buffered);
+            int64_t count = smaller(end - piece, s->buffered);
             if (step == 0 || end - first > s->buffered) gather(s, piece, count, n);
             find_ratios(s, count, before, n);
             add_growth(s, count, growth, n);
@@ -189,11 +189,17 @@ INLINE void fit_own_row(struct state *s, int64_t first, int64_t end, vector *own
         }
         s->inner_steps += end - first;
         mass = total(own, n);
-        if (sum(change) <= mass * (float)s->tolerance) break;
+        if (step + 1 == s->most_inner || sum(change) <= mass * (float)s->tolerance) break;
+        if (step > 0 && s->boost > 0) {
+            /* EM creeps, so go on in the same direction. The next step restores the row's sum. */
+            EACH(v) own[v] *= 1 - (float)s->boost * larger(1 - growth[v], splat(-1));
+            float rescale = mass / total(own, n);
+            EACH(v) own[v] *= rescale;
+        }
     }
 }
 
-INLINE void visit_slice(struct state *s, int64_t slice, int n) {
+INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
     vector own[MOST_VECTORS], before[MOST_VECTORS];
     read_own_row(s, slice, own, n);
@@ -202,7 +208,7 @@ INLINE void visit_slice(struct state *s, int64_t slice, int n) {
     write_own_row(s, slice, own, n);
     if (!s->counts) return;
     for (int64_t piece = first; piece < end; piece += s->buffered) {
-        int count = smaller(end - piece, s->buffered);
+        int64_t count = smaller(end - piece, s->buffered);
         if (end - first > s->buffered) {
             gather(s, piece, count, n);
             find_ratios(s, count, before, n);
@@ -212,7 +218,7 @@ INLINE void visit_slice(struct state *s, int64_t slice, int n) {
 }
 
 /* The sum of a slice's fitted row and its ridge penalty, less the sum of value * log(model + guard). */
-INLINE double slice_loss(struct state *s, int64_t slice, double guard, int n) {
+INLINE double slice_loss(struct state *s, int64_t slice, double guard, int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
     vector own[MOST_VECTORS], before[MOST_VECTORS];
     read_own_row(s, slice, own, n);
@@ -223,11 +229,11 @@ INLINE double slice_loss(struct state *s, int64_t slice, double guard, int n) {
         loss += count + s->ridge * count * count;
     }
     for (int64_t piece = first; piece < end; piece += s->buffered) {
-        int count = smaller(end - piece, s->buffered);
+        int64_t count = smaller(end - piece, s->buffered);
         if (!s->most_inner || end - first > s->buffered) gather(s, piece, count, n);
-        for (int e = 0; e < count; e += LANES)
+        for (int64_t e = 0; e < count; e += LANES)
             *(vector *)(s->ratios + e) = predict((const vector *)s->products + e * n, own, n);
-        for (int e = 0; e < count; e++) loss -= value_at(s, piece + e) * log(s->ratios[e] + guard);
+        for (int64_t e = 0; e < count; e++) loss -= value_at(s, piece + e) * log(s->ratios[e] + guard);
     }
     return loss;
 }
@@ -236,7 +242,6 @@ static TARGET void visit(struct state *s, int64_t slice) {
     switch (s->width / LANES) {
     case 1: visit_slice(s, slice, 1); break;
     case 2: visit_slice(s, slice, 2); break;
-    case 3: visit_slice(s, slice, 3); break;
     case 4: visit_slice(s, slice, 4); break;
     case 8: visit_slice(s, slice, 8); break;
     default: visit_slice(s, slice, s->width / LANES);
@@ -256,7 +261,7 @@ static TARGET double loss(struct state *s, int64_t slice, double guard) {
  *     replica = prior + trust * (average - weight * prior),  trust = 1 / (1 + pull + anchor / prior).
  * Columns are scaled to sum to sqrt(rows), which keeps products of seven rows within float32. */
 static TARGET void end_batch(struct state *s) {
-    const int n = s->width / LANES;
+    const int64_t n = s->width / LANES;
     double passes = (double)s->in_batch / s->starts[s->slices], taken = -expm1(-passes / s->memory);
     if (s->in_batch > s->unspilled) {
         spill(s);
@@ -266,18 +271,22 @@ static TARGET void end_batch(struct state *s) {
     }
     s->weight += taken * (1 - s->weight);
     const float keep = 1 - taken, add = s->in_batch ? taken / passes : 0, weight = s->weight;
+    const double spanned = -expm1(-passes / s->span);
+    const float keep_proposed = 1 - spanned, add_proposed = s->in_batch ? spanned / passes : 0;
     const float stiffness = 1 + s->pull, anchor = s->anchor + 1e-30f;
     s->in_batch = s->unspilled = 0;
 
     vector *rows = (vector *)s->rows, *counts = (vector *)s->counts, *average = (vector *)s->average;
+    vector *proposal = (vector *)s->proposal;
     const vector *prior = (const vector *)s->prior;
     for (int m = 0; m < s->modes; m++) {
         int64_t first = s->first_row[m] * n, end = s->first_row[m + 1] * n, size = (end - first) / n;
         vector mass[MOST_VECTORS];
-        for (int v = 0; v < n; v++) mass[v] = splat(1e-25f);
+        for (int64_t v = 0; v < n; v++) mass[v] = splat(1e-25f);
         for (int64_t row = first; row < end; row += n) {
             for (int64_t i = row; i < row + n; i++) {
                 average[i] = keep * average[i] + add * counts[i];
+                proposal[i] = keep_proposed * proposal[i] + add_proposed * counts[i];
                 counts[i] = splat(0);
                 vector trust = (prior[i] + 1e-30f) / (stiffness * prior[i] + anchor);
                 rows[i] = prior[i] + trust * (average[i] - weight * prior[i]);
@@ -285,9 +294,9 @@ static TARGET void end_batch(struct state *s) {
             }
         }
         vector least = splat(s->row_floor / sqrt(size));
-        for (int v = 0; v < n; v++) mass[v] = sqrtf(size) / mass[v];
+        for (int64_t v = 0; v < n; v++) mass[v] = sqrtf(size) / mass[v];
         for (int64_t row = first; row < end; row += n)
-            for (int v = 0; v < n; v++) rows[row + v] = larger(least, rows[row + v] * mass[v]);
+            for (int64_t v = 0; v < n; v++) rows[row + v] = larger(least, rows[row + v] * mass[v]);
     }
 }
 
