@@ -78,7 +78,7 @@ class Partitioned:
 
 @dataclass
 class Job:
-    """A job in virtual time. A period takes its thread's CPU time, or `entry_s` a nonzero if that is given."""
+    """A job in virtual time. A period takes its thread's CPU time, or else `entry_s` a nonzero."""
 
     tensor: Partitioned
     settings: object

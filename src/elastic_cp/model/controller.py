@@ -1,40 +1,46 @@
 """Chooses each period's plan and each step's rule from the workers' reports, and decides when to stop.
 
-    WARM    fit the slice mode to an earlier result's rows
-    TRAIN   local steps; each stall halves the step and raises the pull
-    FINISH  fit the private rows to the final shared rows, and give the verdict
+    WARM     fit the slice mode to an earlier result's rows
+    EXPLORE  quick, noisy steps until the fit stalls, on a sample if the tensor is large (Poisson only)
+    SEARCH   trials of reseeding (Poisson and `elastic` only)
+    TRAIN    steps on all the data; each stall halves the step and raises the pull, up to their limits
+    FINISH   fit the private rows to the final shared rows, and give the verdict
 
 It does no I/O, and knows no time but the `now` that it is given.
 """
 
 import enum
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
 from elastic_cp.model.pacing import Pacing
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.progress import Progress
-from elastic_cp.model.tuning import tuning_for
+from elastic_cp.model.schedule import Schedule
+from elastic_cp.model.search import Search
 
 FORMAT = 1
-TIED_RATE = 0.9
-"""The paper's pull is this over the number of workers."""
 WARM_ROUNDS = 4
 """Where the slice mode is replicated, an exchange gives its rows just one step."""
 PROBE_EVERY_ENTRIES = 8_000_000
-"""Or every pass, if that is sooner."""
-FIRST_DEADLINE_S = 0.5
-SLOW_ENTRY_S = 1.5e-9
-"""For each component. Sets the deadline until a period has been timed."""
+"""Or every half pass, if that is sooner."""
+TRIAL_PERIODS = 2
+REPLICATED_TRIAL_PERIODS = 6
+LEAST_SEARCH_S = 2.0
+SEARCH_TIME = 3
+"""A search may take this many times as long as exploring did."""
 
 
 class Stage(enum.Enum):
     WARM = "warm"
+    EXPLORE = "explore"
+    SEARCH = "search"
     TRAIN = "train"
     FINISH = "finish"
 
@@ -45,63 +51,79 @@ class Memory(msgspec.Struct):
     format: int
     stage: Stage
     stalls: int = 0
-    warm_rounds: int = 0
     losses: list[float] = []
+    steady_since: int = 0
+    """The round at which the step and the pull last changed."""
+    warm_rounds: int = 0
+    search_s: float = 0.0
+    """What is left of the search's time."""
     out_of_time: bool = False
 
 
 class Controller:
     def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
         self._problem, self._settings = problem, problem.settings
-        self._tuning = tuning_for(problem.settings)
-        self._state = Memory(FORMAT, Stage.WARM if problem.warm else Stage.TRAIN)
+        self._private = problem.is_private(problem.slice_mode)
+        self._state = Memory(FORMAT, self._first_stage())
         if memory is not None:
             self._state = msgspec.msgpack.decode(memory, type=Memory)
             if self._state.format != FORMAT:
                 raise ValueError(f"the controller's state has format {self._state.format}, not {FORMAT}")
-        self._setbacks = setbacks
         self._progress = Progress(problem.blocks, self._state.losses)
         self._pacing = Pacing(problem.blocks)
+        self._schedule = Schedule(problem, self._pacing, setbacks)
+        self._search: Search | None = None
         self._mass: Array | None = None
-        self._step_passes = 1.0
-        self._unprobed = 0
+        self._began_at: float | None = None
+        self._unprobed = problem.totals.nnz
         self._stopping = False
         # An epoch's first step is full, which gives the components' masses.
-        self.plan = self._next_plan(barrier=True)
+        self.plan = replace(self._next_plan(), barrier=True)
+
+    @property
+    def stage(self) -> Stage:
+        return self._state.stage
 
     def seal_at(self, ready: Mapping[int, float], now: float) -> float:
         """When to seal a step if no more blocks become ready."""
-        return self._pacing.seal_at(len(ready), now, self.plan.barrier, self.plan.seconds)
+        return self._pacing.seal_at(len(ready), now, self.plan)
 
     def step(self, reports: Mapping[int, Report], now: float) -> Decision:
         state, full = self._state, len(reports) == self._problem.blocks
         rule = self._rule(reports, full)
+        diverged = Decision(rule=rule, plan=self.plan, verdict=Verdict.DIVERGED, may_save=False)
         if not all(map(_is_finite, reports.values())):
-            return Decision(rule=rule, plan=self.plan, verdict=Verdict.DIVERGED, may_save=False)
-        self._pacing.record(reports, now, training=not self.plan.refit)
-
+            return diverged
         if self.plan.final:
             verdict = Verdict.STOPPED if state.out_of_time else Verdict.CONVERGED
             return Decision(rule=rule, plan=self.plan, verdict=verdict)
+        self._pacing.record(reports, now, self.plan)
+        if self._began_at is None:
+            self._began_at = now - max(report.seconds for report in reports.values())
+        if self._search is not None:
+            return self._search_step(self._search, rule, reports, now)
+
         if state.stage is Stage.WARM:
             state.warm_rounds += 1
-            if self._slices_are_private or state.warm_rounds >= WARM_ROUNDS:
-                state.stage = Stage.TRAIN
-        elif state.stage is Stage.TRAIN:
-            self._step_passes = float(np.mean([report.passes for report in reports.values()]))
+            if self._private or state.warm_rounds >= WARM_ROUNDS:
+                self._enter(Stage.TRAIN)
+        elif state.stage in (Stage.EXPLORE, Stage.TRAIN):
             self._unprobed += sum(report.entries for report in reports.values())
             if self._progress.record(reports):
                 if self._progress.diverged():
-                    return Decision(rule=rule, plan=self.plan, verdict=Verdict.DIVERGED, may_save=False)
-                self._end_round()
+                    return diverged
+                self._end_round(now - self._began_at)
         if self._stopping and state.stage is not Stage.FINISH:
             state.stage, state.out_of_time = Stage.FINISH, True
 
-        if state.stage is Stage.FINISH and not full:
+        if state.stage in (Stage.SEARCH, Stage.FINISH) and not full:
             # Late blocks would still move the shared rows, so gather them first.
-            self.plan = self._training_plan(barrier=True)
+            self.plan = replace(self.plan, barrier=True, undo=False)
+        elif state.stage is Stage.SEARCH:
+            self._search = self._new_search(reports, now)
+            self.plan = self._search.assessment(self._training_plan())
         else:
-            self.plan = self._next_plan(barrier=False)
+            self.plan = self._next_plan(reports)
         return Decision(rule=rule, plan=self.plan)
 
     def stop(self) -> None:
@@ -113,7 +135,7 @@ class Controller:
         return msgspec.msgpack.encode(self._state)
 
     def status(self) -> dict[str, float]:
-        status = {"period_passes": self._step_passes, "step": self.plan.step, "pull": self.plan.pull}
+        status = {"period_passes": self._pacing.passes, "step": self.plan.step, "pull": self.plan.pull}
         if self._pacing.pass_s is not None:
             status |= {"pass_seconds": self._pacing.pass_s, "exchange_seconds": self._pacing.exchange_s}
         if self._progress.losses:
@@ -123,71 +145,76 @@ class Controller:
     def stragglers(self) -> list[int]:
         return sorted(self._pacing.behind)
 
-    @property
-    def _slices_are_private(self) -> bool:
-        return self._problem.is_private(self._problem.slice_mode)
+    def _first_stage(self) -> Stage:
+        if self._settings.loss != "poisson":
+            return Stage.WARM if self._problem.warm else Stage.TRAIN
+        if not self._problem.warm:
+            return Stage.EXPLORE
+        # A private row is fitted at each visit, before it has any effect.
+        return Stage.TRAIN if self._private else Stage.WARM
 
-    def _end_round(self) -> None:
-        if self._progress.settled():
-            self._state.stage = Stage.FINISH
-        elif self._progress.stalled():
-            self._state.stalls += 1
+    def _enter(self, stage: Stage) -> None:
+        self._state.stage, self._state.stalls, self._state.steady_since = stage, 0, 0
+        self._progress.restart()
+        self._unprobed = self._problem.totals.nnz
 
-    def _next_plan(self, barrier: bool) -> Plan:
-        if self._state.stage is Stage.TRAIN:
-            return self._training_plan(barrier)
-        return Plan(barrier=True, refit=True, final=self._state.stage is Stage.FINISH, probe=False)
+    def _end_round(self, elapsed_s: float) -> None:
+        state, progress = self._state, self._progress
+        before = self._training_plan()
+        state.stalls += progress.stalled()
+        after = self._training_plan()
+        if state.stage is Stage.EXPLORE:
+            if state.stalls >= self._schedule.tuning.exploring_stalls:
+                state.search_s = max(LEAST_SEARCH_S, SEARCH_TIME * elapsed_s)
+                self._enter(Stage.SEARCH if self._settings.method == "elastic" else Stage.TRAIN)
+        elif (before.step, before.pull) != (after.step, after.pull):
+            state.steady_since = len(progress.losses)
+        elif state.stalls and progress.settled(state.steady_since):
+            state.stage = Stage.FINISH
 
-    def _training_plan(self, barrier: bool) -> Plan:
-        method, passes = self._settings.method, self._passes()
-        waits = method in ("sync", "average")
-        probe = barrier or self._unprobed >= min(PROBE_EVERY_ENTRIES, 0.5 * self._problem.totals.nnz)
-        if probe:
-            self._unprobed = 0
-        return Plan(
-            barrier=barrier or waits,
-            passes=passes,
-            seconds=None if waits or self._settings.period else self._deadline_s(passes),
-            step=self._step(),
-            pull=self._pull(),
-            probe=probe,
+    def _new_search(self, reports: Mapping[int, Report], now: float) -> Search:
+        return Search(
+            self._settings.rank,
+            self._settings.seed,
+            periods=TRIAL_PERIODS if self._private else REPLICATED_TRIAL_PERIODS,
+            surveyor=max(reports, key=lambda block: reports[block].entries),
+            ends_at=now + self._state.search_s,
         )
 
-    def _passes(self) -> float:
-        """Long enough that exchanges take at most about half of the time."""
-        tuning, pacing = self._tuning, self._pacing
-        wanted = math.floor(pacing.exchange_s / pacing.pass_s) if pacing.pass_s else 0
-        return min(max(tuning.passes, wanted), tuning.most_passes)
+    def _search_step(self, search: Search, rule: Rule, reports: Mapping[int, Report], now: float) -> Decision:
+        if self._stopping:
+            search.ends_at = now
+        self.plan = search.next_plan(reports, now, self._training_plan())
+        self._state.search_s = search.ends_at - now
+        if search.done:
+            self._search = None
+            self._enter(Stage.TRAIN)
+            self.plan = replace(self._next_plan(), barrier=True, undo=not search.at_best)
+        return Decision(rule=rule, plan=self.plan, may_save=search.at_best)
 
-    def _deadline_s(self, passes: float) -> float:
-        work = passes * self._problem.totals.nnz / self._problem.blocks * self._settings.rank
-        return self._pacing.deadline_s(passes) or max(FIRST_DEADLINE_S, work * SLOW_ENTRY_S)
+    def _training_plan(self) -> Plan:
+        exploring = self._state.stage in (Stage.EXPLORE, Stage.SEARCH)
+        return self._schedule.plan(exploring=exploring, stalls=self._state.stalls)
 
-    def _step(self) -> float:
-        least = self._tuning.least_step
-        if self._settings.method == "sync":
-            least = min(least, 2 * self._step_passes)  # A small batch needs an average over several.
-        return max(0.5**self._state.stalls, least) * 0.5**self._setbacks
-
-    def _pull(self) -> float:
-        if self._settings.pull is not None:
-            return self._settings.pull
-        if self._settings.method == "tied":
-            return TIED_RATE / self._problem.blocks
-        if self._settings.method == "elastic":
-            return min(self._state.stalls / 4, 1) * self._tuning.most_pull + self._setbacks
-        return 0.0
+    def _next_plan(self, blocks: Iterable[int] = ()) -> Plan:
+        if self._state.stage in (Stage.WARM, Stage.FINISH):
+            return Plan(barrier=True, refit=True, final=self._state.stage is Stage.FINISH, probe=False)
+        plan = self._training_plan()
+        due = self._unprobed >= min(PROBE_EVERY_ENTRIES, 0.5 * plan.sample * self._problem.totals.nnz)
+        if due:
+            self._unprobed = 0
+        return replace(plan, probe=due or self._progress.overdue(blocks))
 
     def _rule(self, reports: Mapping[int, Report], full: bool) -> Rule:
         rate = 1.0
         if self._settings.method == "tied" and not self.plan.refit:
-            rate = min(1.0, self._pull() * self._problem.blocks)
+            rate = min(1.0, self.plan.pull * self._problem.blocks)
         masses = [report.mass for report in reports.values() if report.mass is not None]
         if not masses:
             return Rule(rate=rate, full=full)
-        if self._settings.method == "sync" and not self.plan.refit:
+        if self._settings.method == "sync":
             rate = self.plan.step
-        replaced, proposed = np.sum(masses, axis=0, dtype=np.float64)
+        replaced, proposed = np.array(masses, np.float64).sum(axis=0, keepdims=True)[0]
         if full or self._mass is None:
             before = after = proposed
         else:

@@ -39,13 +39,17 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     probe: bool = True
     """Whether to report the loss of the center."""
     sample: float = 1.0
-    """Train on this leading part of the slices alone. Below 1 only for the Poisson loss."""
+    """Train on this leading part of the slices alone, and propose no private rows. Only with `forget`."""
+    forget: bool = False
+    """Fit each private row afresh at every visit. This and the orders below are for the Poisson loss."""
     undo: bool = False
     """Start from the center that was last marked, and not from the one given."""
     mark: bool = False
-    """Remember the center that this period starts from (after `undo`, before `move`)."""
-    move: Move | None = None
-    """Reseed before training. Ordered only if the workers' reports offer `merges`."""
+    """Remember the center that this period starts from (before `moves`)."""
+    moves: tuple[Move, ...] = ()
+    """Reseed before training."""
+    surveyor: int | None = None
+    """If given, do not train: every block probes, and this one also reports merges and splits."""
 
 
 class Probe(msgspec.Struct, frozen=True):

@@ -27,7 +27,6 @@ class Inner(NamedTuple):
     """They stop at one that moves less than this part of the row's sum."""
     floor: float = 1e-3
     """Before the first, entries are raised to this part of the row's mean, so that they can grow again."""
-    boost: float = 0.0
 
 
 def _fields(kind: type, names: str) -> list[tuple[str, type]]:
@@ -45,7 +44,7 @@ class _State(ctypes.Structure):
         ("buffered", ctypes.c_int64),
         *_fields(ctypes.c_void_p, "products amounts ratios slice_rows exposure slice_counts"),
         ("most_inner", ctypes.c_int64),
-        *_fields(ctypes.c_double, "tolerance boost slice_floor ridge"),
+        *_fields(ctypes.c_double, "tolerance slice_floor ridge"),
         ("drop_negligible", ctypes.c_int64),
         *_fields(ctypes.c_void_p, "rows counts spilled average proposal prior"),
         *_fields(ctypes.c_double, "weight memory span pull anchor row_floor"),
@@ -147,7 +146,6 @@ class Kernel:
     def set_inner(self, inner: Inner, ridge: float = 0.0) -> None:
         state = self._state
         state.most_inner, state.tolerance, state.ridge = inner.most, inner.tolerance, ridge
-        state.boost = inner.boost
         state.slice_floor = inner.floor / self._rank
 
     def start(self, shared: Sequence[Array], scales: Sequence[Array]) -> None:

@@ -4,7 +4,7 @@ import math
 import statistics
 from collections.abc import Mapping
 
-from elastic_cp.model.exchange import Report
+from elastic_cp.model.exchange import Plan, Report
 
 QUORUM = 0.75
 """Once this part of the blocks is ready, the rest get a grace and no more."""
@@ -24,6 +24,8 @@ class Pacing:
         """The median worker's time for a pass."""
         self.exchange_s = 0.0
         """What a round takes beyond the median worker's period."""
+        self.passes = 0.0
+        """The median worker's period."""
         self.behind: set[int] = set()
         """Blocks whose latest period was slow."""
         self._blocks = blocks
@@ -32,26 +34,28 @@ class Pacing:
         self._first_at: float | None = None
         self._quorum_at: float | None = None
 
-    def seal_at(self, ready: int, now: float, barrier: bool, deadline_s: float | None) -> float:
+    def seal_at(self, ready: int, now: float, plan: Plan) -> float:
         if self._first_at is None:
             self._first_at = now
         if self._quorum_at is None and ready >= QUORUM * self._blocks:
             self._quorum_at = now
         if ready == self._blocks:
             return now
-        if barrier or self._sealed_at is None:
+        if plan.barrier or self._sealed_at is None:
             return math.inf
         usual_s = self._period_s + self.exchange_s
         if self._quorum_at is None:
             return self._first_at + PATIENCE * max(usual_s, self._first_at - self._sealed_at)
-        cut_off_at = self._sealed_at + self.exchange_s + (deadline_s or 0.0)
+        cut_off_at = self._sealed_at + self.exchange_s + (plan.seconds or 0.0)
         return max(self._quorum_at, cut_off_at) + GRACE * (self._quorum_at - self._sealed_at)
 
-    def record(self, reports: Mapping[int, Report], now: float, training: bool) -> None:
+    def record(self, reports: Mapping[int, Report], now: float, plan: Plan) -> None:
         """Called at each step."""
-        speeds = {block: r.seconds / r.passes for block, r in reports.items() if r.entries and r.passes}
+        training = not plan.refit and plan.surveyor is None
+        speeds = {block: r.seconds / (r.passes * plan.sample) for block, r in reports.items() if r.entries}
         if training and speeds and 2 * len(reports) >= self._blocks:
             self.pass_s = _smooth(self.pass_s, statistics.median(speeds.values()))
+            self.passes = plan.sample * statistics.median(report.passes for report in reports.values())
             self._period_s = statistics.median(report.seconds for report in reports.values())
             if self._sealed_at is not None and self._quorum_at is not None:
                 beyond_s = max(0.0, self._quorum_at - self._sealed_at - self._period_s)

@@ -6,9 +6,11 @@ holds the block's expected counts, and its share is the part of them that the ce
 
 import math
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
+from elastic_cp.model import reseed
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.budget import Budget
 from elastic_cp.model.exchange import Plan, Probe, Proposal, Report, Score
@@ -16,21 +18,47 @@ from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.losses import EPSILON
 from elastic_cp.model.problem import Problem
 
-PROBE_ENTRIES = 1_000_000
-"""Over all blocks. Enough to tell two centers apart by 0.02% of the fit."""
-PROBE_INNER = Inner(3)
-INNER = Inner(8, 0.03, 0.03)
-REFIT_INNER = Inner(30, 0.003)
-MEMORY = 0.15
-ANCHOR = 2.0
+PROBE_PART = 1 / 16
+PROBE_ENTRIES = (200_000, 1_000_000)
+"""The least and the most, over all blocks."""
+FRESH_INNER = Inner(8, 0.05, floor=1000)
+INNER = Inner(8, 0.02, floor=0.1)
+REFIT_INNER = Inner(30, 0.003, floor=0.01)
+PROBE_INNER_STEPS = 5
+MEMORY = 0.1
+"""The time constant of a replica's running average, in passes."""
 SPAN = 0.5
+"""The same for an elastic proposal, which gains nothing from being quick."""
+ANCHOR = 5.0
+"""An entry that the block expects to see this many times is pulled as by a spring of strength 1."""
 BATCH_ENTRIES_PER_ROW = 8
 """The end of a mini-batch touches every shared row, and should cost a small part of it."""
 BATCH_SLICES = 64
 """A mini-batch holds at least as much variety as this many equal slices."""
 POLL_FLOATS = 1 << 24
-"""Nonzeros times rank between looks at the clock: a few milliseconds."""
+"""Nonzeros times rank between looks at the clock: some milliseconds."""
 TINY = 1e-300
+
+
+class Start(NamedTuple):
+    """What a period starts from."""
+
+    own: Array
+    """The slice mode's rows."""
+    shared: list[Array]
+    sums: list[Array]
+    """The column sums of the shared rows."""
+    own_sums: Array
+
+    @property
+    def exposure(self) -> Array:
+        """The part of a slice's counts that falls in this block, for each component."""
+        return np.asarray(np.prod(self.sums, axis=0))
+
+    @property
+    def mass(self) -> Array:
+        """Each component's expected count in this block."""
+        return np.asarray(self.own_sums * self.exposure)
 
 
 class PoissonReplica:
@@ -43,12 +71,14 @@ class PoissonReplica:
         self._kernel = Kernel(block, self._settings.rank, self._unit)
         self._total = float(block.values.sum(dtype=np.float64))
         self._variety = min(_variety(np.diff(block.starts)), _variety(margins[block.slice_mode]))
-        self._probe_slices = self._slices_holding(PROBE_ENTRIES / problem.blocks)
+        probe_entries = np.clip(PROBE_PART * problem.totals.nnz, *PROBE_ENTRIES)
+        self._probe_slices = self._slices_holding(probe_entries / problem.blocks)
         self._probe_total, self._probe_null = self._null_loss(margins)
-        self._sampled: Array | None = None
-        """The private rows of the plan's sample. They reach the center when the sample ends."""
+        self._mass: Array | None = None
+        """Of the latest proposal. Private rows may lag behind it."""
         self._counts: Array | None = None
-        """Where the slice mode is replicated: each slice's counts at its latest visit."""
+        """Each slice's counts at its latest visit."""
+        self._marked: Start | None = None
         self._tied: list[Array] | None = None
         """For `tied`: the replica's columns, which outlive an exchange."""
 
@@ -63,43 +93,40 @@ class PoissonReplica:
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
-        own, shared = self._split(factors)
-        slices = len(own) if plan.sample == 1 else max(self._probe_slices, math.ceil(plan.sample * len(own)))
+        slices = self._block.sizes[self._block.slice_mode]
+        if plan.sample < 1:
+            slices = max(self._probe_slices, math.ceil(plan.sample * slices))
         entries = int(self._block.starts[slices])
         budget = Budget(self._settings, plan, entries, self._default_batch(entries, slices), stopped)
-
-        sums = [column_sums(rows) for rows in shared]
-        exposure = np.prod(sums, axis=0)
-        own, counts = self._slice_rows(own, slices, exposure)
-        own_sums = column_sums(own)
-        if self._private:
-            own_sums *= self._total / (own_sums @ exposure + TINY)
-        mass = own_sums * exposure
-        self._kernel.set_slices(own, np.ones_like(exposure) if self._private else exposure, counts)
-        self._start(shared, sums, mass * entries / max(1, len(self._block.values)))
-        probe = self._probe() if plan.probe else None
-
         proposals: list[Proposal | None] = [None] * len(factors)
-        new_mass = mass
+        start = self._choose_start(plan, factors)
+        self._load(start, slices)
+        probe = self._probe(plan) if plan.probe else None
+        if plan.surveyor is not None:
+            merges, splits = self._survey(start) if plan.surveyor == self._index else ((), ())
+            return proposals, Report(seconds=budget.seconds, probe=probe, merges=merges, splits=splits)
+
+        counts = self._new_counts(start, slices)
+        mass = start.mass
         if plan.refit:
             self._refit(budget, entries, plan.final, stopped)
-            if self._private and not np.allclose(exposure, 1, rtol=1e-5):
-                counts /= np.maximum(exposure, 1e-30).astype(np.float32)
+            if self._private and not np.allclose(start.exposure, 1, rtol=1e-5):
+                counts /= np.maximum(start.exposure, 1e-30).astype(np.float32)
         else:
-            new = self._run_period(plan, budget, entries, slices, shared, sums, mass)
-            new_mass = column_sums(new[0])
+            shared = self._run_period(plan, budget, start, slices)
+            mass = self._mass = column_sums(shared[0])
             for place, mode in enumerate(self._shared_modes):
-                others = np.prod([own_sums, *sums[:place], *sums[place + 1 :]], axis=0)
-                proposals[mode] = Proposal(new[place], others)
-        if slices == len(factors[self._block.slice_mode]) and plan.sample == 1:
-            proposals[self._block.slice_mode] = Proposal(counts, exposure)
+                share = np.prod([start.own_sums, *start.sums[:place], *start.sums[place + 1 :]], axis=0)
+                proposals[mode] = Proposal(shared[place], share)
+        if plan.sample == 1:
+            proposals[self._block.slice_mode] = Proposal(counts, start.exposure)
         return proposals, Report(
             seconds=budget.seconds,
             entries=budget.done,
             passes=budget.passes,
-            finite=bool(np.isfinite(new_mass).all()),
+            finite=bool(np.isfinite(column_sums(counts) if plan.refit else mass).all()),
             probe=probe,
-            mass=np.array([mass, new_mass], np.float32),
+            mass=np.array([start.mass, mass], np.float32),
         )
 
     def _split(self, factors: list[Array]) -> tuple[Array, list[Array]]:
@@ -109,27 +136,63 @@ class PoissonReplica:
         starts = self._block.starts
         return min(int(np.searchsorted(starts, entries)), len(starts) - 1)
 
-    def _slice_rows(self, center: Array, slices: int, exposure: Array) -> tuple[Array, Array]:
-        """The rows that the kernel reads, and a new array for the counts that it writes.
+    def _choose_start(self, plan: Plan, factors: list[Array]) -> Start:
+        own, shared = self._split(factors)
+        own_sums = self._mass if self._private and self._mass is not None else column_sums(own)
+        start = Start(own, shared, [column_sums(rows) for rows in shared], own_sums)
+        if plan.mark:
+            self._marked = start
+        if plan.undo:
+            assert self._marked is not None
+            start = self._marked
+        if plan.moves:
+            start = self._reseeded(start, plan)
+        if plan.undo or plan.moves:
+            self._counts = None
+        return start
+
+    def _reseeded(self, start: Start, plan: Plan) -> Start:
+        """Shared columns keep their scale, so they are moved as counts and then scaled back."""
+        layers = np.unravel_index(self._index, self._problem.grid)
+        own_sums = reseed.apply_moves(start.own_sums, plan.moves, None)
+        shared = []
+        for mode, rows in zip(self._shared_modes, start.shared, strict=True):
+            counts = reseed.apply_moves(rows * start.own_sums, plan.moves, (mode, int(layers[mode])))
+            shared.append((counts / (own_sums + TINY)).astype(np.float32))
+        own = start.own if self._private else reseed.apply_moves(start.own, plan.moves, None)
+        return Start(own, shared, [column_sums(rows) for rows in shared], own_sums)
+
+    def _exposure(self, start: Start) -> Array:
+        return np.ones(self._settings.rank) if self._private else start.exposure
+
+    def _load(self, start: Start, slices: int) -> None:
+        """Gives the kernel the rows to start from, scaled to the counts of the slices that it will visit."""
+        self._kernel.set_slices(start.own[:slices], self._exposure(start))
+        if self._total:
+            mass = start.mass * self._block.starts[slices] / len(self._block.values)
+            self._kernel.start(start.shared, [mass / (column + TINY) for column in start.sums])
+
+    def _new_counts(self, start: Start, slices: int) -> Array:
+        """A new array for the slices' counts. Those that the period does not reach stay as they were.
 
         A private row is refitted in place. A replicated row must not be solved to its own block's optimum,
         so every visit starts from the center's.
         """
-        if not self._private:
-            last = self._counts
-            self._counts = center * exposure.astype(np.float32) if last is None else last.copy()
-            if self._total == 0:
-                self._counts[:] = 0
-            return center, self._counts
-        rows = center[:slices].copy()
-        if self._sampled is not None:
-            rows[: len(self._sampled)] = self._sampled[:slices]
-        self._sampled = rows if slices < len(center) else None
-        return rows, rows
+        if self._private:
+            counts = start.own[:slices].copy()
+        elif self._counts is None:
+            counts = start.own * start.exposure.astype(np.float32)
+            counts[np.diff(self._block.starts) == 0] = 0
+        else:
+            counts = self._counts.copy()
+        self._kernel.set_slices(counts if self._private else start.own, self._exposure(start), counts)
+        self._counts = counts
+        return counts
 
-    def _start(self, shared: list[Array], sums: list[Array], mass: Array) -> None:
-        if self._total:
-            self._kernel.start(shared, [mass / (column + TINY) for column in sums])
+    def _survey(self, start: Start) -> tuple[tuple[tuple[int, int], ...], tuple[int, ...]]:
+        own = self._counts if self._private and self._counts is not None else start.own
+        merges = reseed.rank_merges([own, *start.shared], start.mass)
+        return merges, reseed.rank_splits(start.shared, start.mass)
 
     def _default_batch(self, entries: int, slices: int) -> int:
         rows = sum(self._block.sizes[mode] for mode in self._shared_modes)
@@ -152,35 +215,27 @@ class PoissonReplica:
         while budget.done < entries and not stopped():
             budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), final))
 
-    def _run_period(
-        self,
-        plan: Plan,
-        budget: Budget,
-        entries: int,
-        slices: int,
-        shared: list[Array],
-        sums: list[Array],
-        mass: Array,
-    ) -> list[Array]:
+    def _run_period(self, plan: Plan, budget: Budget, start: Start, slices: int) -> list[Array]:
         """Runs the local steps, and returns the block's counts for each shared mode."""
+        entries, method = int(self._block.starts[slices]), self._settings.method
         if entries == 0:
-            return [np.zeros_like(rows) for rows in shared]
-        method = self._settings.method
+            return [np.zeros_like(rows) for rows in start.shared]
+        first = start.shared
         if self._tied is not None:
-            shared = [
-                rows + np.float32(plan.pull) * (center / (column + TINY).astype(np.float32) - rows)
-                for rows, center, column in zip(self._tied, shared, sums, strict=True)
+            first = [
+                rows + np.float32(plan.pull) * (center / (column + 1e-30).astype(np.float32) - rows)
+                for rows, center, column in zip(self._tied, start.shared, start.sums, strict=True)
             ]
-            sums = [column_sums(rows) for rows in shared]
-            self._start(shared, sums, mass)
-        self._set_inner(INNER)
+            self._kernel.start(first, [start.mass * entries / len(self._block.values)] * len(first))
         memory = max(MEMORY, BATCH_SLICES / self._variety) / plan.step
+        elastic = method == "elastic"
+        self._set_inner(FRESH_INNER if plan.forget else INNER)
         self._kernel.set_steps(
             batch=budget.batch,
             memory=memory,
-            span=max(memory, SPAN) if method == "elastic" else memory,
-            pull=plan.pull if method == "elastic" else 0.0,
-            anchor=ANCHOR if method == "elastic" else 0.0,
+            span=max(memory, SPAN) if elastic else memory,
+            pull=plan.pull if elastic else 0.0,
+            anchor=ANCHOR if elastic else 0.0,
         )
         while budget.more():
             budget.spend(self._kernel.advance(min(self._chunk(entries), budget.planned - budget.done)))
@@ -188,18 +243,18 @@ class PoissonReplica:
         scale = self._total / column_sums(averages[0]).sum()
         counts = [rows * np.float32(scale) for rows in averages]
         if method in ("average", "tied"):
-            # These propose the replica itself, in which the center has not yet faded.
-            for new, rows, column in zip(counts, shared, sums, strict=True):
+            # These propose the replica itself, in which its start has not yet faded.
+            for new, rows in zip(counts, first, strict=True):
                 new *= np.float32(weight)
-                new += rows * ((1 - weight) * mass / (column + TINY)).astype(np.float32)
+                new += rows * ((1 - weight) * start.mass / (column_sums(rows) + TINY)).astype(np.float32)
         if method == "tied":
             self._tied = [rows / (column_sums(rows) + 1e-30).astype(np.float32) for rows in counts]
         return counts
 
-    def _probe(self) -> Probe:
+    def _probe(self, plan: Plan) -> Probe:
         if self._probe_total == 0:
             return Probe(0.0, 0.0)
-        self._set_inner(PROBE_INNER)
+        self._set_inner(Inner(PROBE_INNER_STEPS, floor=(FRESH_INNER if plan.forget else REFIT_INNER).floor))
         loss = self._kernel.probe(self._probe_slices)
         loss += self._probe_total * math.log(self._kernel.row_scale / self._unit)
         weight = self._total / self._probe_total

@@ -5,7 +5,7 @@ are measured as parts of the gain, which is how far the best loss so far is belo
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
@@ -40,6 +40,10 @@ class Progress:
         self.losses.append(loss)
         return True
 
+    def overdue(self, blocks: Iterable[int]) -> bool:
+        """Whether any of these blocks missed the last round."""
+        return bool((self._probed_in[list(blocks)] < max(0, len(self.losses) - 1)).any())
+
     def restart(self) -> None:
         """Forgets the rounds so far, when later losses will not be comparable with theirs."""
         self.losses = []
@@ -54,14 +58,17 @@ class Progress:
         lost = self.losses[-1] - min(self.losses)
         return lost > DIVERGENCE * self.gain and self.losses[-1] > self.losses[0] + 0.01 * abs(self._null)
 
-    def stalled(self, below: float = STALL) -> bool:
-        return len(self.losses) > 2 and self.losses[-2] - self.losses[-1] < below * self.gain
+    def stalled(self) -> bool:
+        return len(self.losses) > 1 and self.losses[-2] - self.losses[-1] < STALL * self.gain
 
-    def settled(self) -> bool:
-        """Whether the last third of the rounds gained next to nothing, with every block heard from twice."""
-        if len(self.losses) < LEAST_WINDOW + 2:
-            return False
+    def settled(self, since: int) -> bool:
+        """Whether the last third of the rounds gained next to nothing, with every block heard from twice.
+
+        None of them may come before round `since`, when the steps stopped being noisy.
+        """
         start = len(self.losses) - 1 - max(LEAST_WINDOW, len(self.losses) // 3)
+        if start < since:
+            return False
         # A straggler's probe shows only what happened before its period began.
         if self._probed_in.min() <= start + 1:
             return False

@@ -14,13 +14,17 @@ class Tuning(NamedTuple):
     """A stall halves the step, down to this."""
     most_pull: float = 0.0
     """A stall raises the spring's strength, up to this."""
+    exploring_stalls: int = 1
+    """Exploring ends at this many stalls."""
+    head_start: int = 0
+    """Training after that begins as if it had stalled this often."""
 
 
 _POISSON = {
-    "elastic": Tuning(2, 8, 1 / 4, 0.5),
-    "average": Tuning(2, 8, 1 / 16),
+    "elastic": Tuning(2, 4, 1 / 4, 0.5, head_start=2),
+    "average": Tuning(2, 4, 1 / 8, exploring_stalls=2, head_start=2),
     "tied": Tuning(1, 1, 1 / 16),
-    "sync": Tuning(1, 1, 1),
+    "sync": Tuning(1, 1, 1, exploring_stalls=3),
 }
 _OTHER_LOSSES = {
     "elastic": Tuning(1, 4, 1 / 16, 0.5),

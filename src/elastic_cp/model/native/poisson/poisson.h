@@ -24,7 +24,7 @@ struct state {
     const float *slice_rows, *exposure;
     float *slice_counts;
     int64_t most_inner;
-    double tolerance, boost, slice_floor, ridge;
+    double tolerance, slice_floor, ridge;
     int64_t drop_negligible;
 
     /* Shared rows. */

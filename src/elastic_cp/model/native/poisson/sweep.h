@@ -12,6 +12,9 @@
 
 enum { MOST_VECTORS = MOST_WIDTH / LANES, SPILL_ENTRIES = 1 << 18 };
 
+/* An entry below this part of its row changes no fit that could be measured. */
+static const float NEGLIGIBLE = 1e-4f;
+
 INLINE int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
 
 INLINE int64_t index_at(const void *indices, int wide, int64_t place) {
@@ -154,7 +157,7 @@ INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int6
 INLINE void write_own_row(const struct state *s, int64_t slice, const vector *own, int64_t n) {
     float *row = s->slice_counts + slice * s->rank;
     vector padded[MOST_VECTORS], *out = s->rank == n * LANES ? (vector *)row : padded;
-    vector least = splat(s->drop_negligible ? total(own, n) * s->slice_floor * 10 : 0);
+    vector least = splat(s->drop_negligible ? total(own, n) * NEGLIGIBLE : 0);
     EACH(v) out[v] = (vector)((mask)(own[v] * (float)s->unit) & ~(own[v] < least));
     if (out == padded) memcpy(row, padded, s->rank * sizeof(float));
 }
@@ -190,10 +193,10 @@ INLINE void fit_own_row(struct state *s, int64_t first, int64_t end, vector *own
         s->inner_steps += end - first;
         mass = total(own, n);
         if (step + 1 == s->most_inner || sum(change) <= mass * (float)s->tolerance) break;
-        if (step > 0 && s->boost > 0) {
+        if (step > 0) {
             /* EM creeps, so go on in the same direction. The next step restores the row's sum. */
-            EACH(v) own[v] *= 1 - (float)s->boost * larger(1 - growth[v], splat(-1));
-            float rescale = mass / total(own, n);
+            EACH(v) own[v] *= 1 - 0.8f * larger(1 - growth[v], splat(-1));
+            float rescale = mass / (total(own, n) + 1e-30f);
             EACH(v) own[v] *= rescale;
         }
     }

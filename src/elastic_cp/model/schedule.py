@@ -1,0 +1,78 @@
+"""The settings of a period: its length, its step and its pull, from the stage and the measured times."""
+
+import math
+
+from elastic_cp.model.exchange import Plan
+from elastic_cp.model.pacing import Pacing
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.tuning import tuning_for
+
+TIED_RATE = 0.9
+"""The paper's pull is this over the number of workers."""
+SAMPLE_PER_PARAMETER = (100, 12)
+"""A sample has this many nonzeros for each entry of the shared rows: in all, and in each block."""
+SAMPLE_SLICES = 50_000
+FIRST_DEADLINE_S = 0.5
+SLOW_ENTRY_S = 3e-9
+"""For each component. Sets the deadline until a period has been timed."""
+
+
+class Schedule:
+    def __init__(self, problem: Problem, pacing: Pacing, setbacks: int) -> None:
+        self._problem, self._settings = problem, problem.settings
+        self._pacing, self._setbacks = pacing, setbacks
+        self.tuning = tuning_for(problem.settings)
+
+    def plan(self, *, exploring: bool, stalls: int) -> Plan:
+        settings = self._settings
+        waits = settings.method in ("sync", "average")
+        forget = exploring and self._problem.is_private(self._problem.slice_mode)
+        sample = self._sample() if forget else 1.0
+        passes = self._passes(sample) if forget or settings.loss != "poisson" else min(self.tuning.passes, 1)
+        halvings = stalls + (0 if exploring else self.tuning.head_start)
+        return Plan(
+            barrier=waits,
+            passes=passes,
+            seconds=None if waits or settings.period else self._deadline_s(passes * sample),
+            step=self._step(halvings),
+            pull=self._pull(halvings),
+            sample=sample,
+            forget=forget,
+        )
+
+    def _sample(self) -> float:
+        """The part of the slices that is enough to find the components."""
+        problem = self._problem
+        slices = problem.shape[problem.slice_mode]
+        parameters = (sum(problem.shape) - slices) * self._settings.rank
+        in_all, in_block = SAMPLE_PER_PARAMETER
+        entries = parameters * max(in_all, in_block * problem.blocks)
+        sample = max(entries / problem.totals.nnz, SAMPLE_SLICES / slices)
+        return sample if sample < 0.5 else 1.0
+
+    def _passes(self, sample: float) -> float:
+        """Long enough that exchanges take at most about half of the time."""
+        pacing = self._pacing
+        wanted = math.floor(pacing.exchange_s / (pacing.pass_s * sample)) if pacing.pass_s else 0
+        return min(max(self.tuning.passes, wanted), self.tuning.most_passes)
+
+    def _deadline_s(self, passes: float) -> float:
+        work = passes * self._problem.totals.nnz / self._problem.blocks * self._settings.rank
+        return self._pacing.deadline_s(passes) or max(FIRST_DEADLINE_S, work * SLOW_ENTRY_S)
+
+    def _step(self, halvings: int) -> float:
+        least, batch = self.tuning.least_step, self._settings.batch
+        if self._settings.method == "sync" and batch:
+            # Small batches need an average over about half a pass.
+            least = min(least, 2 * batch * self._problem.blocks / self._problem.totals.nnz)
+        return max(0.5**halvings, least) * 0.5**self._setbacks
+
+    def _pull(self, halvings: int) -> float:
+        if self._settings.pull is not None:
+            return self._settings.pull
+        if self._settings.method == "tied":
+            return TIED_RATE / self._problem.blocks
+        if self._settings.method != "elastic":
+            return 0.0
+        most_halvings = max(1.0, -math.log2(self.tuning.least_step))
+        return min(halvings / most_halvings, 1) * self.tuning.most_pull + self._setbacks
