@@ -67,7 +67,8 @@ class Sampler:
         ends = np.minimum(ends + self._random.random((rank, 1)), length)
         ends[:, -1] = length
         rows = np.tile(np.arange(count, dtype=np.uint32), rank)
-        return np.repeat(rows, np.diff(ends.astype(np.int64), prepend=0).ravel()).reshape(rank, length)
+        counts: Array = np.diff(ends.astype(np.int64), prepend=0)
+        return np.repeat(rows, counts.ravel()).reshape(rank, length)
 
 
 def _chances(guide: Array, axis: int) -> Array:

@@ -5,7 +5,6 @@ elementwise product of the other modes' second moments. For the Gaussian loss th
 gradient comes from the same matrices, and a full step is one of alternating least squares.
 """
 
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -179,78 +178,6 @@ class NewtonSteps(Steps):
     def _row_weights(self, mode: int) -> Array | None:
         """How much each row counts in its mode's moments."""
         return self._mean_curvatures[mode]
-
-
-class LeastSquaresSteps(NewtonSteps):
-    """For the Gaussian loss, and the Huber loss on sparse data.
-
-    The sum of the model's squares over all cells comes from the moments, and gives every row the same
-    curvature. Huber's loss is less where the model is beyond its threshold. Each slice takes the part of the
-    closed form that best matches a sample of its cells, and the sample makes up the difference.
-    """
-
-    def __init__(
-        self, loss: FreeLoss, ridge: float, block: Block, blocks: int, random: np.random.Generator
-    ) -> None:
-        super().__init__(loss, ridge, block, blocks, random)
-        self._exact = is_quadratic(loss)
-        if self._exact:
-            self.full_refits = 1
-
-    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        terms = self._terms(chunk, rows)
-        curvature = self._slice_curvatures(chunk, terms)
-        gradient = self._slice_gradient(terms, rows)
-        gradient += self._matched(rows) @ (curvature * self._slice_hessian.moments).astype(np.float32)
-        move = self._slice_hessian.solve(gradient, curvature)
-        return np.asarray(rows - (move if self._exact else step * move))
-
-    def begin(self, others: Sequence[Array]) -> None:
-        super().begin(others)
-        self._matched_gram = np.zeros_like(self._slice_moment)
-
-    def add(self, chunk: Chunk, rows: Array) -> None:
-        super().add(chunk, rows)
-        if not self._exact:
-            self._matched_gram += rows.T @ self._matched(rows)
-
-    def _matched(self, rows: Array) -> Array:
-        return rows if self._exact else self._parts[:, None] * rows
-
-    def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
-        if self._exact:
-            return [Term(chunk.nonzeros, -2 * chunk.x, NO_VALUE)]
-        loss, m = self._loss, chunk.nonzeros.predict(rows, self.others)
-        entries = Term(chunk.nonzeros, loss.derivative(chunk.x, m) - loss.derivative(NO_VALUE, m), NO_VALUE)
-        cells, stands_for = self._all_cells(chunk, rows, self.draws_per_entry)
-        m = cells.predict(rows, self.others)
-        slope, square_slope = stands_for * loss.derivative(NO_VALUE, m), stands_for * 2 * m
-        self._parts = (cells.per_slice(slope * m) + 1e-30) / (cells.per_slice(square_slope * m) + 1e-30)
-        rest = slope - np.repeat(self._parts, np.diff(cells.starts)) * square_slope
-        return [entries, Term(cells, rest, NO_VALUE)]
-
-    def _guide(self, rows: Array) -> Array:
-        return np.asarray(np.square(rows))
-
-    def _slice_curvatures(self, chunk: Chunk, terms: Sequence[Term]) -> Array:
-        return np.array([2.0 * math.prod(map(len, self.others))], np.float32)
-
-    def _add_curvatures(self, terms: Sequence[Term]) -> None:
-        pass
-
-    def _gradient(self, mode: int, rest_moments: Array) -> Array:
-        other = self.others[mode]
-        cells = 2.0 * math.prod(map(len, self.others))
-        slice_moment = self._slice_moment if self._exact else cells * self._matched_gram
-        squares = other @ (slice_moment * rest_moments / len(other)).astype(np.float32)
-        return np.asarray(self._gradients[mode] + squares)
-
-    def _row_curvatures(self, mode: int, fraction: float, rate: float) -> Array:
-        return np.array([self._slice_curvature / fraction / len(self.others[mode])], np.float32)
-
-
-def is_quadratic(loss: FreeLoss) -> bool:
-    return loss.near_zero is not None and math.isinf(loss.near_zero.reach)
 
 
 def moment(rows: Array, weights: Array | None) -> Array:

@@ -14,9 +14,10 @@ from elastic_cp.model.general.cells import Cells, aligned
 from elastic_cp.model.general.center import pack_share, unit_of
 from elastic_cp.model.general.log_link import LogLinkSteps, SampledLogLinkSteps
 from elastic_cp.model.general.multiplicative import MultiplicativeSteps
-from elastic_cp.model.general.newton import LeastSquaresSteps, NewtonSteps, is_quadratic
+from elastic_cp.model.general.newton import NewtonSteps
+from elastic_cp.model.general.squares import GaussianSteps, SparseHuberSteps
 from elastic_cp.model.general.steps import Chunk, Steps, lists_its_cells
-from elastic_cp.model.losses import FreeLoss, NonnegativeLoss, loss_named
+from elastic_cp.model.losses import FreeLoss, Gaussian, NonnegativeLoss, loss_named
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.zeros import AllCells
 
@@ -230,12 +231,10 @@ class GeneralReplica:
             return MultiplicativeSteps(loss, *common)
         assert isinstance(loss, FreeLoss)
         listed = lists_its_cells(self._block, self._problem.blocks)
+        if isinstance(loss, Gaussian):
+            return GaussianSteps(loss, *common)
         if loss.signed:
-            return (
-                NewtonSteps(loss, *common)
-                if listed and not is_quadratic(loss)
-                else LeastSquaresSteps(loss, *common)
-            )
+            return NewtonSteps(loss, *common) if listed else SparseHuberSteps(loss, *common)
         if listed:
             return LogLinkSteps(loss, *common)
         return SampledLogLinkSteps(loss, *common, [self._margins[mode] for mode in self._modes[1:]])

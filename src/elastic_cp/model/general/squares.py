@@ -1,0 +1,68 @@
+"""Local steps that take the zeros' gradient from the sum of the model's squares, which has a closed form."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.general.newton import NewtonSteps, Term
+from elastic_cp.model.general.steps import NO_VALUE, Chunk
+
+
+class GaussianSteps(NewtonSteps):
+    """Every cell has the same curvature, so the Hessian is exact and nothing is sampled."""
+
+    full_refits = 1
+
+    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        terms = self._terms(chunk, rows)
+        curvature = self._slice_curvatures(chunk, terms)
+        gradient = self._slice_gradient(terms, rows)
+        gradient += rows @ (curvature * self._slice_hessian.moments).astype(np.float32)
+        return np.asarray(rows - self._slice_hessian.solve(gradient, curvature))
+
+    def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
+        return [Term(chunk.nonzeros, -2 * chunk.x, NO_VALUE)]
+
+    def _slice_curvatures(self, chunk: Chunk, terms: Sequence[Term]) -> Array:
+        return np.array([2.0 * math.prod(map(len, self.others))], np.float32)
+
+    def _add_curvatures(self, terms: Sequence[Term]) -> None:
+        pass
+
+    def _gradient(self, mode: int, rest_moments: Array) -> Array:
+        other = self.others[mode]
+        squares = other @ (self._slice_moment * rest_moments / len(other)).astype(np.float32)
+        return np.asarray(self._gradients[mode] + squares)
+
+    def _row_curvatures(self, mode: int, fraction: float, rate: float) -> Array:
+        return np.array([self._slice_curvature / fraction / len(self.others[mode])], np.float32)
+
+
+class SparseHuberSteps(GaussianSteps):
+    """An absent cell costs its square, less a sampled amount where the model is beyond the threshold."""
+
+    full_refits = 8
+    pace = 0.3
+    momentum = 0.0
+    damping = 1e-2
+
+    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        return np.asarray(rows + step * (super().refit(chunk, rows, step) - rows))
+
+    def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
+        loss, m = self._loss, chunk.nonzeros.predict(rows, self.others)
+        entries = Term(chunk.nonzeros, loss.derivative(chunk.x, m) - loss.derivative(NO_VALUE, m), NO_VALUE)
+
+        cells, stands_for = self._all_cells(chunk, rows, self.draws_per_entry)
+        m = cells.predict(rows, self.others)
+        gram = (math.prod(map(len, self.others)) * self._slice_hessian.moments).astype(np.float32)
+        squares = np.einsum("ij,ij->i", rows @ gram, rows)
+        # A slice whose sample overstates its squares would otherwise seem to gain by growing without end.
+        correction = np.minimum(squares / (cells.per_slice(stands_for * m * m) + 1e-30), 2)
+        stands_for *= np.repeat(correction, np.diff(cells.starts))
+        return [entries, Term(cells, stands_for * (loss.derivative(NO_VALUE, m) - 2 * m), NO_VALUE)]
+
+    def _guide(self, rows: Array) -> Array:
+        return np.asarray(np.square(rows))
