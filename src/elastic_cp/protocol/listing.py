@@ -10,10 +10,14 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol import placement
 from elastic_cp.protocol.crew import Crew, Stall, some
+from elastic_cp.protocol.peers import ask
 from elastic_cp.protocol.ports import Member
 from elastic_cp.protocol.records import Inputs, Source
+from elastic_cp.protocol.tasks import every
 from elastic_cp.tensor import files, reading
 from elastic_cp.tensor.source import InputFile
+
+OUTSIDER_TIMEOUT_S = 30.0
 
 
 async def fixed_inputs(crew: Crew) -> Inputs:
@@ -63,8 +67,7 @@ def readers(crew: Crew, source: Source) -> Sequence[Member]:
 
 async def _list(crew: Crew) -> list[Source]:
     members = crew.cluster.members
-    one_a_machine = [nodes[0] for nodes in placement.by_machine(members.alive())]
-    listings = await crew.each(one_a_machine, lambda _: m.ListInputs(crew.spec.inputs))
+    listings = await _ask_each_machine(crew)
     copies: dict[str, dict[str, InputFile]] = defaultdict(dict)
     for node, listing in listings.items():
         for file in listing:
@@ -85,6 +88,21 @@ async def _list(crew: Crew) -> list[Source]:
     if unmatched:
         raise InputError(f"{unmatched[0]}: no table file is there, on any machine")
     return sources
+
+
+async def _ask_each_machine(crew: Crew) -> dict[Member, list[InputFile]]:
+    request = m.ListInputs(crew.spec.inputs)
+
+    async def listing(node: Member) -> list[InputFile] | None:
+        if node.id in crew.by_id:
+            return await crew.call(node, request)
+        # The loss of a node outside the crew does not end the epoch, so it cannot be waited for without end.
+        return await ask(crew.cluster.peers, node.address, request, OUTSIDER_TIMEOUT_S)
+
+    machines = placement.by_machine(crew.cluster.members.alive())
+    asked = [max(nodes, key=lambda node: node.id in crew.by_id) for nodes in machines]
+    replies = await every(map(listing, asked))
+    return {node: reply for node, reply in zip(asked, replies, strict=True) if reply is not None}
 
 
 def _source(copies: dict[str, InputFile], machines: int) -> Source:
