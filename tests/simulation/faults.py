@@ -43,6 +43,38 @@ class Faults:
         if self._destroyed:
             await self._forget()
 
+    def afflict(self, after_s):
+        """One fault of the expendable machine that outlasts `stop`. Returns the function that ends it."""
+        draw, world, cures = self._draw, self._world, []
+        kinds = (self.pause, self.isolate, self.one_way_cut, self.cut_pair, self.ledger_cut, self.crash_loop)
+        kind = draw.choice((*kinds, self.stays_off, self.stays_full, self.slow_disk))
+
+        def strike():
+            world.counts[f"lasting fault: {kind.__name__.replace('_', ' ')}"] += 1
+            world.note(f"LASTING FAULT {kind.__name__} at {self._expendable}")
+            cures.extend(map(kind, world.on(self._expendable)))
+
+        world.scheduler.after(after_s, strike)
+        return lambda: [cure() for cure in cures]
+
+    def crash_loop(self, victim):
+        period_s = self._draw.uniform(0.5, 5.0)
+
+        def restart():
+            nonlocal next_restart
+            victim.kill()
+            self._start([victim])
+            next_restart = self._world.scheduler.after(period_s, restart)
+
+        next_restart = self._world.scheduler.after(0, restart)
+        return lambda: next_restart.cancel()
+
+    def stays_off(self, victim):
+        return self._power_off([victim])
+
+    def stays_full(self, victim):
+        return self._set(victim.platter, "full", True, False)
+
     def kill(self, victim):
         victim.kill()
         return lambda: self._start([victim])

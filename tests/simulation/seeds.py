@@ -5,6 +5,7 @@ import contextlib
 
 from elastic_cp.errors import ElasticError
 from tests.simulation import inputs, users
+from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults
 from tests.simulation.world import World
 
@@ -39,14 +40,21 @@ async def story(world):
 
     faults, stormy_s = Faults(world, expendable), draw.choice((3.0, 6.0, 12.0, 20.0))
     faults.plan(draw.choice((1, 2, 4, 6, 10)), stormy_s)
+    # Listing waits for a machine that may hold input files, so such a cluster cannot do without one.
+    can_do_without = expendable and not world.input_holders
+    cure = faults.afflict(draw.uniform(0, stormy_s)) if can_do_without and draw.random() < 0.4 else None
     people = [_analyst(world, draw, 0.0, stormy_s)]
     people += [_analyst(world, draw, stormy_s / 2, stormy_s) for _ in range(draw.choice((0, 0, 0, 1, 2)))]
-    if draw.random() < 0.15:
+    if draw.random() < 0.2 and not cure:
         people.append(_operator(world, draw, expendable, stormy_s))
     busy = asyncio.gather(*people)
     await asyncio.sleep(stormy_s * draw.uniform(1.0, 1.5))
     world.note("CALM")
     await faults.stop()
+    if cure:
+        await users.eventually(world, lambda _: rest.unfinished(world, without=expendable))
+        world.note("CURED")
+        cure()
     await users.until(world, busy.done)
     busy.result()
     await users.see_through(world)

@@ -231,16 +231,14 @@ class Coordinator:
         """Ends the epoch when one of its nodes is lost, and shows in the ledger whatever holds the job up."""
 
         async def end_on_loss() -> None:
-            members, aside = self._cluster.members, set(filter(self._cluster.members.is_aside, crew.members))
+            members = self._cluster.members
             while True:
-                if cuts := self._cuts(crew, members.patience_s):
-                    members.set_aside_one_end(cuts, self._cluster.host.me)
-                    raise Recover(self._cut_reason(crew, cuts))
                 if lost := [node for node in crew.members if not members.is_alive(node)]:
                     raise Recover(f"lost {_described(crew, lost)}")
-                if flaky := [node for node in crew.members if members.is_aside(node) and node not in aside]:
-                    raise Recover(f"set aside {_described(crew, flaky)}")
-                await members.changed.wait(TICK_S)
+                aside = list(filter(members.is_aside, crew.members))
+                if aside and not set(members.usable()).issuperset(aside):
+                    raise Recover(f"set aside {_described(crew, aside)}")
+                await members.changed.wait()
 
         async def show_state() -> None:
             while True:
@@ -257,18 +255,11 @@ class Coordinator:
         late = [node for node in self._cluster.members.silent_for(SUSPECT_AFTER_S) if node.id in crew.by_id]
         if late:
             return f"no answer from {_described(crew, late)}"
-        if cuts := self._cuts(crew, CUT_SHOWN_AFTER_S):
-            return self._cut_reason(crew, cuts)
+        cuts = self._cluster.members.cuts(CUT_SHOWN_AFTER_S)
+        if cuts := [pair for pair in cuts if all(node.id in crew.by_id for node in pair)]:
+            callers, callees = (list(dict.fromkeys(ends)) for ends in zip(*cuts, strict=True))
+            return f"{some([node.id for node in callers])} cannot reach {_described(crew, callees)}"
         return crew.obstacle or (self._fit[2].overdue() if self._fit else None)
-
-    def _cuts(self, crew: Crew, lasting_s: float) -> list[tuple[Member, Member]]:
-        cuts = self._cluster.members.cuts(lasting_s)
-        return [pair for pair in cuts if all(node.id in crew.by_id for node in pair)]
-
-    @staticmethod
-    def _cut_reason(crew: Crew, cuts: list[tuple[Member, Member]]) -> str:
-        callers, callees = (list(dict.fromkeys(ends)) for ends in zip(*cuts, strict=True))
-        return f"{some([node.id for node in callers])} cannot reach {_described(crew, callees)}"
 
     async def _explain(self, refusal: Refused) -> str:
         """A node refused: fails the job if that is the input's fault or a bug that keeps coming back."""

@@ -63,8 +63,12 @@ class Election:
 
     async def _follow(self, seat: Seat | None) -> float:
         """Sends heartbeats while they are answered. Returns the lease that the leader then deserves."""
-        if seat is None or seat.leader.id == self._me.id:
+        if seat is None:
             return 0.0
+        if (
+            seat.leader.id == self._me.id
+        ):  # Others go first, or a node that keeps crashing would keep leading.
+            return 2 * LEASE_IF_GONE_S
         try:
             while (await self._beat(seat.leader)).fit_to_lead:
                 await self._prompted.wait(self._pulse.interval_s)
@@ -108,12 +112,10 @@ class Election:
         """Returns when another node has the seat."""
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
-            # A leader that most nodes cannot reach leaves its seat open to them.
-            renewed = await self._book.claim_seat(seat, revision) if leader.hears_most() else None
-            if renewed is not None:
+            if leader.defends_seat() and (renewed := await self._book.claim_seat(seat, revision)):
                 revision = renewed
-                leader.renewed_at = now()
-                continue
-            found, revision = await self._book.seat()
-            if found != seat:
-                return
+            else:
+                found, revision = await self._book.seat()
+                if found != seat:
+                    return
+            leader.seated_at = now()

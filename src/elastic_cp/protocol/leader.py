@@ -49,7 +49,8 @@ class Leader:
     REQUESTS = (m.Heartbeat, m.Sweep, m.Nudge, m.ListNodes, m.GetProgress, m.Ready)
 
     def __init__(self, host: Host, book: Book, peers: Peers, numerics: Numerics, term: int) -> None:
-        self.renewed_at = now()
+        self.seated_at = now()
+        """When the ledger last showed that this node has the seat."""
         self._members = Membership(now())
         self._cluster = Cluster(host, book, peers, self._members, numerics, term, self._learn)
         self._scope = Scope()
@@ -61,8 +62,9 @@ class Leader:
         self._successors: set[str] = set()
         self._repaired_generation = -1
 
-    def hears_most(self) -> bool:
-        return self._members.hears_most()
+    def defends_seat(self) -> bool:
+        """A leader that is badly connected leaves its seat open to the nodes that cannot reach it."""
+        return self._members.hears_most() and not self._members.is_aside(self._cluster.host.me)
 
     async def run(self) -> None:
         try:
@@ -96,13 +98,13 @@ class Leader:
                 return coordinator.progress() if coordinator else None
 
     def _pulse(self, heartbeat: m.Heartbeat) -> m.Pulse:
-        members = self._members
+        members, me = self._members, self._cluster.host.me
         members.hear(heartbeat.member, heartbeat.unreachable)
         return m.Pulse(
             interval_s=members.interval_s,
             patience_s=members.patience_s,
             successor=len(members.nodes) <= 32 or heartbeat.member.id in self._successors,
-            fit_to_lead=now() - self.renewed_at < members.patience_s,
+            fit_to_lead=now() - self.seated_at < members.patience_s and not members.is_aside(me),
             catalog=f"{self._cluster.term}.{self._catalog}",
         )
 
@@ -158,6 +160,7 @@ class Leader:
                     self._scope.spawn(probe(member))
             await asyncio.sleep(TICK_S)
             self._members.tick(now())
+            self._members.mend_cuts(self._cluster.host.me)
             late = self._members.silent_for(self._members.interval_s + 2 * TICK_S)
 
     async def _keep_roster(self) -> None:

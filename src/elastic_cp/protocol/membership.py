@@ -4,7 +4,7 @@ Silence is measured on a clock that runs only while the leader itself does, so a
 blames nobody. A wrong verdict costs time, never safety.
 """
 
-from collections import Counter
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 from elastic_cp.protocol.ports import Member
@@ -34,7 +34,7 @@ class Presence:
     """The addresses that the node cannot reach, and since when."""
     losses: list[float] = field(default_factory=list)
     aside_until: float = 0.0
-    aside_for_s: float = SET_ASIDE_S
+    aside_for_s: float = 0.0
     retired: set[str] = field(default_factory=set)
     """Earlier incarnations, whose late heartbeats mean nothing."""
 
@@ -112,8 +112,9 @@ class Membership:
         return all(presence.alive is not None for presence in self.nodes.values())
 
     def hears_most(self) -> bool:
-        heard = sum(bool(presence.alive) for presence in self.nodes.values())
-        return not self.settled() or 2 * heard >= len(self.nodes)
+        """Hearing one machine is never enough: nodes that are cut off may not have joined the roster."""
+        heard = [presence.member.machine for presence in self.nodes.values() if presence.alive]
+        return not self.settled() or (2 * len(heard) >= len(self.nodes) and len(set(heard)) > 1)
 
     def is_alive(self, member: Member) -> bool:
         presence = self.nodes.get(member.id)
@@ -146,17 +147,33 @@ class Membership:
         by_address = {member.address: member for member in self.alive()}
         return [(member, by_address[address]) for member, address in complaints if address in by_address]
 
-    def set_aside_one_end(self, cuts: list[tuple[Member, Member]], spare: Member) -> None:
-        """Sets aside the nodes that take part in the most cuts, other than `spare`, until none is left."""
-        while cuts:
-            ends = Counter(end for pair in cuts for end in reversed(pair) if end != spare)
-            ((worst, _),) = ends.most_common(1)
-            self._set_aside(self.nodes[worst.id])
-            cuts = [pair for pair in cuts if worst not in pair]
+    def mend_cuts(self, leader: Member) -> None:
+        """Sets aside one end of each cut that lasts.
+
+        That is the end which is cut off from more machines. In a tie it is not the leader, and then it is the
+        one that has been set aside more often.
+        """
+
+        def unmended(lasting_s: float) -> dict[Member, set[str]]:
+            machines = defaultdict(set)
+            for caller, callee in self.cuts(lasting_s):
+                if not self.is_aside(caller) and not self.is_aside(callee):
+                    machines[callee].add(caller.machine)
+                    machines[caller].add(callee.machine)
+            return machines
+
+        while suspects := unmended(self.patience_s):
+            cut_from = unmended(0.0)
+            blame = {
+                end: (len(cut_from[end]), end != leader, self.nodes[end.id].aside_for_s) for end in suspects
+            }
+            self._set_aside(self.nodes[max(blame, key=blame.__getitem__).id])
 
     def _set_aside(self, presence: Presence) -> None:
+        """The time doubles for each second chance that the node has wasted."""
+        if not presence.aside_until:
+            presence.aside_for_s = min(2 * presence.aside_for_s or SET_ASIDE_S, LONGEST_SET_ASIDE_S)
         presence.aside_until = self.clock + presence.aside_for_s
-        presence.aside_for_s = min(2 * presence.aside_for_s, LONGEST_SET_ASIDE_S)
         self._change()
 
     def _lose(self, presence: Presence) -> None:

@@ -54,7 +54,7 @@ class Pulse(msgspec.Struct, frozen=True):
     successor: bool
     """Whether this node is among the first to take over."""
     fit_to_lead: bool
-    """Whether the leader has lately renewed its seat."""
+    """Whether the leader reaches the ledger, and is not to blame for a cut."""
     catalog: str
     """Changes whenever a node should `Sweep` again."""
 

@@ -11,12 +11,13 @@ def running(world):
     return [place for place in world.places if place.process]
 
 
-def lost(world, files):
-    """The names of those files of which no running node has a sound copy."""
+def lost(world, files, without=None):
+    """The names of those files of which no running node has a sound copy, leaving out one machine."""
+    places = [place for place in running(world) if place.machine != without]
     return [
         name
         for name, stored in files.items()
-        if not any(is_sound(place.platter.files.get(name), stored) for place in running(world))
+        if not any(is_sound(place.platter.files.get(name), stored) for place in places)
     ]
 
 
@@ -24,7 +25,7 @@ def version_files(record, manifest):
     return folder_files(record.layout.dictionaries) | folder_files(manifest.shards)
 
 
-def is_stalled_for_good(world, record):
+def is_stalled_for_good(world, record, without):
     """Whether the job says that it is stalled, and indeed every copy of something it needs is gone."""
     needed = {upload.name: upload.stored for upload in record.uploads}
     if record.manifests:
@@ -33,7 +34,7 @@ def is_stalled_for_good(world, record):
         needed |= folder_files(record.layout.dictionaries)
     if record.warm_start and not record.manifests:
         needed |= folder_files(record.warm_start.rows)
-    return record.state == "stalled" and bool(record.reason) and bool(lost(world, needed))
+    return record.state == "stalled" and bool(record.reason) and bool(lost(world, needed, without))
 
 
 def was_refused_for_room(world, record):
@@ -43,9 +44,12 @@ def was_refused_for_room(world, record):
     return record.state == "failed" and "of disk" in record.reason and not record.layout and enough
 
 
-def unfinished(world):
+def unfinished(world, without=None):
+    """`without` is a machine that is still faulty. The jobs must end all the same."""
     for record in world.records.values():
-        excused = is_stalled_for_good(world, record) or was_refused_for_room(world, record)
+        if record.uploading:
+            continue
+        excused = is_stalled_for_good(world, record, without) or was_refused_for_room(world, record)
         if record.state not in (*FINISHED, "cancelled") and not excused:
             return f"progress: job {record.id} is {record.state} ({record.reason})"
     return None
