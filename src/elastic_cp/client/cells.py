@@ -60,10 +60,9 @@ class CellBuckets:
     def distinct(self, batches: Sequence[Packed], bucket: int) -> tuple[list[Array], Array]:
         """The bucket's cells, as one array of indices a mode, and the sum of each cell's values."""
         parts = [(batch, slice(batch.starts[bucket], batch.starts[bucket + 1])) for batch in batches]
-        values = np.concatenate([batch.values[part] for batch, part in parts], dtype=np.float64)
+        values = _join([batch.values[part] for batch, part in parts]).astype(np.float64)
         words = [
-            np.concatenate([batch.words[word][part] for batch, part in parts])
-            for word in range(len(self._words))
+            _join([batch.words[word][part] for batch, part in parts]) for word in range(len(self._words))
         ]
         order = np.argsort(words[0]) if len(words) == 1 else np.lexsort(words[::-1])
         words, values = [word.take(order) for word in words], values.take(order)
@@ -78,6 +77,13 @@ class CellBuckets:
                 indices[mode] = word & (1 << self._bits[mode]) - 1
                 word >>= self._bits[mode]
         return [indices[mode] for mode in range(len(self._shape))], values
+
+
+def _join(parts: list[Array]) -> Array:
+    """`np.concatenate` hands over the interpreter lock for each part, and there are millions of parts."""
+    if len({part.dtype for part in parts}) > 1:
+        return np.concatenate(parts, dtype=np.float64)
+    return np.frombuffer(b"".join(part.data for part in parts), parts[0].dtype)
 
 
 def _narrow(values: Array) -> Array:

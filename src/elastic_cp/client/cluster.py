@@ -19,6 +19,7 @@ from elastic_cp.client.status import Node, Status
 from elastic_cp.client.tables import as_paths
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
+from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.control import Control
@@ -137,12 +138,29 @@ class Cluster:
         return Job(id, self, self._control, self._run)
 
     def _uploads(self, paths: list[str], upload: bool | None) -> list[InputFile]:
-        if upload is None and self.config.is_local:
-            local_files(paths)
-        elif upload is None:
-            # Files of one folder are seen or unseen together, which keeps the questions few.
-            by_folder = defaultdict(list)
-            for path in paths:
-                by_folder[os.path.dirname(path) if os.path.isfile(path) else path].append(path)
-            upload = not all(self._run(self._control.sees(group)) for group in by_folder.values())
-        return local_files(paths) if upload else []
+        if upload is not None:
+            return local_files(paths) if upload else []
+        if self.config.is_local:
+            local_files(paths)  # The nodes see what the client does, so a mistyped path can be refused now.
+            return []
+
+        # Files of one folder are seen or unseen together, which keeps the questions few.
+        by_folder = defaultdict(list)
+        for path in paths:
+            by_folder[os.path.dirname(path) if os.path.isfile(path) else path].append(path)
+        unseen = next(
+            (group for group in by_folder.values() if not self._run(self._control.sees(group))), None
+        )
+        if unseen is None:
+            return []
+        try:
+            return local_files(paths)
+        except InputError as error:
+            nodes = self.nodes()
+            if not nodes or not all(node.alive for node in nodes):
+                return []  # A machine that is away may hold the files, and the job will wait for it.
+            folders = ", ".join(self.config.data_folders or ()) or "none"
+            raise InputError(
+                f"the nodes cannot read {unseen[0]} (their data folders: {folders}), and the input cannot "
+                f"be sent from this machine: {error}"
+            ) from None

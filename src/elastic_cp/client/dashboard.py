@@ -118,7 +118,7 @@ def serve(
     """Runs until the process is interrupted."""
     try:
         family, _, _, _, address = socket.getaddrinfo(listen, port, type=socket.SOCK_STREAM)[0]
-        tls = _tls(cluster.config, certificate, ipaddress.ip_address(address[0]).is_loopback)
+        tls = tls_for(cluster.config, certificate, ipaddress.ip_address(address[0]).is_loopback)
         listener = socket.create_server(address, family=family)
     except OSError as error:
         raise InputError(f"cannot listen on {listen}, port {port}: {error.strerror}") from error
@@ -129,7 +129,7 @@ def serve(
     web.run_app(application(cluster), sock=listener, ssl_context=tls, access_log=None, print=None)
 
 
-def _tls(config: ClusterConfig, certificate: Path | None, on_loopback: bool) -> ssl.SSLContext | None:
+def tls_for(config: ClusterConfig, certificate: Path | None, on_loopback: bool) -> ssl.SSLContext | None:
     if certificate is None and on_loopback:
         return None
     if certificate is None and config.is_local:

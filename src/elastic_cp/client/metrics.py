@@ -19,7 +19,7 @@ _ESCAPES = str.maketrans({"\\": r"\\", '"': r"\"", "\n": r"\n"})
 
 
 def exposition(jobs: Sequence[Status], nodes: Sequence[Node], reachable: bool) -> str:
-    lines = _gauge("up", "1 if the ledger and the leader both answered.", [({}, reachable)])
+    lines = _gauge("up", "1 if the ledger answered.", [({}, reachable)])
     lines += _gauge(
         "node_alive",
         "1 while the node answers.",

@@ -35,7 +35,7 @@ def fit_curve(versions: Sequence[tuple[int, float, float]]) -> Curve | None:
             for version, seconds, fit in versions
         ],
         x_ticks=[(fraction, duration(fraction * end_s)) for fraction in fractions],
-        y_ticks=[(fraction, f"{low + fraction * span:.3f}") for fraction in fractions],
+        y_ticks=[(fraction, f"{low + fraction * span:.4f}") for fraction in fractions],
     )
 
 

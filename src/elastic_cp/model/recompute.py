@@ -15,8 +15,9 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.zeros import ZERO, AllCells, Cells, beyond_absent
 
-CHUNK_NUMBERS = 1 << 16
-"""Cells times rank in one product, so that it stays in the cache."""
+CHUNK_NUMBERS = 1 << 19
+"""Cells times rank in one product. Smaller, and threads queue for the interpreter lock; larger, and it
+leaves the cache."""
 SHORT_MODE = 1 << 16
 """A mode with fewer rows is converted to float64 once. A longer one is converted as it is read."""
 
@@ -136,5 +137,5 @@ def _evaluate(factors: Sequence[Array], weights: Array, cells: Cells) -> Array:
         product = factors[0].take(cells[0][part], axis=0).astype(np.float64, copy=False)
         for rows, indices in zip(factors[1:], cells[1:], strict=True):
             product *= rows.take(indices[part], axis=0)
-        m[part] = product @ weights
+        m[part] = np.einsum("ij,j->i", product, weights)  # BLAS would start threads under the callers'.
     return m

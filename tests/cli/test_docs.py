@@ -1,0 +1,63 @@
+"""Runs the tutorial's commands and the Python page's examples as they are written."""
+
+import re
+import shlex
+from pathlib import Path
+
+import pyarrow.csv
+import pytest
+import typer.main
+
+from elastic_cp.cli import app
+from elastic_cp.client.summary import Summary
+from tests.cli.running import run, taps
+
+DOCS = Path(__file__).parents[2] / "docs"
+
+
+def blocks(page, language):
+    return re.findall(rf"^```{language}\n(.*?)^```", (DOCS / page).read_text(), re.DOTALL | re.MULTILINE)
+
+
+@pytest.fixture
+def desk(tmp_path, monkeypatch):
+    for week in (1, 2):
+        (tmp_path / f"taps/week-{week}").mkdir(parents=True)
+        table = taps(week).rename_columns({"tapped_at": "time"})
+        pyarrow.csv.write_csv(table, tmp_path / f"taps/week-{week}/taps.csv")
+    monkeypatch.chdir(tmp_path)
+    yield tmp_path
+    if (tmp_path / "team").exists():
+        run("cluster", "down", "team")
+
+
+def test_the_tutorial(desk):
+    job = ""
+    for line in "".join(blocks("tutorial.md", "sh")).replace("\\\n", "").splitlines():
+        captured = re.fullmatch(r"job=\$\((.*)\)", line)
+        program, *arguments = shlex.split((captured[1] if captured else line).replace("$job", job))
+        assert program == "elastic-cp"
+        said = run(*arguments).stdout
+        job = said.strip() if captured else job
+    assert "Weekday mornings" in (desk / "results/week-1/report.html").read_text()
+    assert "Similarity" in (desk / "results/week-2/report.html").read_text()
+    shared = (desk / "to-share/report.html").read_text()
+    assert "Weekend middays" in shared and not (desk / "to-share/factors/card").exists()
+
+
+def test_the_python_page(desk):
+    names = {}
+    exec("".join(blocks("python.md", "python")), names)
+    assert names["expected"][0] > 0 and names["next_week"].summary.warm_start
+
+
+def test_the_reference_names_every_command_option_and_field():
+    def names(command):
+        for parameter in command.params:
+            yield from (flag for flag in parameter.opts if flag.startswith("--"))
+        for name, subcommand in getattr(command, "commands", {}).items():
+            yield from (name, *names(subcommand))
+
+    commands, results = (DOCS / "cli.md").read_text(), (DOCS / "results.md").read_text()
+    assert [name for name in names(typer.main.get_command(app)) if name not in commands] == []
+    assert [field for field in Summary.__struct_fields__ if f"`{field}`" not in results] == []

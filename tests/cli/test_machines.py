@@ -1,0 +1,84 @@
+"""The commands for real machines, with etcd and TLS, on loopback addresses."""
+
+import random
+import ssl
+import subprocess
+import urllib.request
+
+import pytest
+
+from elastic_cp import Cluster, InputError
+from elastic_cp.client import dashboard
+from tests.cli.running import COMMAND, TAP_MODES, eventually, run, run_json
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    """A cluster file, and its three machines' processes. The first keeps the ledger."""
+    folder = tmp_path_factory.mktemp("site")
+    unseeded = random.SystemRandom()  # So that several runs of the tests can share a host.
+    subnet = f"127.{unseeded.randint(1, 254)}.{unseeded.randint(0, 255)}"
+    (folder / "data").mkdir()
+    path = folder / "cluster.json"
+    run("cluster", "init", path, "--ledger", f"{subnet}.1", "--data-folder", folder / "data")
+    machines = []
+    try:
+        for number in (1, 2, 3):
+            options = f"--nodes 1 --machine m{number} --address {subnet}.{number}".split()
+            command = [*COMMAND, "node", "--cluster", path, "--data-dir", folder / f"m{number}", *options]
+            machines.append(subprocess.Popen(command))
+        with Cluster(path) as cluster:
+            eventually(lambda: sum(node.alive for node in cluster.nodes()) == 3)
+        yield path, machines
+    finally:
+        for machine in reversed(machines):
+            machine.terminate()
+            machine.wait()
+
+
+def test_files_travel_where_the_nodes_may_not_read_or_write(site, taps_csv, tmp_path):
+    at = "--cluster", site[0]
+    run("fit", taps_csv, "--modes", ",".join(TAP_MODES), "--rank", 3, "--out", tmp_path / "out", *at)
+    run("verify", tmp_path / "out", taps_csv)
+    assert "data folders" in run("submit", tmp_path / "absent.csv", "--rank", 3, *at, status=2).stderr
+
+
+def test_the_dashboard_speaks_tls_when_it_has_a_certificate(site, tmp_path):
+    with Cluster(site[0]) as cluster:
+        config = cluster.config
+    assert dashboard.tls_for(config, None, on_loopback=False) is not None
+    (tmp_path / "both.pem").write_bytes(
+        config.keys.certificate.read_bytes() + config.keys.private_key.read_bytes()
+    )
+    host = config.file.ledger_hosts[0].split(":")[0]
+    options = ["--listen", host, "--port", "0", "--certificate", tmp_path / "both.pem"]
+    command = [*COMMAND, "dashboard", "--cluster", site[0], *options]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            url = server.stdout.readline().split()[-1]
+            trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            trust.load_verify_locations(config.keys.authority)
+            handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust)
+            with urllib.request.build_opener(*handlers).open(url) as response:
+                assert url.startswith("https://") and b"Cluster status" in response.read()
+        finally:
+            server.terminate()
+
+
+def test_a_local_cluster_has_no_dashboard_off_loopback_without_a_certificate(cluster):
+    with pytest.raises(InputError, match="TLS"):
+        dashboard.tls_for(cluster.config, None, on_loopback=False)
+
+
+def test_a_machine_is_drained_stopped_and_forgotten(site):
+    path, machines = site
+    at = "--cluster", path
+    assert "is running" in run("cluster", "forget", "m3", *at, status=2).stderr
+    run("cluster", "drain", "m3", *at)
+    with Cluster(path) as cluster:
+        eventually(lambda: any(node.safe_to_stop for node in cluster.nodes()))
+        machines[2].terminate()
+        eventually(lambda: sorted(node.alive for node in cluster.nodes()) == [False, True, True])
+        run("cluster", "forget", "m3", *at)
+        eventually(lambda: len(cluster.nodes()) == 2)
+    assert {node["machine"] for node in run_json("status", *at)["nodes"]} == {"m1", "m2"}
