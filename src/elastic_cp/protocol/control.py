@@ -195,7 +195,8 @@ class Control:
 
         def change(roster: Roster) -> Roster:
             members = {node: member for node, member in roster.members.items() if node not in gone}
-            return Roster(members, tuple(other for other in roster.drained if other != name))
+            drained = tuple(other for other in roster.drained if other != name)
+            return replace(roster, members=members, drained=drained)
 
         await self.book.update_roster(change)
         await self._ask_leader(m.Nudge(None))

@@ -172,7 +172,8 @@ class Leader:
 
             def enrol(roster: Roster, alive: list[Member] = alive) -> Roster:
                 members = roster.members | {member.id: member for member in alive}
-                return roster if members == roster.members else replace(roster, members=members)
+                enrolled = replace(roster, members=members, absent=self._members.absent())
+                return roster if enrolled == roster else enrolled
 
             self._members.adopt(await self._cluster.book.update_roster(enrol))
             if generation == self._members.generation:

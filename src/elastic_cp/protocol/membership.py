@@ -65,9 +65,11 @@ class Membership:
             if node in self.nodes and not self.nodes[node].alive:
                 del self.nodes[node]
         for node, member in roster.members.items():
-            self.nodes.setdefault(node, Presence(member, self.clock, alive=None))
-        self.roster = roster
-        self._change()
+            alive = False if node in roster.absent else None
+            self.nodes.setdefault(node, Presence(member, self.clock, alive))
+        before, self.roster = self.roster, roster
+        if (before.members.keys(), before.drained) != (roster.members.keys(), roster.drained):
+            self._change()
 
     def hear(self, member: Member, unreachable: tuple[str, ...]) -> None:
         presence = self.nodes.setdefault(member.id, Presence(member, self.clock, alive=None))
@@ -125,6 +127,9 @@ class Membership:
 
     def alive(self) -> list[Member]:
         return [self.nodes[node].member for node in sorted(self.nodes) if self.nodes[node].alive]
+
+    def absent(self) -> tuple[str, ...]:
+        return tuple(node for node in sorted(self.nodes) if self.nodes[node].alive is False)
 
     def usable(self) -> list[Member]:
         """Nodes that may be given work and copies. Those set aside count only if too few others remain."""

@@ -258,6 +258,8 @@ class Roster(msgspec.Struct, frozen=True):
     members: dict[str, Member] = {}
     drained: tuple[str, ...] = ()
     """Node ids and machine names that are to get no work and no copies."""
+    absent: tuple[str, ...] = ()
+    """Ids of nodes that were given up, so that a new leader need not wait for them again."""
 
     def is_drained(self, member: Member) -> bool:
         return member.id in self.drained or member.machine in self.drained

@@ -24,8 +24,10 @@ KEPT_VERSIONS = 2
 LONGEST_HISTORY = 2000
 FIRST_SAVE_AFTER_S = 0.5
 SHORTEST_GAP_S = 1.0
-GAP_PER_SAVE = 4.0
-"""The wait between saves, in durations of the last one. It bounds the share of time spent on saving."""
+GAP_PER_SAVE = 3.0
+"""The wait between saves, in durations of the last one. A save shares its cores with training."""
+GAP_PER_SAVE_AFTER_FAILURE = 1.5
+"""Failures come in groups, and each costs the training since the last version."""
 LONGEST_GAP_S = 120.0
 SAVE_AGAIN_S = 1.0
 SLOWEST_SAVE_BYTES_PER_S = 10e6
@@ -46,6 +48,8 @@ class Versions:
         self._pinned = Signal()
         self._due_at = now() + FIRST_SAVE_AFTER_S
         self._pinned_at = now()
+        recovered = crew.epoch.number > layout.epoch
+        self._gap_per_save = GAP_PER_SAVE_AFTER_FAILURE if recovered else GAP_PER_SAVE
 
     def wants_pin(self) -> bool:
         return self._pin is None and now() >= self._due_at
@@ -84,7 +88,9 @@ class Versions:
                 return
             self.saved.notify()
             if self._pin is pin:
-                gap_s = min(LONGEST_GAP_S, max(SHORTEST_GAP_S, GAP_PER_SAVE * (now() - self._pinned_at)))
+                gap_s = min(
+                    LONGEST_GAP_S, max(SHORTEST_GAP_S, self._gap_per_save * (now() - self._pinned_at))
+                )
                 self._pin, self._due_at = None, now() + gap_s
 
     async def _write_unless_replaced(self, pin: Pin) -> Manifest | None:
