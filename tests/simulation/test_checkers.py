@@ -1,0 +1,226 @@
+"""The checkers can fail: each test plants a bug, and sees it caught."""
+
+import asyncio
+import copy
+
+import pytest
+from msgspec.structs import replace
+
+from elastic_cp.protocol import exporting, store
+from elastic_cp.protocol.crew import Crew
+from elastic_cp.protocol.loader import Loader
+from elastic_cp.protocol.membership import Membership
+from elastic_cp.protocol.owner import Owner
+from elastic_cp.protocol.ports import Refused
+from elastic_cp.protocol.serving import Serving
+from elastic_cp.protocol.store import Store
+from elastic_cp.protocol.worker import Working
+from tests.simulation import users
+from tests.simulation.checkers import Violation
+from tests.simulation.disk import Platter
+from tests.simulation.scenarios import finished, followers, play, reply, training, written
+from tests.simulation.world import World
+
+
+@pytest.fixture
+def plant(monkeypatch):
+    """`@plant(Class, "method")` puts a function in a method's place, and gives it the original first."""
+
+    def planter(owner, name):
+        original = getattr(owner, name)
+        return lambda bug: monkeypatch.setattr(owner, name, lambda *arguments: bug(original, *arguments))
+
+    return planter
+
+
+async def one_job(world):
+    await finished(world, await users.submit(world))
+
+
+def assert_caught(message, story=one_job, machines=4):
+    with pytest.raises(Violation, match=message):
+        play(story, World(0, machines))
+
+
+def test_nothing_is_caught_without_a_bug():
+    play(one_job, World(0))
+
+
+def test_a_doubled_exchange(plant):
+    @plant(Owner, "parts")
+    async def twice(parts, owner, exchanges):
+        found = await parts(owner, exchanges)
+        return found + [part for part, named in zip(found, exchanges.items(), strict=True) if named == (1, 3)]
+
+    assert_caught("P2: .* block 1 is not counted once")
+
+
+def test_a_partial_exchange(plant):
+    @plant(Serving, "stage")
+    async def one_shard_left_out(stage, serving, request):
+        left_out = (request.shard, request.block, request.sequence) == (0, 1, 3)
+        await stage(serving, replace(request, part={}) if left_out else request)
+
+    assert_caught("P2: .* block 1 is applied in part")
+
+
+def test_an_exchange_that_a_step_names_and_no_shard_applies(plant):
+    @plant(Serving, "stage")
+    async def all_left_out(stage, serving, request):
+        left_out = (request.block, request.sequence) == (1, 3)
+        await stage(serving, replace(request, part={}) if left_out else request)
+
+    assert_caught("P2: the center holds")
+
+
+def test_a_version_saved_on_one_machine(plant):
+    @plant(Store, "save")
+    async def here_twice(save, own, name, value, keepers, *rest):
+        return await save(
+            own, name, value, [store.Keeper.of(own._host.me)] if "version" in name else keepers, *rest
+        )
+
+    assert_caught("P1: version 1 is committed, and was never durable on two machines")
+
+
+def test_a_missing_fsync(plant):
+    @plant(Platter, "sync")
+    def skipped(sync, platter, file):
+        if "version" not in file.name:
+            sync(platter, file)
+
+    assert_caught("P1: version 1 is committed, and was never durable")
+
+
+def test_a_write_that_is_acknowledged_before_it_is_durable(plant):
+    @plant(Store, "_write")
+    async def hasty(write, own, name, data):
+        writing = asyncio.ensure_future(write(own, name, data))
+        if "version" not in name:
+            await writing
+
+    async def story(world):
+        for place in world.places:
+            place.platter.latency_s = 0.1
+        await one_job(world)
+
+    assert_caught("P1: version . is committed, and was never durable", story)
+
+
+def test_acknowledgements_that_outlive_a_restart(plant):
+    @plant(Crew, "confirm")
+    async def skipped(*_):
+        pass
+
+    @plant(Membership, "is_alive")
+    def unnoticed(*_):
+        return True
+
+    async def story(world):
+        job, holder = await training(world), followers(world)[0]
+        world.wires.delays.append(
+            lambda flight: flight.kind == "Put" and flight.callee is world.leader and 1.0
+        )
+        await world.when(reply("Put", at=holder))
+        await asyncio.sleep(0.5)
+        holder.platter.become({})
+        await finished(world, job)
+
+    assert_caught("P1: version 2 is committed", story, machines=2)
+
+
+def test_a_recovery_from_an_older_version(plant):
+    @plant(Crew, "__init__")
+    def from_the_oldest(init, crew, cluster, pen):
+        pen.record = replace(pen.record, manifests=pen.record.manifests[:1])
+        init(crew, cluster, pen)
+
+    @plant(Crew, "go_on")
+    def without_a_write(go_on, crew, _):
+        pass
+
+    async def story(world):
+        job = await users.submit(world, exchanges=20)
+        await world.when(written(lambda record: record.version == 2))
+        followers(world)[0].kill()
+        await finished(world, job)
+
+    assert_caught("P1: version 3 does not descend", story)
+
+
+def test_a_mixed_export(plant):
+    records = []
+
+    @plant(exporting._Rendering, "_ask")
+    async def one_older_shard(ask, rendering, holder, inventory, shard):
+        if shard == 0:
+            older = records[0].manifests[0]
+            inventory.holders[older.shards.name(0)] = [holder]
+            rendering = copy.copy(rendering)
+            rendering._manifest = older
+        return await ask(rendering, holder, inventory, shard)
+
+    async def story(world):
+        job = await users.submit(world)
+        await world.when(written(lambda record: record.version == 2))
+        records.append(await world.control.cancel(job))
+        await users.export(world, job)
+
+    assert_caught("P4: the exported rows of .* are not those of version 2", story, machines=2)
+
+
+def test_a_wrong_fit(plant):
+    scores = {}
+
+    @plant(Working, "score")
+    async def one_stale_term(score, working, request):
+        term = await score(working, request)
+        return scores.setdefault(0, term) if request.block == 0 else term
+
+    assert_caught("P3: version 2 reports a loss")
+
+
+def test_a_piece_that_is_loaded_twice(plant):
+    @plant(Loader, "shuffle")
+    async def twice(shuffle, loader, request):
+        if request.bundle == 0:
+            await shuffle(loader, replace(request, bundle=-1))
+        return await shuffle(loader, request)
+
+    assert_caught("loading: found")
+
+
+def test_a_sweep_that_takes_a_kept_file(plant):
+    @plant(Store, "sweep")
+    async def greedy(sweep, own, job, retention):
+        await sweep(own, job, replace(retention, keep=()))
+
+    assert_caught("P1: .* deletes")
+
+
+def test_files_that_are_never_removed(plant):
+    @plant(Store, "sweep")
+    async def skipped(*_):
+        pass
+
+    assert_caught("cleanup")
+
+
+def test_a_job_that_never_ends(plant):
+    @plant(Serving, "save")
+    async def never(*_):
+        raise Refused("disk", "planted")
+
+    async def story(world):
+        await users.submit(world, exchanges=2)
+
+    assert_caught("progress: job .* is stalled", story)
+
+
+def test_a_leaked_task(plant):
+    @plant(Loader, "prepare")
+    async def leaky(prepare, loader, request):
+        await asyncio.wait([asyncio.ensure_future(asyncio.sleep(1e6))], timeout=0)
+        await prepare(loader, request)
+
+    assert_caught("leak")
