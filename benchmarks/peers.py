@@ -5,6 +5,7 @@
     taskset -c 0-7 peers/bin/python benchmarks/peers.py pyttb FOLDER --seconds 240
     taskset -c 0-7 peers/bin/python benchmarks/peers.py elastic-cp FOLDER --reach 0.31
 
+GenTen's settings suit 3 million nonzeros. For Poisson on 30 million, add `--set rate=0.02 loss_eps=1e-5`.
 Points go to stderr as they come, and one JSON object to stdout. A peer's seconds leave out reading, its
 starting point and scoring. Those of elastic-cp are the whole command's, from launch to exported files.
 """
