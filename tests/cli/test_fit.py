@@ -8,10 +8,10 @@ import psutil
 import pyarrow.parquet as pq
 import pytest
 
-from tests.cli.running import TAP_MODES, eventually, read_until, run, start
+from tests.cli.running import ENDLESS, TAP_MODES, eventually, read_until, run, start
 
 MODES = ("--modes", ",".join(TAP_MODES))
-ENDLESS = ("--period", 2**31 - 1, "--batch", 1024)
+ENDLESS_FLAGS = [f"--{name}={value}" for name, value in ENDLESS.items()]
 
 
 def test_demo_writes_the_documented_result(tmp_path):
@@ -54,6 +54,7 @@ def test_a_time_limit_gives_status_3_and_a_result_that_says_so(tmp_path, taps_cs
     [
         ((), "raw timestamps"),
         ((*MODES, "absent.csv"), "absent.csv"),
+        ((*MODES, "\udcff.csv"), "not UTF-8"),
         ((*MODES, "--rank", 257), "--rank"),
         ((*MODES, "--loss", "hinge"), "unknown loss"),
         ((*MODES, "--grid", "2by2"), "--grid"),
@@ -71,7 +72,7 @@ def test_bad_usage_gives_status_2_and_leaves_nothing(tmp_path, taps_csv, argumen
 
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_a_stopped_fit_leaves_no_process_or_file(tmp_path, taps_csv, stop):
-    with start("fit", taps_csv, *MODES, "--rank", 2, "--out", tmp_path / "out", *ENDLESS) as process:
+    with start("fit", taps_csv, *MODES, "--rank", 2, "--out", tmp_path / "out", *ENDLESS_FLAGS) as process:
         try:
             read_until(process, "running")
             nodes = psutil.Process(process.pid).children(recursive=True)

@@ -9,7 +9,7 @@ from elastic_cp import __version__
 from elastic_cp.cli import clusters, data, fitting, jobs, results
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say
 from elastic_cp.client.status import Stalled
-from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.errors import ElasticError, InputError, require_utf8
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
@@ -50,6 +50,8 @@ def main() -> None:
     # As an exception, a request to stop removes half-written results and temporary clusters on its way.
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:
+        for argument in sys.argv[1:]:
+            require_utf8(argument)
         app(prog_name="elastic-cp")
     except (ElasticError, OSError) as error:
         say(f"error: {error}")

@@ -7,7 +7,7 @@ from typing import Any, Literal, TypeAlias, TypedDict
 
 import msgspec
 
-from elastic_cp.errors import InputError
+from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.model.problem import Method
 
 MAX_RANK = 256
@@ -79,4 +79,7 @@ def paths_in(data: object) -> list[str] | None:
         return None
     if not items or not all(map(os.fspath, items)):
         raise InputError("no input was named")
-    return [os.path.abspath(item) for item in items]
+    paths = [os.path.abspath(item) for item in items]
+    for path in paths:
+        require_utf8(path)
+    return paths

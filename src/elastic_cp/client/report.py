@@ -28,8 +28,9 @@ class Component:
 
     @property
     def leaders(self) -> list[str]:
-        """The largest label of each mode."""
-        return [profile.labels[int(np.abs(profile.values).argmax())] for profile in self.profiles]
+        """The largest label of each mode. A bare number says nothing, so it gets its mode's name."""
+        largest = {each.mode: each.labels[int(np.abs(each.values).argmax())] for each in self.profiles}
+        return [f"{mode} {label}" if label.isdigit() else label for mode, label in largest.items()]
 
 
 def report_page(result: Result, show: Sequence[str] = (), hide: Sequence[str] = ()) -> str:

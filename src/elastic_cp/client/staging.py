@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.errors import ElasticError, InputError, require_utf8
 
 SUMMARY = "result.json"
 FACTORS = "factors"
@@ -20,6 +20,7 @@ _SYNC_THREADS = 16
 
 def check_destination(folder: Path, overwrite: bool) -> None:
     """Refuses a folder that a result could not be put in, so that nobody waits for a fit to learn it."""
+    require_utf8(os.path.realpath(folder))
     try:
         if folder.exists():
             _check_replaceable(folder, overwrite)

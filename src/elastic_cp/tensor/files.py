@@ -9,7 +9,7 @@ from fnmatch import fnmatchcase
 
 import xxhash
 
-from elastic_cp.errors import InputError
+from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.tensor.formats import is_table, open_table
 from elastic_cp.tensor.formats.lines import BLOCK_BYTES, codec_of, open_bytes
 from elastic_cp.tensor.source import InputFile
@@ -152,6 +152,7 @@ def check_allowed(path: str, allowed: Sequence[str] | None) -> None:
 
 def _describe(path: str, allowed: Sequence[str] | None) -> InputFile:
     check_allowed(path, allowed)
+    require_utf8(path)
     with _readable(path):
         status = os.stat(path)
         if not os.path.isfile(path):

@@ -1,0 +1,53 @@
+# The client: start-up, and comparing weeks
+
+## How many nodes a fit of its own gets
+
+A fit of 3 million nonzeros has 5 s in all, and importing NumPy and Arrow takes about 0.2 s in the client and again in the nodes'
+parent. So the client starts the nodes before its own heavy imports. That means choosing their number from file sizes alone, with a
+guess at the bytes a row. A wrong guess costs only time.
+
+Wall seconds of the whole command, medians of 3 seeds on 8 vCPUs shared with other work:
+
+| Nodes | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Bike trips: 275,000 nonzeros, rank 12 | 2.4 | 2.8 | 3.2 | 4.4 |
+| Stand-in: 3 million nonzeros, rank 32 | 4.5 | 4.2 | 3.6 | 4.1 |
+
+One node a core would nearly double a small fit's time, and at 3 million the choice hardly matters. The rule is a node for about every
+300,000 rows. Of each time, 0.8–1.5 s was outside loading, fitting and exporting. The client polls the ledger every 20 ms at first,
+and then at a hundredth of the time waited, so polling adds about 1% and a long job does not load the ledger.
+
+## Where last week's factors come from
+
+The report compares each component with the warm start's, and last week's folder may be gone by then.
+
+The first design copied the earlier short modes into the new result at export, from the earlier folder. That fails for a job that is
+submitted on Monday and exported on Wednesday from another machine. The nodes already hold those rows, since the fit started from them,
+and were dropping them at convergence. Now they stay until the job is deleted, and the export fetches them: 1.6 MB for the weekly
+tensor. The long mode is not sent when it is at least twice as long as any other, since its rows are refitted from the rest. So the
+comparison has no cosine for riders.
+
+Bike trips of 2014, the second half-year (666 bikes, 71 stations) from the first (687, 73), rank 12, default settings:
+
+| Seed | Cold: fit, exchanges | Warm: fit, exchanges | Mean cosine: stations, hours |
+|---|---|---|---|
+| 0 | 0.1893, 320 | 0.1888, 61 | 0.96, 0.96 |
+| 1 | 0.1946, 42 | 0.1891, 50 | 0.95, 0.94 |
+| 2 | 0.1888, 201 | 0.1875, 11 | 0.96, 0.96 |
+| 3 | 0.1938, 204 | 0.1925, 11 | 0.96, 0.96 |
+| 4 | 0.1885, 144 | 0.1890, 74 | 0.94, 0.94 |
+
+The warm start takes a quarter of the exchanges at the median and keeps the components. It stays near the earlier optimum, and was
+up to 2.8% below the cold fit with the same seed.
+
+## Which mode the report hides
+
+Hiding the longest mode fails on a small network: with 100 riders, the 168 hours are the longest, and the page would hide the heatmap
+and list the riders. So times are never candidates. The price is that a tensor of stations, hours and fares has its stations hidden
+until `--show-mode` names them. Of the two mistakes, that is the one a user notices and can undo.
+
+## The status page has no script
+
+It is rendered on the server and reloads itself, so it shares the report's templates and escaping, and its content policy forbids
+scripts outright. A cookie would hide the token from the address bar, but browsers send a host's cookies to every port on it, which on
+a shared machine means to other users' servers. So the token stays in the address, with no referrer and no access log.
