@@ -148,7 +148,7 @@ class Node:
                     blocks = dict(roles.session.blocks)
             session = Session(request, self._host, self._peers, self._store, self._numerics, blocks)
             roles = self._roles[job] = Roles(session, self._reader)
-        return m.Opened(tuple(roles.session.blocks), self._host.disk.free_bytes())
+        return m.Opened(tuple(roles.session.blocks), self._store.free_bytes())
 
     async def _keep_sweeping(self) -> None:
         swept = None

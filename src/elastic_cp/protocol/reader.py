@@ -2,14 +2,16 @@
 
 import contextlib
 from collections.abc import Iterator
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol import messages as m
-from elastic_cp.protocol.ports import Host
-from elastic_cp.protocol.records import Source
+from elastic_cp.protocol import packing
+from elastic_cp.protocol.ports import Host, Refused
+from elastic_cp.protocol.records import Source, Stored
 from elastic_cp.protocol.store import Store
 from elastic_cp.tensor import files, reading
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
@@ -63,6 +65,20 @@ class Reader:
             return
         path = self._host.disk.path(source.upload.name)
         try:
-            yield files.list_files([path], None)[0]
+            if not (found := files.list_files([path], None)):
+                raise InputError(f"{path}: the file has vanished")
+            yield found[0]
         except InputError as error:
+            if not _is_sound(path, source.upload.stored):
+                raise Refused(
+                    "missing", f"{self._host.me.id} has lost its copy of {source.file.path}"
+                ) from None
             raise InputError(str(error).replace(path, source.file.path)) from None
+
+
+def _is_sound(path: str, stored: Stored) -> bool:
+    """A disk that fails while an upload is read must not pass for bad input."""
+    try:
+        return packing.checksum(packing.as_array(Path(path).read_bytes())) == stored.checksum
+    except OSError:
+        return False

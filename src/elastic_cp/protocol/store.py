@@ -101,7 +101,17 @@ class Store:
         await self._write(request.file.name, await self._fetch(request.file))
 
     async def list_folders(self, request: ListFolders) -> dict[str, list[str]]:
-        return {path: await self._host.disk.list(path) for path in request.paths}
+        try:
+            return {path: await self._host.disk.list(path) for path in request.paths}
+        except OSError as error:
+            raise Refused("disk", error.strerror or str(error)) from None
+
+    def free_bytes(self) -> int:
+        """A node whose disk has failed can still work, and others keep its files."""
+        try:
+            return self._host.disk.free_bytes()
+        except OSError:
+            return 0
 
     async def sweep(self, job: str, retention: Retention) -> None:
         if retention.deleted:
