@@ -3,7 +3,7 @@
 Column 0 of a row is its label's mark, and never changes. Column 1 + b starts at 1 and belongs to block b.
 Each exchange draws a serial that no other has, and proposes to add the difference between that and the value
 that it read. So the column holds the serial of b's last exchange exactly when each of b's exchanges was
-added once.
+added once. As in the real model, an exchange may leave the private rows alone, and a later one catches up.
 
 The settings steer it: `seed` tells jobs apart, `period` is the exchanges that each block must make, `batch`
 is the milliseconds of a period, `pull` is how often the fit diverges, and `sync` puts a barrier everywhere.
@@ -71,11 +71,12 @@ class Replica:
         if not self._checked_entries:
             self._checked_entries = True
             self._witness.block_holds(self._index, factors, self._cells, self._values)
-        increment = self._witness.exchanging(self._problem, self._index, factors)
+        increments = self._witness.exchanging(self._problem, self._index, factors, plan.sample < 1)
         self._spend(self._problem.settings.batch / 1000)
-        proposals = [Proposal(np.zeros(factor.shape, np.float32), np.ones(1)) for factor in factors]
-        for proposal in proposals:
-            proposal.rows[:, 1 + self._index] = increment
+        proposals = [None] * len(factors)
+        for mode, increment in increments.items():
+            proposals[mode] = Proposal(np.zeros(factors[mode].shape, np.float32), np.ones(1))
+            proposals[mode].rows[:, 1 + self._index] = increment
         return proposals, Report()
 
     def score(self, factors):
@@ -117,7 +118,8 @@ class Controller:
         elif enough or self._stopping:
             self.plan = Plan(barrier=True, refit=full, final=full)
         else:
-            self.plan = Plan(barrier=self._settings.method == "sync" or self._steps % BARRIER_EVERY == 0)
+            barrier = self._settings.method == "sync" or self._steps % BARRIER_EVERY == 0
+            self.plan = Plan(barrier=barrier, sample=0.5 if self._steps % 7 > 3 else 1.0)
         return Decision(rule=Rule(full=full), plan=self.plan, verdict=verdict)
 
     def stop(self):

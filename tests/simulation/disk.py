@@ -32,7 +32,7 @@ class Platter:
     def __init__(self, world, place):
         self.files = {}
         self.latency_s = 0.005
-        self.full = self.seen_full = False
+        self.full = self.seen_full = self.broken = False
         self._world, self._place = world, place
         self._random = world.random(f"disk {place.id}")
 
@@ -40,12 +40,14 @@ class Platter:
         return self.latency_s * (0.1 + self._random.expovariate(1.0))
 
     def free_bytes(self):
-        self.seen_full |= self.full
+        self.seen_full |= self.full or self.broken
+        if self.broken:
+            raise _error(errno.EIO)
         return 0 if self.full else 10**12
 
     def put(self, name, data):
-        if self.full:
-            return OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        if self.full or self.broken:
+            return _error(errno.EIO if self.broken else errno.ENOSPC)
         file = self.files.get(name)
         if file is None or file.content() != data:
             file = self.files[name] = File(self._place, name, data)
@@ -107,7 +109,7 @@ class Disk:
         await self._run(lambda: self._platter.delete(name), share=0.1)
 
     def path(self, name):
-        file = self._platter.files.get(name)
+        file = None if self._platter.broken else self._platter.files.get(name)
         return inputs.real_path(name, file and file.content())
 
     def free_bytes(self):
@@ -116,7 +118,7 @@ class Disk:
     def _run(self, work, share):
         self._process.check()
         done = self._process.create_future()
-        self._later(lambda: settle(done, work()), share)
+        self._later(lambda: settle(done, _error(errno.EIO) if self._platter.broken else work()), share)
         return done
 
     def _later(self, work, share=1.0):
@@ -157,3 +159,7 @@ class Threads:
 
         process.call_later(self._random.expovariate(1 / typical_s), run)
         return done
+
+
+def _error(number):
+    return OSError(number, os.strerror(number))

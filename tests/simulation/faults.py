@@ -23,7 +23,8 @@ class Faults:
             *(self.kill, self.power_loss, self.pause) * 2,
             *(self.kill_several, self.power_loss_of_all, self.destroy, self.join),
             *(self.isolate, self.one_way_cut, self.cut_pair, self.partition, self.bad_weather),
-            *(self.empty_disk, self.old_disk, self.full_disk, self.slow_disk, self.damage, self.straggle),
+            *(self.empty_disk, self.old_disk, self.full_disk, self.slow_disk, self.broken_disk),
+            *(self.damage, self.straggle),
             *(self.ledger_outage, self.ledger_flaky, self.ledger_cut, self.clock_jump),
         )
 
@@ -47,7 +48,7 @@ class Faults:
         """One fault of the expendable machine that outlasts `stop`. Returns the function that ends it."""
         draw, world, cures = self._draw, self._world, []
         kinds = (self.pause, self.isolate, self.one_way_cut, self.cut_pair, self.ledger_cut, self.crash_loop)
-        kind = draw.choice((*kinds, self.stays_off, self.stays_full, self.slow_disk))
+        kind = draw.choice((*kinds, self.stays_off, self.stays_full, self.slow_disk, self.broken_disk))
 
         def strike():
             world.counts[f"lasting fault: {kind.__name__.replace('_', ' ')}"] += 1
@@ -133,6 +134,9 @@ class Faults:
     def full_disk(self, victim):
         cures = [self._set(place.platter, "full", True, False) for place in (victim, *self._some())]
         return lambda: [cure() for cure in cures]
+
+    def broken_disk(self, victim):
+        return self._set(victim.platter, "broken", True, False)
 
     def slow_disk(self, victim):
         return self._set(victim.platter, "latency_s", self._draw.choice((0.3, 3.0)), 0.005)

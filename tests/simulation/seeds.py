@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 from elastic_cp.errors import ElasticError
+from elastic_cp.protocol import loader
 from tests.simulation import inputs, users
 from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults
@@ -18,6 +19,8 @@ def make_world(seed, log=None):
     world = World(seed, machines, nodes_a_machine, one_host=draw.random() < 0.15, log=log)
     world.wires.latency_s = draw.choice((0.0002, 0.002, 0.02))
     world.ledger.latency_s = draw.choice((0.001, 0.005, 0.05))
+    if draw.random() < 0.3:
+        world.limits += [(loader, "MOST_DIRECT_PEERS", 1), (loader, "SPLIT_ROWS", 1)]
     if draw.random() < 0.3:
         for place in world.places:
             place.clock_rate, place.wall_skew_s = draw.uniform(0.8, 1.25), draw.uniform(-3600, 3600)

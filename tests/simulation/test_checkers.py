@@ -224,3 +224,16 @@ def test_a_leaked_task(plant):
         await prepare(loader, request)
 
     assert_caught("leak")
+
+
+def test_a_stall_that_is_not_reported(plant):
+    @plant(Membership, "tick")
+    def timeless(*_):
+        pass
+
+    async def story(world):
+        job = await training(world)
+        followers(world)[0].pause()
+        await finished(world, job)
+
+    assert_caught("P4: job .* is running", story)

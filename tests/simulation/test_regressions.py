@@ -5,7 +5,16 @@ import asyncio
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults
-from tests.simulation.scenarios import finished, followers, holders, request, scenario, training
+from tests.simulation.scenarios import (
+    finished,
+    followers,
+    holders,
+    reply,
+    request,
+    scenario,
+    stalled,
+    training,
+)
 from tests.simulation.world import World
 
 
@@ -72,7 +81,7 @@ async def test_the_leader_stays_when_most_nodes_are_dead(world):
     for place in followers(world)[:4]:
         place.kill()
     await asyncio.sleep(60)
-    assert (await world.control.book.seat())[0].term == 1
+    assert world.seat.term == 1
     assert world.leader is leader
 
 
@@ -96,3 +105,46 @@ async def test_the_leader_does_not_blame_itself_for_one_unreachable_machine(worl
     await finished(world, await users.submit(world))
     assert world.leader is leader
     mend()
+
+
+@scenario()
+async def test_a_failed_disk_fails_no_job(world):
+    world.leader.platter.broken = followers(world)[0].platter.broken = True
+    job = await training(world)
+    followers(world)[1].kill()
+    followers(world)[1].start()
+    await finished(world, job)
+    for place in world.places:
+        place.platter.broken = False
+
+
+@scenario()
+async def test_an_upload_that_is_damaged_after_its_check_is_not_bad_input(world):
+    def damage(seen):
+        for file in seen.place.platter.files.values():
+            file.damaged = True
+
+    world.when(reply("SurveyPiece"), damage)
+    await finished(world, await users.submit(world, upload=True))
+
+
+@scenario(machines=2)
+async def test_a_node_that_joins_ends_a_stall_for_want_of_disk(world):
+    job, full = await training(world, grid=(2, 1, 1)), world.leader
+    full.platter.full = True
+    await stalled(world, job, "No space left")
+    world.add_place("new").start()
+    await finished(world, job)
+    full.platter.full = False
+
+
+@scenario(machines=3)
+async def test_a_leader_that_loses_its_peers_one_by_one_blames_itself_in_the_end(world):
+    job, mute, mends = await training(world, exchanges=100), world.leader, []
+    for place in followers(world):
+        mends.append(world.wires.cut([mute], [place], replies_pass=True))
+        await asyncio.sleep(12)
+    await users.until(world, lambda: world.leader is not mute, within_s=20)
+    await finished(world, job)
+    for mend in mends:
+        mend()

@@ -20,6 +20,7 @@ from tests.simulation import counting, inputs
 from tests.simulation.checkers import Violation
 from tests.simulation.checkers.center import CenterChecker
 from tests.simulation.checkers.records import RecordChecker
+from tests.simulation.checkers.stalls import StallChecker
 from tests.simulation.disk import Disk, Platter, Threads
 from tests.simulation.ledger import Ledger, Store
 from tests.simulation.loop import Process, Scheduler, settle
@@ -139,6 +140,9 @@ class World:
         self.input_holders = None
         """For each input file, the machines that have a copy of their own. None: they share a folder."""
         self.watchers = []
+        self.limits = []
+        """(module, name, value): size limits to lower, so that a tiny job takes the paths of a large one."""
+        self.stalls = StallChecker(self)
         self.wires, self.ledger = Wires(self), Store(self)
         self.center = CenterChecker(self.random("serials"), self.complain)
         self.checker = RecordChecker(self.center, self.written, self.complain)
@@ -156,10 +160,13 @@ class World:
         return self.scheduler.now
 
     @property
-    def leader(self):
-        """The place that has the seat."""
+    def seat(self):
         entry = self.ledger.read("seat")
-        return entry and self.place(book.decode(entry, Seat).leader.id)
+        return entry and book.decode(entry, Seat)
+
+    @property
+    def leader(self):
+        return (seat := self.seat) and self.place(seat.leader.id)
 
     @property
     def roster(self):
@@ -261,5 +268,8 @@ class World:
             inputs.seen_through(self._mtime_shift),
             mock.patch.object(secrets, "token_hex", lambda size: draw.randbytes(size).hex()),
             mock.patch.object(logging.getLogger("elastic_cp"), "handlers", [handler]),
+            contextlib.ExitStack() as lowered,
         ):
+            for limit in self.limits:
+                lowered.enter_context(mock.patch.object(*limit))
             yield

@@ -236,9 +236,10 @@ class Coordinator:
                 if lost := [node for node in crew.members if not members.is_alive(node)]:
                     raise Recover(f"lost {_described(crew, lost)}")
                 aside = list(filter(members.is_aside, crew.members))
-                if aside and not set(members.usable()).issuperset(aside):
-                    raise Recover(f"set aside {_described(crew, aside)}")
-                await members.changed.wait()
+                trouble = f"set aside {_described(crew, aside)}" if aside else self._fit and crew.obstacle
+                if trouble and members.usable() != crew.members:  # Another crew may do better.
+                    raise Recover(trouble)
+                await members.changed.wait(TICK_S)
 
         async def show_state() -> None:
             while True:

@@ -86,7 +86,8 @@ class Pen:
 
             written = await self._cluster.book.update_job(mine.id, fenced)
             # A write that landed unanswered is read back later, by when another may have followed it.
-            if written.epoch != mine.epoch and (written.term, written.run) != (self._cluster.term, mine.run):
+            taken_over = (written.term, written.run) != (self._cluster.term, mine.run)
+            if written.deleted or (taken_over and written.epoch != mine.epoch):
                 raise Superseded
             self.record = written
         self._cluster.learn(written)

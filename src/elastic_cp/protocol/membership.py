@@ -158,21 +158,25 @@ class Membership:
         That is the end which is cut off from more machines. In a tie it is not the leader, and then it is the
         one that has been set aside more often.
         """
-
-        def unmended(lasting_s: float) -> dict[Member, set[str]]:
-            machines = defaultdict(set)
-            for caller, callee in self.cuts(lasting_s):
-                if not self.is_aside(caller) and not self.is_aside(callee):
-                    machines[callee].add(caller.machine)
-                    machines[caller].add(callee.machine)
-            return machines
-
-        while suspects := unmended(self.patience_s):
-            cut_from = unmended(0.0)
-            blame = {
-                end: (len(cut_from[end]), end != leader, self.nodes[end.id].aside_for_s) for end in suspects
-            }
+        while suspects := self._suspects(self.patience_s):
+            cut_from = self._suspects(0.0)
+            blame = {end: (cut_from[end], end != leader, self.nodes[end.id].aside_for_s) for end in suspects}
             self._set_aside(self.nodes[max(blame, key=blame.__getitem__).id])
+
+    def _suspects(self, lasting_s: float) -> dict[Member, int]:
+        """Trusted ends of cuts between usable nodes, and how many machines each is cut off from."""
+        if not (cuts := self.cuts(lasting_s)):
+            return {}
+        usable, machines = set(self.usable()), defaultdict(set)
+        for caller, callee in cuts:
+            if caller in usable and callee in usable:
+                machines[callee].add(caller.machine)
+                machines[caller].add(callee.machine)
+        # Once nodes that were set aside are in use again, one cut tells nothing new.
+        least = 2 if any(map(self.is_aside, usable)) else 1
+        return {
+            end: len(far) for end, far in machines.items() if len(far) >= least and not self.is_aside(end)
+        }
 
     def _set_aside(self, presence: Presence) -> None:
         """The time doubles for each second chance that the node has wasted."""

@@ -29,6 +29,8 @@ class Exchange:
     sequence: int
     parent: "Exchange | None"
     """The block's exchange before it."""
+    private_serial: int
+    """Of the last exchange that proposed private rows."""
 
     def follows(self, earlier):
         while self.sequence > earlier.sequence:
@@ -36,7 +38,7 @@ class Exchange:
         return self is earlier
 
 
-ORIGIN = Exchange(counting.FIRST_SERIAL, None, 0, None)
+ORIGIN = Exchange(counting.FIRST_SERIAL, None, 0, None, counting.FIRST_SERIAL)
 
 
 class CenterChecker:
@@ -54,21 +56,25 @@ class CenterChecker:
         if sorted(zip(*columns, values.tolist(), strict=True)) != wanted:
             self._complain(f"loading: block {index} does not hold exactly the entries of its layers")
 
-    def exchanging(self, problem, block, factors):
-        """Judges a worker's read, and returns the increment of its next exchange."""
-        layers = _layers(problem.grid)[block]
+    def exchanging(self, problem, block, factors, shared_only):
+        """Judges a worker's read, and returns the increments of its next exchange by mode."""
+        layers, private = _layers(problem.grid)[block], _private_mode(problem)
         read = self.applied(problem, zip(itertools.count(), layers, factors), f"what block {block} read")
         last = read.get(block, ORIGIN)
         # Uneven steps, so that a doubled increment seldom lands on another serial.
-        self._serial += self._random.randint(1, 64)
+        self._serial = serial = self._serial + self._random.randint(1, 64)
+        private_serial = last.private_serial if shared_only else serial
         owner = (problem.settings.seed, block)
-        self._exchanges[self._serial] = Exchange(self._serial, owner, last.sequence + 1, last)
-        return self._serial - last.serial
+        self._exchanges[serial] = Exchange(serial, owner, last.sequence + 1, last, private_serial)
+        increments = {mode: serial - last.serial for mode in range(len(factors)) if mode != private}
+        if private is not None and not shared_only:
+            increments[private] = serial - last.private_serial
+        return increments
 
     def applied(self, problem, pieces, what):
         """Each block's last exchange, on which all the pieces of (mode, layer, rows) must agree."""
-        layers, last = _layers(problem.grid), {}
-        for mode, layer, rows in pieces:
+        layers, private, last = _layers(problem.grid), _private_mode(problem), {}
+        for mode, layer, rows in sorted(pieces, key=lambda piece: piece[0] == private):
             for row in {tuple(row) for row in rows[:, 1:].tolist()}:
                 for block, serial in enumerate(row):
                     exchange = self._exchanges.get(serial)
@@ -76,9 +82,15 @@ class CenterChecker:
                     owners = (None, (problem.settings.seed, block)) if touches else (None,)
                     if exchange is None or exchange.owner not in owners:
                         self._complain(f"P2: in {what}, an exchange of block {block} is not counted once")
-                    elif touches and last.setdefault(block, exchange) is not exchange:
-                        self._complain(f"P2: in {what}, an exchange of block {block} is applied in part")
+                    elif touches:
+                        agreed = last.setdefault(block, exchange)
+                        if serial != (agreed.private_serial if mode == private else agreed.serial):
+                            self._complain(f"P2: in {what}, an exchange of block {block} is applied in part")
         return last
+
+
+def _private_mode(problem):
+    return problem.grid.index(problem.blocks) if max(problem.grid) == problem.blocks > 1 else None
 
 
 def _layers(grid):
