@@ -52,6 +52,7 @@ def test_jobs_queue_and_one_ending_badly_does_not_touch_the_next(cluster, at, ta
     first = running_job(cluster, taps_csv)
     bad, good = cluster.submit(taps_csv, 3), cluster.submit(taps_csv, 3, modes=TAP_MODES)
     assert [status.state for status in cluster.jobs()] == ["running", "queued", "queued"]
+    assert run("status", good.id, *at).stdout.startswith(f"job {good.id}: queued\n")
     nodes = run_json("status", *at)["nodes"]
     assert {role for node in nodes for role in node["roles"]} == {"coordinator", "owner", "worker"}
     assert all(node["alive"] and Path(node["data_dir"]).is_dir() for node in nodes)

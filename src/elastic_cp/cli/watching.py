@@ -18,10 +18,8 @@ if TYPE_CHECKING:
 def status_line(status: Status) -> str:
     parts = [status.state]
     if status.phase and status.state != "stalled":
-        # The ledger's state lags a moment behind the coordinator's phase.
-        state = "loading" if status.state == "queued" else status.state
         done = "" if status.phase_done is None else f" {status.phase_done:.0%}"
-        parts = [f"{state} ({status.phase}{done})"]
+        parts = [f"{status.state} ({status.phase}{done})"]
     if status.version is not None:
         parts.append(f"version {status.version}, fit {status.fit:.4f}")
     if status.exchanges:

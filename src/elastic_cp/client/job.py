@@ -165,6 +165,8 @@ async def status_of(control: Control, record: JobRecord) -> Status:
     if record.ended:
         return status
     if progress := await control.progress(record.id):
+        if record.state == "queued":
+            return status
         return replace(
             status,
             phase=progress.phase,
