@@ -148,3 +148,15 @@ async def test_a_leader_that_loses_its_peers_one_by_one_blames_itself_in_the_end
     await finished(world, job)
     for mend in mends:
         mend()
+
+
+@scenario(machines=2)
+async def test_a_stall_of_the_whole_cluster_does_not_start_the_whole_queue(world):
+    jobs = [await training(world), await users.submit(world), await users.submit(world)]
+    absent = followers(world)[0]
+    absent.kill()
+    await asyncio.sleep(20)
+    absent.start()
+    for index, job in enumerate(jobs):
+        await finished(world, job)
+        assert not any(world.records[later].version for later in jobs[index + 1 :])

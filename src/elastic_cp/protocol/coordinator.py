@@ -16,7 +16,7 @@ from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Plan
 from elastic_cp.protocol import listing, loading, restoring
 from elastic_cp.protocol import messages as m
-from elastic_cp.protocol.crew import Cluster, Crew, Pen, Recover, Stall, Superseded, some
+from elastic_cp.protocol.crew import QUEUE_PHASE, Cluster, Crew, Pen, Recover, Stall, Superseded, some
 from elastic_cp.protocol.membership import SUSPECT_AFTER_S, TICK_S
 from elastic_cp.protocol.ports import Member, Refused
 from elastic_cp.protocol.records import JobRecord, Layout
@@ -37,23 +37,13 @@ log = logging.getLogger(__name__)
 
 class Coordinator:
     def __init__(self, cluster: Cluster, record: JobRecord) -> None:
-        self.admitted = asyncio.Event()
-        """Set when it is the job's turn."""
-        if record.state != "queued" and record.layout is not None:
-            self.admitted.set()
         self._cluster = cluster
         self._pen = Pen(cluster, record)
         self._newest = record
         self._learned = Signal()
         self._crew: Crew | None = None
         self._fit: tuple[Controller, Steps, Versions] | None = None
-        self._waiting = False
         self._errors = 0
-
-    def is_busy(self) -> bool:
-        """Whether the job is using the cluster, so that the next must wait."""
-        blocked = self._waiting or (self._crew is not None and self._crew.obstacle is not None and self._fit)
-        return self.admitted.is_set() and not blocked
 
     def learn(self, record: JobRecord) -> None:
         self._newest = record
@@ -74,7 +64,9 @@ class Coordinator:
                     roles[node.id].add("owner")
         return roles
 
-    def progress(self) -> m.Progress:
+    def progress(self) -> m.Progress | None:
+        if self._pen.phase == QUEUE_PHASE:
+            return None
         if self._crew is None or self._fit is None:
             return m.Progress(phase=self._pen.phase, done=self._pen.done)
         controller, steps, _ = self._fit
@@ -94,6 +86,8 @@ class Coordinator:
             if record := await self._cluster.book.job(self._pen.record.id):
                 self._cluster.learn(record)
             await asyncio.sleep(TICK_S)
+        finally:
+            self._cluster.turns.leave(self._pen.record.id)
 
     async def _until_superseded(self) -> None:
         run = self._pen.record.run
@@ -103,6 +97,7 @@ class Coordinator:
         pen, members = self._pen, self._cluster.members
         reason = None if pen.record.state == "queued" else "the coordinator was lost"
         while True:
+            self._cluster.turns.join(pen.record)
             try:
                 await self._raise_epoch(reason)
                 await members.changed.until(members.settled)
@@ -111,10 +106,7 @@ class Coordinator:
                 await first(self._run_epoch(crew), self._watch(crew))
                 return
             except Stall as stall:
-                self._crew, self._waiting = None, True
-                await pen.set_state("stalled", reason := str(stall))
-                if generation == members.generation:
-                    await members.changed.wait(RETRY_STALL_S)
+                await self._stall(reason := str(stall), generation)
             except Recover as recover:
                 reason = str(recover) or None
             except Diverged:
@@ -164,24 +156,34 @@ class Coordinator:
         if pen.record.layout is None:
             pen.enter("list")
             inputs = await listing.fixed_inputs(crew)
-            if not self.admitted.is_set():
-                # The wait may be long, so the crew is chosen afresh after it.
-                crew.go_on("queued")
-                self._waiting = False
-                await self.admitted.wait()
-                pen.skip_time()
-                raise Recover
-            self._waiting = False
+            await self._take_turn(crew)
             await loading.load(crew, inputs)
         else:
+            restoring.require_files(crew, pen.record.layout)
+            await self._take_turn(crew)
             await restoring.restore_blocks(crew, pen.record.layout)
         layout = pen.record.layout
         assert layout is not None
         await restoring.serve(crew, layout)
-        self._waiting = False
         crew.go_on("running")
         pen.enter("train")
         await self._train(crew, layout)
+
+    async def _take_turn(self, crew: Crew) -> None:
+        turns, job = self._cluster.turns, self._pen.record.id
+        if not turns.take(job):
+            self._pen.enter(QUEUE_PHASE)
+            crew.go_on("queued")
+            await turns.wait(job)
+            raise Recover  # The wait may have been long, so the crew is chosen afresh.
+
+    async def _stall(self, reason: str, generation: int) -> None:
+        """Lets other jobs have the cluster until it is worth trying again."""
+        members, self._crew = self._cluster.members, None
+        await self._pen.set_state("stalled", reason)
+        self._cluster.turns.leave(self._pen.record.id)
+        if generation == members.generation:
+            await members.changed.wait(RETRY_STALL_S)
 
     async def _train(self, crew: Crew, layout: Layout) -> None:
         record = self._pen.record
@@ -271,11 +273,8 @@ class Coordinator:
             if self._errors >= MOST_INTERNAL_ERRORS:
                 await self._fail(f"internal error: {refusal}", bad_input=False)
         elif refusal.code == "disk":
-            self._waiting = True
-            await self._pen.set_state(
-                "stalled", reason := f"files cannot be saved on two machines ({refusal})"
-            )
-            await self._cluster.members.changed.wait(RETRY_STALL_S)
+            reason = f"files cannot be saved on two machines ({refusal})"
+            await self._stall(reason, self._cluster.members.generation)
             return reason
         return str(refusal)
 

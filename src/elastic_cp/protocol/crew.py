@@ -18,9 +18,13 @@ from elastic_cp.protocol.peers import Peers
 from elastic_cp.protocol.ports import Host, Member, Request
 from elastic_cp.protocol.records import Event, Folder, JobRecord, Spec, State, Stored
 from elastic_cp.protocol.tasks import Signal, every, now
+from elastic_cp.protocol.turns import Turns
 from elastic_cp.tensor.grid import Sharding
 
 T = TypeVar("T")
+
+QUEUE_PHASE = "queue"
+"""Time spent in it is not the job's."""
 
 
 class Stall(Exception):
@@ -46,6 +50,7 @@ class Cluster:
     numerics: Numerics
     term: int
     learn: Callable[[JobRecord], None]
+    turns: Turns
 
 
 class Pen:
@@ -64,10 +69,6 @@ class Pen:
         self._unbooked[self.phase] += now() - self._booked_at
         self._booked_at = now()
         self.phase, self.done = phase, None
-
-    def skip_time(self) -> None:
-        """Leaves out the time since the last phase began, such as a wait in the queue."""
-        self._booked_at = now()
 
     def seconds(self) -> float:
         """How long the job has been worked on."""
@@ -106,7 +107,9 @@ class Pen:
         )
 
     def _pending(self) -> dict[str, float]:
-        return {**self._unbooked, self.phase: self._unbooked.get(self.phase, 0.0) + now() - self._booked_at}
+        spent = {**self._unbooked, self.phase: self._unbooked.get(self.phase, 0.0) + now() - self._booked_at}
+        spent.pop(QUEUE_PHASE, None)
+        return spent
 
     @staticmethod
     def _with_time(record: JobRecord, seconds: Mapping[str, float]) -> JobRecord:

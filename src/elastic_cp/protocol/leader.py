@@ -17,6 +17,7 @@ from elastic_cp.protocol.peers import Peers
 from elastic_cp.protocol.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.records import ACTIVE, SUCCEEDED, JobRecord, Roster
 from elastic_cp.protocol.tasks import Scope, Signal, every, now
+from elastic_cp.protocol.turns import Turns
 
 SUCCESSORS = 4
 RESCAN_EVERY_S = 5.0
@@ -52,7 +53,7 @@ class Leader:
         self.seated_at = now()
         """When the ledger last showed that this node has the seat."""
         self._members = Membership(now())
-        self._cluster = Cluster(host, book, peers, self._members, numerics, term, self._learn)
+        self._cluster = Cluster(host, book, peers, self._members, numerics, term, self._learn, Turns())
         self._scope = Scope()
         self._records: dict[str, JobRecord] = {}
         self._retentions: dict[str, m.Retention] = {}
@@ -187,21 +188,13 @@ class Leader:
             await asyncio.sleep(RESCAN_EVERY_S)
 
     async def _schedule(self) -> None:
-        """Every job that is not over has a coordinator. One job works at a time; a stalled one yields."""
+        """Every job that is not over has a coordinator."""
         while True:
-            waiting = [
-                record for record in self._records.values() if not record.ended and not record.uploading
-            ]
-            waiting.sort(key=lambda record: (record.submitted_at, record.id))
-            for record in waiting:
-                if record.id not in self._coordinators:
-                    self._coordinators[record.id] = coordinator = Coordinator(self._cluster, record)
-                    self._scope.spawn(self._coordinate(record.id, coordinator))
-            coordinators = [self._coordinators[record.id] for record in waiting]
-            if not any(coordinator.is_busy() for coordinator in coordinators):
-                for coordinator in [each for each in coordinators if not each.admitted.is_set()][:1]:
-                    coordinator.admitted.set()
-            await self._jobs_changed.wait(1.0)
+            for job, record in self._records.items():
+                if not (record.ended or record.uploading or job in self._coordinators):
+                    self._coordinators[job] = coordinator = Coordinator(self._cluster, record)
+                    self._scope.spawn(self._coordinate(job, coordinator))
+            await self._jobs_changed.wait()
 
     async def _coordinate(self, job: str, coordinator: Coordinator) -> None:
         try:

@@ -16,7 +16,8 @@ from elastic_cp.protocol.records import Folder, JobRecord, Layout
 COPY_BLOCKS_AGAIN_S = 10.0
 
 
-async def restore_blocks(crew: Crew, layout: Layout) -> None:
+def require_files(crew: Crew, layout: Layout) -> None:
+    """Stalls the job unless live nodes have all that the center is restored from."""
     record = crew.pen.record
     _require(crew, layout.dictionaries, "the labels of shard")
     if record.latest:
@@ -24,6 +25,8 @@ async def restore_blocks(crew: Crew, layout: Layout) -> None:
     elif record.warm_start:
         _require(crew, record.warm_start.rows, "the warm start's part")
 
+
+async def restore_blocks(crew: Crew, layout: Layout) -> None:
     in_memory = defaultdict(list)
     for node, opened in crew.opened.items():
         for block in opened.blocks:

@@ -52,6 +52,9 @@ class RecordChecker:
         if old is None or record.deleted:
             return
         self._check_succession(old, record)
+        working = [each for each in self._records.values() if each.state in ("loading", "running")]
+        if len({each.term for each in working}) < len(working):
+            self._complain("queue: one leader works on two jobs at once")
         if record.layout and not old.layout:
             self._check_layout(record.layout)
         if record.version != old.version:
