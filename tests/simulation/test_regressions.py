@@ -160,3 +160,15 @@ async def test_a_stall_of_the_whole_cluster_does_not_start_the_whole_queue(world
     for index, job in enumerate(jobs):
         await finished(world, job)
         assert not any(world.records[later].version for later in jobs[index + 1 :])
+
+
+@scenario(machines=6)
+async def test_a_leader_that_cannot_reach_a_jobs_files_gives_way(world):
+    leader, far = world.leader, followers(world)[:2]
+    world.input_holders = [[place.machine for place in far]] * 4
+    job = await users.submit(world)
+    await world.when(request("Prepare"))
+    mends = [world.wires.cut([leader], far), world.wires.cut(far, [leader])]
+    await finished(world, job)
+    for mend in mends:
+        mend()

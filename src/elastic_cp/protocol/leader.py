@@ -64,8 +64,9 @@ class Leader:
         self._repaired_generation = -1
 
     def defends_seat(self) -> bool:
-        """A leader that is badly connected leaves its seat open to the nodes that cannot reach it."""
-        return self._members.hears_most() and not self._members.is_aside(self._cluster.host.me)
+        """If not, the seat is open to the nodes that cannot reach this one: they may be better placed."""
+        members, all_stalled = self._members, self._coordinators and self._cluster.turns.is_empty()
+        return members.hears_most() and not members.is_aside(self._cluster.host.me) and not all_stalled
 
     async def run(self) -> None:
         try:

@@ -21,6 +21,9 @@ class Turns:
             self._holder = None
         self._left.notify()
 
+    def is_empty(self) -> bool:
+        return not self._line
+
     def take(self, job: str) -> bool:
         """Whether the job has the turn. It keeps it until it leaves."""
         if self._holder is None and self._line[job] == min(self._line.values()):
