@@ -1,0 +1,86 @@
+"""The long fault test. Exits with 1 if a promise was broken.
+
+    python -m tests.faults --out DIR --nodes 256 --seconds 600 --seed 1   start a cluster and inject faults
+    python -m tests.faults --out DIR --nodes N --cluster FILE --data DIR  record clients; you inject faults
+    python -m tests.faults --out DIR --check                              check a record again
+
+A cluster of your own is checked for P1 and P2 too if `tests.faults.machine` runs its machines, and their
+records are copied into DIR/record.
+"""
+
+import argparse
+import contextlib
+import logging
+import sys
+import time
+from pathlib import Path
+
+from tests.faults.chaos import Chaos
+from tests.faults.checker import check
+from tests.faults.clients import Clients
+from tests.faults.local_testbed import LocalTestbed
+from tests.faults.record import Recorder
+from tests.faults.scenario import audit
+from tests.faults.testbed import Testbed, until
+from tests.faults.workload import Workload
+
+RIDERS_A_BLOCK = 8
+LEAST_RIDERS = 600
+
+
+def parse():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--out", type=Path, required=True, help="a new folder for the cluster and the record")
+    add("--nodes", type=int, default=16)
+    add("--machines", type=int, default=8, help="over which the nodes are spread, three with etcd members")
+    add("--local", action="store_true", help="a local cluster with SQLite, in place of etcd and TLS")
+    add("--seconds", type=float, default=300)
+    add("--seed", type=int, default=0)
+    add("--gap", type=float, default=5, help="mean seconds between faults")
+    add("--time-limit", type=float, default=8, help="for all jobs but Poisson by the default method")
+    add("--cluster", type=Path, help="a running cluster")
+    add("--data", type=Path, help="with --cluster: a data folder that this host and some node see")
+    add("--check", action="store_true")
+    add("--clock-error", type=float, default=0.0, help="seconds by which the hosts' clocks differed at first")
+    add("--stall-limit", type=float, help="seconds within which a client must be shown a stall")
+    options = parser.parse_args()
+    if options.cluster and not options.data:
+        parser.error("--cluster needs --data")
+    if not options.cluster and options.nodes % options.machines:
+        parser.error("--nodes must be a multiple of --machines")
+    options.out = options.out.absolute()
+    return options
+
+
+@contextlib.contextmanager
+def loaded(options, cluster_path, recorder, data, blocks):
+    riders = max(LEAST_RIDERS, RIDERS_A_BLOCK * blocks)
+    with Clients(cluster_path, recorder, data, options.out / "results", riders=riders) as clients:
+        assert until(lambda: sum(node["alive"] for node in clients.nodes() or ()) >= blocks), "too few nodes"
+        with Workload(clients, options.seed, blocks, options.time_limit):
+            yield clients
+
+
+def main():
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    options = parse()
+    record = options.out / "record"
+    if options.cluster:
+        with loaded(options, options.cluster, Recorder(record), options.data.absolute(), options.nodes):
+            time.sleep(options.seconds)
+    elif not options.check:
+        kind = LocalTestbed if options.local else Testbed
+        with kind(options.out, options.machines, nodes=options.nodes // options.machines) as bed:
+            with loaded(options, bed.path, bed.recorder, bed.data, options.nodes) as clients:
+                Chaos(bed, clients, options.seed, options.gap).run(options.seconds)
+            audit(bed)
+    findings = check(record, clock_error_s=options.clock_error, stall_limit_s=options.stall_limit)
+    print(findings)
+    return 1 if findings.broken or not findings.checked else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

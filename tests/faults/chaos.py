@@ -1,0 +1,141 @@
+"""Faults drawn at random, one after another, none of which loses two copies of a file for good."""
+
+import logging
+import random
+import signal
+import time
+
+from tests.faults.local_testbed import LocalTestbed
+from tests.faults.testbed import LEDGER_HOSTS, until
+
+LOADING_POINTS = ("Shuffle", "Deliver", "Offers", "SaveDictionaries", "Build")
+FITTING_POINTS = (
+    "Stage",
+    "Apply",
+    "SaveShards",
+    "Put",
+    "ScoreBlock",
+    "Confirm",
+    "commit",
+    "committed",
+    "Render",
+)
+LONG_PAUSE_S = 30.0
+FAULT_S = 8.0
+TRAP_PATIENCE_S = 15.0
+CALM_PATIENCE_S = 60.0
+
+log = logging.getLogger(__name__)
+
+
+class Chaos:
+    def __init__(self, bed, clients, seed, gap_s):
+        self._bed, self._clients, self._gap_s = bed, clients, gap_s
+        self._random = random.Random(seed)
+        self._faults = [getattr(self, name) for name in dir(self) if name.startswith("do_")]
+        if isinstance(bed, LocalTestbed):
+            for fault in (self.do_cut_link, self.do_kill_etcd, self.do_pause_etcd_leader):
+                self._faults.remove(fault)
+
+    def run(self, seconds):
+        """Goes through all the faults in a shuffled order, again and again."""
+        deadline = time.monotonic() + seconds
+        while True:
+            for fault in self._random.sample(self._faults, len(self._faults)):
+                time.sleep(self._gap_s * self._random.uniform(0.5, 1.5))
+                until(self._is_training, min(CALM_PATIENCE_S, deadline - time.monotonic()))
+                if time.monotonic() > deadline:
+                    return
+                log.info("%s", fault.__name__.removeprefix("do_").replace("_", " "))
+                fault()
+                self._bed.mend()
+
+    def do_kill_owner(self):
+        self._bed.kill_nodes(self._with_role("owner"), "kill owner")
+
+    def do_kill_coordinator(self):
+        self._bed.kill_nodes(self._with_role("coordinator"), "kill coordinator")
+
+    def do_kill_workers(self):
+        self._bed.kill_nodes(
+            self._with_role("worker", max(1, len(self._bed.members()) // 100)), "kill workers"
+        )
+
+    def do_pause_owner(self):
+        self._hold(self._bed.paused_nodes(self._with_role("owner"), "pause owner"), LONG_PAUSE_S)
+
+    def do_pause_coordinator(self):
+        self._hold(self._bed.paused_nodes(self._with_role("coordinator"), "pause coordinator"))
+
+    def do_kill_while_loading(self):
+        self._trap(self._random.choice(LOADING_POINTS), "kill")
+
+    def do_kill_between_parts(self):
+        self._trap("Stage", "kill")
+
+    def do_kill_while_saving(self):
+        self._trap(self._random.choice(FITTING_POINTS), "kill")
+
+    def do_pause_while_saving(self):
+        self._trap(self._random.choice(FITTING_POINTS), "pause")
+
+    def do_kill_machine(self):
+        self._hold(self._bed.down([self._machine()]))
+
+    def do_kill_all(self):
+        self._hold(self._bed.down(self._bed.machines, "all down"), 1)
+
+    def do_empty_disk(self):
+        self._hold(self._bed.emptied(self._machine()), 0)
+
+    def do_old_disk(self):
+        backup = self._bed.snapshot(machine := self._machine())
+        time.sleep(FAULT_S)
+        self._hold(self._bed.restored(machine, backup), 0)
+
+    def do_corrupt_files(self):
+        self._bed.corrupt(self._machine())
+        self.do_kill_owner()
+
+    def do_full_disk(self):
+        self._hold(self._bed.full_disks([self._machine()]))
+
+    def do_drain(self):
+        name = self._machine().name
+        self._clients.cluster.drain(name)
+        self._hold(self._bed.noted("drain"))
+        self._clients.cluster.drain(name, undo=True)
+
+    def do_cut_link(self):
+        self._hold(self._bed.cut([self._random.sample(self._bed.machines, 2)]))
+
+    def do_kill_etcd(self):
+        hosts = self._random.sample(self._bed.machines[:LEDGER_HOSTS], self._random.randint(1, LEDGER_HOSTS))
+        self._hold(self._bed.ledger_signalled(hosts, signal.SIGKILL), 0)
+
+    def do_pause_etcd_leader(self):
+        self._hold(self._bed.ledger_signalled([self._bed.machines.leader()], signal.SIGSTOP))
+
+    def _is_training(self):
+        return any(
+            (self._clients.status(job) or {}).get("state") == "running" for job in self._clients.live[:]
+        )
+
+    def _machine(self):
+        return self._random.choice(self._bed.machines)
+
+    def _with_role(self, role, count=1):
+        ids = sorted(node["id"] for node in self._clients.nodes() or () if role in node["roles"])
+        return self._random.sample(ids, min(count, len(ids)))
+
+    def _trap(self, point, action):
+        self._bed.set_trap(point, action)
+        node = self._bed.trapped(point, action, TRAP_PATIENCE_S)
+        if node and action == "pause":
+            time.sleep(FAULT_S)
+            self._bed.resume_nodes([node])
+
+    @staticmethod
+    def _hold(fault, seconds=FAULT_S):
+        with fault:
+            time.sleep(seconds)

@@ -1,0 +1,25 @@
+"""Holds a record against the promises. It reads nothing but the record.
+
+The only product code that it runs is the arithmetic of one step, `merge`. Which parts go into which step of
+which shard, and every loss, it works out for itself.
+"""
+
+from tests.faults.checker import answers, center, files, readers, stalls
+from tests.faults.checker.findings import Findings
+from tests.faults.checker.ledger import Ledger
+from tests.faults.record import Record
+
+
+def check(folder, *, clock_error_s=0.0, stall_limit_s=None):
+    """`clock_error_s` is how far the recording hosts' clocks may differ."""
+    record, findings = Record(folder), Findings()
+    ledger = Ledger(record, findings)
+    centers = center.check(record, ledger, findings)
+    files.check(record, ledger, findings, clock_error_s)
+    readers.check(record, ledger, findings)
+    answers.check(record, centers, findings)
+    stalls.check(record, ledger, findings, clock_error_s, stall_limit_s)
+    for crash in record["crash"]:
+        findings.require(False, "P5 no internal error", f"in {crash['request']}: {crash['trace']}")
+    findings.faults.update(fault["what"] for fault in record["fault"])
+    return findings

@@ -1,0 +1,118 @@
+"""P3 and P4 on exports: each is recomputed in float64, over every cell, from the recorded input."""
+
+import functools
+
+import numpy as np
+
+EPSILON = 1e-10
+LOSSES = {
+    "poisson": lambda x, m: m - x * np.log(m + EPSILON),
+    "gaussian": lambda x, m: (x - m) ** 2,
+    "bernoulli-odds": lambda x, m: np.log1p(m) - x * np.log(m + EPSILON),
+    "poisson-log": lambda x, m: np.exp(m) - x * m,
+    "bernoulli-logit": lambda x, m: np.logaddexp(0, m) - x * m,
+    "negative-binomial": lambda x, m: (1 + x) * np.log1p(m) - x * np.log(m + EPSILON),
+    "beta": lambda x, m: 2 * np.sqrt(m) + 2 * x / np.sqrt(np.where(x == 0, 1, m)),
+    "huber": lambda x, m: np.where(abs(x - m) <= 1, (x - m) ** 2, 2 * abs(x - m) - 1),
+    "gamma": lambda x, m: x / m + np.log(m),
+    "rayleigh": lambda x, m: 2 * np.log(m) + np.pi / 4 * (x / m) ** 2,
+}
+SIGNED_FACTORS = ("gaussian", "huber", "poisson-log", "bernoulli-logit")
+TOLERANCE = 1e-6
+STANDARD_ERRORS = 6
+LEAST_SHARE_OF_PLANTED_FIT = 0.9
+"""A converged Poisson fit has twice the planted rank, so it should do about as well as the planted model."""
+
+
+def check(record, centers, findings):
+    inputs = {event["name"]: event for event in record["input"]}
+    submits = {event["reply"]: event for event in record["submit"]}
+    tensor_named = functools.cache(lambda name: Tensor(inputs[name]))
+    first = {}
+    for event in record["export"]:
+        if not (result := event["reply"]):
+            continue
+        key = (event["job"], result["version"])
+        name = f"job {key[0]}, version {key[1]}"
+        if key in first:
+            same = all(map(np.array_equal, first[key]["factors"], result["factors"]))
+            findings.require(same, "P4 a version always exports the same", name)
+            continue
+        first[key] = result
+        submit = submits[event["job"]]
+        tensor = tensor_named(submit["input"])
+        if findings.require(tensor.is_whole_in(result), "a partial tensor is never fitted", name):
+            _check_fit(name, result, tensor, submit["options"], findings)
+        if centers:
+            findings.require(_is_center(result, centers.get(key)), "P4 an export is one version's rows", name)
+
+
+class Tensor:
+    def __init__(self, event):
+        columns = [np.unique(column, return_inverse=True) for column in event["coordinates"].T]
+        self.labels, indices = zip(*columns, strict=True)
+        self.nnz = len(event["values"])
+        self.cells = np.zeros(list(map(len, self.labels)))
+        self.cells[indices] = event["values"]
+        self.planted = [rows[labels] for rows, labels in zip(event["planted"], self.labels, strict=True)]
+
+    def is_whole_in(self, result):
+        has_labels = all(map(np.array_equal, self.labels, map(np.sort, result["labels"])))
+        return has_labels and (result["nnz"], tuple(result["shape"])) == (self.nnz, self.cells.shape)
+
+    def loss(self, name, factors):
+        return LOSSES[name](self.cells, np.einsum("ir,jr,kr,lr->ijkl", *factors, optimize=True)).sum()
+
+    @functools.cached_property
+    def poisson_null_and_saturated(self):
+        modes = range(self.cells.ndim)
+        margins = [self.cells.sum(axis=tuple(other for other in modes if other != mode)) for mode in modes]
+        margins[1:] = [margin / margin.sum() for margin in margins[1:]]
+        null = self.loss("poisson", [margin[:, None] for margin in margins])
+        return null, LOSSES["poisson"](self.cells, self.cells).sum()
+
+    def fit(self, name, loss):
+        """None where the promise gives no exact figure."""
+        if name == "gaussian":
+            return 1 - loss / (self.cells**2).sum()
+        if name == "poisson":
+            null, saturated = self.poisson_null_and_saturated
+            return (null - loss) / (null - saturated)
+        return None
+
+
+def _check_fit(name, result, tensor, options, findings):
+    pairs = zip(result["factors"], result["labels"], strict=True)
+    factors = [rows.astype(np.float64)[np.argsort(labels)] for rows, labels in pairs]
+    loss = tensor.loss(options["loss"], [factors[0] * result["weights"], *factors[1:]])
+    allowed = TOLERANCE * abs(loss) + STANDARD_ERRORS * result["standard_error"]
+    findings.require(
+        abs(loss - result["loss"]) <= allowed,
+        "P3 the loss matches a recomputation",
+        f"{name} ({options['loss']}): {result['loss']} +- {result['standard_error']}, recomputed {loss}",
+    )
+    if (fit := tensor.fit(options["loss"], loss)) is not None:
+        findings.measured["relative error of an exact loss"].append(abs(result["loss"] / loss - 1))
+        detail = f"{name}: {result['fit']}, recomputed {fit}"
+        findings.require(abs(fit - result["fit"]) <= 1e-5, "P3 the fit matches a recomputation", detail)
+    if result["converged"] and options["loss"] == "poisson" and options.get("method") != "tied":
+        share = fit / tensor.fit("poisson", tensor.loss("poisson", tensor.planted))
+        findings.measured["converged fit over the planted model's"].append(share)
+        findings.require(
+            share >= LEAST_SHARE_OF_PLANTED_FIT, "P5 a converged fit is good", f"{name}: {share}"
+        )
+
+
+def _is_center(result, center):
+    """Compares sorted entries, which depend neither on the labels nor on the order of the components."""
+    if center is None or None in center.values():
+        return False
+    for mode, exported in enumerate(result["factors"]):
+        rows = np.concatenate([shard[mode] for shard in center.values() if mode in shard], dtype=np.float64)
+        norms = np.linalg.norm(rows, ord=2 if result["loss_name"] in SIGNED_FACTORS else 1, axis=0)
+        expected = np.sort(rows / np.where(norms > 0, norms, 1), axis=None)
+        if expected.size != exported.size:
+            return False
+        if not np.allclose(np.sort(exported, axis=None), expected, rtol=1e-5, atol=1e-7):
+            return False
+    return True

@@ -1,0 +1,55 @@
+"""Each job's record as the nodes read and wrote it, revision by revision."""
+
+import itertools
+from collections import defaultdict
+
+
+class Ledger:
+    def __init__(self, record, findings):
+        by_revision = defaultdict(dict)
+        for event in record["ledger"]:
+            first = by_revision[event["job"]].setdefault(event["revision"], event)
+            same = all(first[field] == event[field] for field in ("run", "epoch", "state", "latest"))
+            findings.require(same, "P5 a revision of the ledger has one value", _named(event))
+        self.histories = {job: [seen[key] for key in sorted(seen)] for job, seen in by_revision.items()}
+        """Each revision's time is when a node first knew of it."""
+        self.commits = {}
+        """By (job, version), the first revision that has the version."""
+        for job, history in self.histories.items():
+            for event in history:
+                if event["latest"]:
+                    self.commits.setdefault((job, event["latest"]["version"]), event)
+            _check_order(history, findings)
+
+    def opening(self, job, epoch):
+        """The first revision of an epoch. A node has seen it, since the coordinator reads what it wrote."""
+        return next(event for event in self.histories[job] if event["epoch"] >= epoch)
+
+    def at(self, job, t):
+        return next((event for event in reversed(self.histories.get(job, ())) if event["t"] <= t), None)
+
+
+def _check_order(history, findings):
+    for before, after in itertools.pairwise(history):
+        findings.require(after["epoch"] >= before["epoch"], "P5 epochs never go back", _named(after))
+        old, new = before["latest"], after["latest"]
+        given_up = after["run"] > before["run"] or (after["state"] == "cancelled" and not after["labels"])
+        if not old or given_up:
+            continue
+        findings.require(
+            new and new["version"] >= old["version"], "P1 the latest version never goes back", _named(after)
+        )
+        if new and new["version"] > old["version"]:
+            findings.require(
+                new["epoch"] >= before["epoch"], "P5 an ended epoch saves nothing", _named(after)
+            )
+            if after["state"] == "converged":
+                findings.require(
+                    all(now > then for now, then in zip(new["sequences"], old["sequences"], strict=True)),
+                    "P4 every block exchanges afresh before convergence",
+                    _named(after),
+                )
+
+
+def _named(event):
+    return f"job {event['job']}, revision {event['revision']}"

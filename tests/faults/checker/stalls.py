@@ -1,0 +1,70 @@
+"""P4: what a job says and does while a shard is out of reach."""
+
+from collections import defaultdict
+
+
+def check(record, ledger, findings, clock_error_s, limit_s):
+    statuses, owners, step_times = defaultdict(list), defaultdict(set), {}
+    for event in record["status"]:
+        if event["reply"]:
+            statuses[event["job"]].append(event)
+    for event in record["start"]:
+        owners[event["job"], event["epoch"]].add(event["node"])
+    for event in record["step"]:
+        step_times.setdefault((event["job"], event["epoch"], event["step"]), event["t"])
+
+    for fault in record["fault"]:
+        silent = set(fault.get("silent", ()))
+        for (job, version), commit in ledger.commits.items():
+            epoch, step = commit["latest"]["epoch"], commit["latest"]["step"]
+            if silent & owners[job, epoch] and "until" in fault:
+                stepped_at = step_times.get((job, epoch, step), 0)
+                findings.require(
+                    not (
+                        fault["t"] + clock_error_s < stepped_at
+                        and commit["t"] + clock_error_s < fault["until"]
+                    ),
+                    "P4 nothing is saved while a shard is unreachable",
+                    f"job {job}, version {version}, during {fault['what']} at {fault['t']:.3f}",
+                )
+        for job in ledger.histories:
+            then = ledger.at(job, fault["t"])
+            if then and then["state"] == "running" and silent & owners[job, then["epoch"]]:
+                _check_shown(fault, then, statuses[job], findings, limit_s)
+        if "lost" in fault:
+            _check_total_loss(fault, statuses[fault["lost"]], record["export"], findings)
+
+
+def _check_shown(fault, then, statuses, findings, limit_s):
+    """Measures until a client is told anything but that the broken epoch is running."""
+    later = [event for event in statuses if event["began"] > fault["t"]]
+    shown = next(
+        (
+            event
+            for event in later
+            if event["reply"]["state"] != "running" or event["reply"]["epoch"] > then["epoch"]
+        ),
+        None,
+    )
+    # A pause that ends before it is noticed needs no stall.
+    ended_first = "until" in fault and (shown is None or fault["until"] < shown["t"])
+    if shown and not ended_first:
+        findings.measured[f"seconds until a stall shows ({fault['what']})"].append(shown["t"] - fault["t"])
+    if limit_s is not None and later:
+        end = fault["until"] if ended_first else (shown or later[-1])["t"]
+        detail = f"job {then['job']}: {end - fault['t']:.1f} s after {fault['what']} at {fault['t']:.3f}"
+        findings.require(end - fault["t"] <= limit_s, f"P4 a stall shows within {limit_s:g} s", detail)
+
+
+def _check_total_loss(fault, statuses, exports, findings):
+    def during(event):
+        return fault["t"] < event["began"] and event["t"] < fault["until"]
+
+    rule, job = "P4 with every holder lost, a job stalls and never answers", fault["lost"]
+    seen = [event["reply"] for event in statuses if during(event)]
+    findings.require(seen and seen[-1]["state"] == "stalled", rule, f"job {job} was last {seen[-1:]}")
+    for status in seen:
+        findings.require(not status["ended"] and status["version"] == seen[0]["version"], rule, str(status))
+    for export in exports:
+        if export["job"] == job and export["version"] is None and during(export):
+            findings.require(not export["reply"], rule, f"job {job} exported at {export['t']:.3f}")

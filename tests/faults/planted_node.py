@@ -1,0 +1,81 @@
+"""An entry script: a recorded node with the bug that FAULTS_PLANT names, to show that checks can fail."""
+
+import dataclasses
+import os
+
+from msgspec.structs import replace
+
+from elastic_cp.cluster import parent
+from elastic_cp.protocol import messages as m
+from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.numerics import GENERALIZED_CP
+from tests.faults.recorded_node import RecordedNode
+
+ENTRY = (__file__,)
+
+
+class DoubledExchange(Node):
+    """Each owner merges one exchange of shared rows twice, once. Sequence numbers stay right."""
+
+    def __init__(self, host):
+        merges = 0
+
+        def merge(problem, rule, mode, center, proposals):
+            nonlocal merges
+            merges += not problem.is_private(mode)
+            if merges == 3 and not problem.is_private(mode):
+                proposals = [*proposals, proposals[0]]
+            return GENERALIZED_CP.merge(problem, rule, mode, center, proposals)
+
+        super().__init__(host, dataclasses.replace(GENERALIZED_CP, merge=merge))
+
+
+class PartialExchange(Node):
+    """One exchange is counted by one of its shards, but its rows are left out there."""
+
+    async def handle(self, request):
+        if isinstance(request, m.Stage) and (request.block, request.sequence) == (0, 3):
+            request = replace(request, part={mode: part for mode, part in request.part.items() if mode != 1})
+        return await super().handle(request)
+
+
+class OneCopy(Node):
+    """Only a shard's owner writes the copy of a version that it acknowledges."""
+
+    _owned = ()
+
+    async def handle(self, request):
+        if isinstance(request, m.Serve):
+            self._owned = request.shards
+        if isinstance(request, m.Put) and "-version/" in request.name:
+            is_own = int(request.name.rpartition("/")[2]) in self._owned
+            return await super().handle(request) if is_own else None
+        return await super().handle(request)
+
+
+class MixedExport(Node):
+    """A node exports shard 0 as it first stored it."""
+
+    _first = None
+
+    async def handle(self, request):
+        if isinstance(request, m.Put) and request.name.endswith("-version/0"):
+            self._first = self._first or request
+        if isinstance(request, m.Render) and request.rows.name.endswith("/0") and self._first:
+            await super().handle(old := replace(self._first, name="old/0"))
+            request = replace(request, rows=m.Located(old.name, old.checksum, (self._host.me.address,)))
+        return await super().handle(request)
+
+
+class WrongFit(Node):
+    """One block's term of the loss is off by a ten-thousandth."""
+
+    async def handle(self, request):
+        reply = await super().handle(request)
+        if isinstance(request, m.ScoreBlock) and request.block == 0:
+            return replace(reply, loss=reply.loss * 1.0001)
+        return reply
+
+
+if __name__ == "__main__":
+    parent.main(type("Planted", (RecordedNode, globals()[os.environ["FAULTS_PLANT"]]), {}))

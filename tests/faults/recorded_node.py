@@ -1,0 +1,246 @@
+"""The production node, with what passes through its ports written to the record. Also an entry script.
+
+FAULTS_RECORD names the record's folder. FAULTS_PACE_S delays each exchange, so that a tensor small enough to
+be checked cell by cell takes long enough to meet faults. With FAULTS_OWN_HOSTS each machine claims a host of
+its own, so that blocks are copied as on a real cluster.
+"""
+
+import asyncio
+import dataclasses
+import errno
+import os
+import random
+import signal
+import traceback
+from pathlib import Path
+
+import xxhash
+from msgspec.structs import replace
+
+from elastic_cp.cluster import parent
+from elastic_cp.errors import ElasticError
+from elastic_cp.protocol import book, packing
+from elastic_cp.protocol import messages as m
+from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.owner import Shard
+from elastic_cp.protocol.ports import Entry, Unreachable
+from elastic_cp.protocol.records import JobRecord
+from tests.faults.record import Recorder, sketch
+from tests.faults.switches import BRAKE_AFTER, Switches
+
+ENTRY = (__file__,)
+OTHER_PARTS_S = 0.3
+"""A node that is trapped at a request waits this long, so that the other nodes get theirs."""
+
+
+class Tap:
+    """What the wrappers of one node share."""
+
+    def __init__(self, me):
+        folder = Path(os.environ["FAULTS_RECORD"])
+        self.me = me
+        self.write = Recorder(folder, node=me.id, machine=me.machine).write
+        self.switches = Switches(folder / "switches")
+        self._is_trapped = False
+
+    async def pass_point(self, point, linger_s=0.0):
+        for action, number in (("kill", signal.SIGKILL), ("pause", signal.SIGSTOP)):
+            if not self._is_trapped and self.switches.claim(f"trap-{point}-{action}", self.me.id):
+                self._is_trapped = True
+                if linger_s:
+                    await asyncio.sleep(linger_s)
+                self.write("fault", what=f"{action} at {point}", silent=[self.me.id])
+                os.kill(os.getpid(), number)
+                self._is_trapped = False
+
+
+class Wrapper:
+    def __init__(self, inner, tap):
+        self._inner, self._tap = inner, tap
+
+    def __getattr__(self, name):
+        return getattr(self._inner, name)
+
+
+class RecordedNetwork(Wrapper):
+    """The worker's side of an exchange."""
+
+    @property
+    def silence_s(self):
+        return self._inner.silence_s
+
+    @silence_s.setter
+    def silence_s(self, seconds):
+        self._inner.silence_s = seconds
+
+    async def call(self, address, request):
+        if isinstance(request, m.Stage):
+            rows = {mode: proposal.rows for mode, proposal in request.part.items()}
+            self._tap.write("sent", **_exchange(request), sketch=sketch(rows))
+        if f"cut-{self._tap.me.machine}-{address.rpartition(':')[0]}" in self._tap.switches:
+            await asyncio.sleep(self.silence_s)
+            raise Unreachable(f"{address} does not answer")
+        reply = await self._inner.call(address, request)
+        if isinstance(request, m.Read):
+            self._tap.write("read", **_exchange(request), sketch=sketch(reply))
+        return reply
+
+
+class RecordedDisk(Wrapper):
+    async def write(self, name, data):
+        if self._is_full():
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        await self._inner.write(name, data)
+        # What counts is what is in the file, and not what was meant to go there.
+        try:
+            found = Path(self._inner.path(name)).read_bytes()
+        except FileNotFoundError:
+            return
+        content = {}
+        if "-version/" in name:
+            shard = packing.unpack(packing.as_array(found), Shard)
+            content = {"sketch": sketch(shard.rows), "sequences": shard.sequences}
+        self._tap.write("stored", name=name, checksum=xxhash.xxh3_64_intdigest(found), **content)
+
+    async def delete(self, name):
+        self._tap.write("deleted", name=name)
+        await self._inner.delete(name)
+
+    def _is_full(self):
+        return f"full-{self._tap.me.machine}" in self._tap.switches
+
+
+class RecordedLedger(Wrapper):
+    """Records each revision of a job that the node reads or writes. A lost swap leaves no trace."""
+
+    def __init__(self, inner, tap):
+        super().__init__(inner, tap)
+        self._newest = {}
+
+    async def read(self, key):
+        return self._seen(key, await self._inner.read(key))
+
+    async def scan(self, prefix):
+        return {key: self._seen(key, entry) for key, entry in (await self._inner.scan(prefix)).items()}
+
+    async def swap(self, key, revision, value):
+        commits = False
+        if key in self._newest:
+            _, version = self._newest[key]
+            commits = (book.decode(Entry(value, revision), JobRecord).version or 0) > version
+        if commits:
+            await self._tap.pass_point("commit")
+        if written := await self._inner.swap(key, revision, value):
+            if commits:
+                await self._tap.pass_point("committed")
+            self._seen(key, Entry(value, written))
+        return written
+
+    def _seen(self, key, entry):
+        if entry and key.startswith("jobs/") and entry.revision != self._newest.get(key, (0,))[0]:
+            job = book.decode(entry, JobRecord)
+            self._newest[key] = (entry.revision, job.version or 0)
+            self._tap.write("ledger", revision=entry.revision, **summary_of(job))
+        return entry
+
+
+def summary_of(job):
+    def files(folder):
+        return {folder.name(index): stored.checksum for index, stored in enumerate(folder.files)}
+
+    latest = job.latest and {
+        "version": job.latest.version,
+        "epoch": job.latest.epoch,
+        "step": job.latest.step,
+        "sequences": job.latest.sequences,
+        "loss": job.latest.score.loss,
+        "files": files(job.latest.shards),
+    }
+    labels = files(job.layout.dictionaries) if job.layout else {}
+    return {
+        "job": job.id,
+        "run": job.run,
+        "epoch": job.epoch,
+        "state": job.state,
+        "reason": job.reason,
+        "latest": latest,
+        "labels": labels,
+    }
+
+
+class RecordedNode(Node):
+    """The owner's side of an exchange. A node's calls to itself pass through here too."""
+
+    def __init__(self, host, *arguments):
+        self._tap = tap = Tap(host.me)
+        self._pace_s = float(os.environ.get("FAULTS_PACE_S", 0))
+        self._random = random.Random(host.me.id)
+        self._shards_read = set()
+        self._shardings = {}
+        host = dataclasses.replace(
+            host,
+            me=replace(host.me, host=host.me.machine) if os.environ.get("FAULTS_OWN_HOSTS") else host.me,
+            network=RecordedNetwork(host.network, tap),
+            disk=RecordedDisk(host.disk, tap),
+            ledger=RecordedLedger(host.ledger, tap),
+        )
+        super().__init__(host, *arguments)
+
+    async def handle(self, request):
+        if not isinstance(request, m.Stage) or self._is_shared(request):
+            await self._tap.pass_point(type(request).__name__, OTHER_PARTS_S)
+        if isinstance(request, m.Ready):
+            await self._hold_back(request)
+        self._record_request(request)
+        try:
+            reply = await super().handle(request)
+        except ElasticError:
+            raise
+        except Exception:
+            self._tap.write("crash", request=type(request).__name__, trace=traceback.format_exc())
+            raise
+        if isinstance(request, m.Read):
+            self._record_read(request, reply)
+        return reply
+
+    def _is_shared(self, request):
+        sharding = self._shardings.get(request.epoch)
+        return sharding is not None and not sharding.is_private(request.shard)
+
+    async def _hold_back(self, request):
+        await asyncio.sleep(self._pace_s * self._random.uniform(0.75, 1.25))
+        while request.sequence > BRAKE_AFTER and "brake" in self._tap.switches:
+            await asyncio.sleep(0.05)
+
+    def _record_request(self, request):
+        write = self._tap.write
+        match request:
+            case m.Serve(epoch=epoch, sharding=sharding):
+                self._shardings[epoch] = sharding
+                shared = [shard for shard in request.shards if not sharding.is_private(shard)]
+                write("serve", **_epoch(epoch), problem=request.problem, shared=shared)
+            case m.Work(epoch=epoch, block=block, sequence=sequence):
+                write("work", **_epoch(epoch), block=block, sequence=sequence, shards=list(request.owners))
+            case m.Stage():
+                write("staged", **_exchange(request), part=request.part)
+            case m.Apply(epoch=epoch, step=step, rule=rule, exchanges=exchanges):
+                write("step", **_epoch(epoch), step=step, rule=rule, exchanges=exchanges)
+
+    def _record_read(self, request, rows):
+        # No step can change a shard before some block has read it.
+        if (request.epoch, request.shard) not in self._shards_read:
+            self._shards_read.add((request.epoch, request.shard))
+            self._tap.write("start", **_exchange(request), rows=rows)
+        self._tap.write("read", **_exchange(request), sketch=sketch(rows))
+
+
+def _epoch(epoch):
+    return {"job": epoch.job, "epoch": epoch.number}
+
+
+def _exchange(request):
+    return _epoch(request.epoch) | {name: getattr(request, name) for name in ("shard", "block", "sequence")}
+
+
+if __name__ == "__main__":
+    parent.main(RecordedNode)

@@ -1,0 +1,23 @@
+"""The checker can fail: each of these bugs is planted in real nodes, and must be caught by its own rule."""
+
+import pytest
+
+from tests.faults import planted_node
+from tests.faults.scenario import scenario
+
+
+@pytest.mark.parametrize(
+    ("bug", "rules"),
+    [
+        ("DoubledExchange", {"P2 rows that are read hold each exchange once"}),
+        ("PartialExchange", {"P2 rows that are read hold each exchange once"}),
+        ("OneCopy", {"P1 a saved version is on two machines"}),
+        ("MixedExport", {"P4 an export is one version's rows", "P3 the loss matches a recomputation"}),
+        ("WrongFit", {"P3 the loss matches a recomputation"}),
+    ],
+)
+def test_a_planted_bug_is_caught(tmp_path, bug, rules):
+    options = {"entry": planted_node.ENTRY, "environment": {"FAULTS_PLANT": bug}}
+    with scenario(tmp_path, 3, planted=True, **options) as played:
+        played.finish(played.held_job())
+    assert rules <= played.findings.broken.keys()
