@@ -24,9 +24,6 @@ from tests.faults.scenario import audit
 from tests.faults.testbed import Testbed, until
 from tests.faults.workload import Workload
 
-RIDERS_A_BLOCK = 8
-LEAST_RIDERS = 600
-
 
 def parse():
     parser = argparse.ArgumentParser(
@@ -42,7 +39,11 @@ def parse():
     add("--gap", type=float, default=5, help="mean seconds between faults")
     add("--time-limit", type=float, default=8, help="for all jobs but Poisson by the default method")
     add("--cluster", type=Path, help="a running cluster")
-    add("--data", type=Path, help="with --cluster: a data folder that this host and some node see")
+    add(
+        "--data",
+        type=Path,
+        help="with --cluster: a data folder that is alike on all machines",
+    )
     add("--check", action="store_true")
     add("--clock-error", type=float, default=0.0, help="seconds by which the hosts' clocks differed at first")
     add("--stall-limit", type=float, help="seconds within which a client must be shown a stall")
@@ -57,8 +58,7 @@ def parse():
 
 @contextlib.contextmanager
 def loaded(options, cluster_path, recorder, data, blocks):
-    riders = max(LEAST_RIDERS, RIDERS_A_BLOCK * blocks)
-    with Clients(cluster_path, recorder, data, options.out / "results", riders=riders) as clients:
+    with Clients(cluster_path, recorder, data, options.out / "results", blocks=blocks) as clients:
         assert until(lambda: sum(node["alive"] for node in clients.nodes() or ()) >= blocks), "too few nodes"
         with Workload(clients, options.seed, blocks, options.time_limit):
             yield clients

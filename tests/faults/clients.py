@@ -19,6 +19,7 @@ from elastic_cp.errors import ElasticError
 from tests.faults import tensors
 
 RANK = 2 * tensors.PLANTED_RANK
+READERS = 2
 POLL_S = 0.1
 EXPORT_EVERY_S = 0.7
 EXPORT_PATIENCE_S = 3.0
@@ -28,20 +29,24 @@ MOST_EXPORTED_JOBS = 3
 class Clients:
     """Calls return None where the product reports an error. Readers and an exporter run throughout."""
 
-    def __init__(self, cluster_path, recorder, data_folder, work_folder, *, riders=600, readers=2):
+    def __init__(self, cluster_path, recorder, data_folder, work_folder, *, blocks=1):
         self.recorder = recorder
         self.live = []
         """Jobs that have been submitted and not yet seen to end."""
         self.submitted = []
         self._path = cluster_path
-        self._data, self._work, self._riders = Path(data_folder), Path(work_folder), riders
+        self._data, self._work, self._riders = (
+            Path(data_folder),
+            Path(work_folder),
+            tensors.riders_for(blocks),
+        )
         self._work.mkdir(parents=True, exist_ok=True)
         self._inputs, self._inputs_lock = set(), threading.Lock()
         self._exports = itertools.count()
         self._own = threading.local()
         self._cleanup = contextlib.ExitStack()
         self._done = threading.Event()
-        self._threads = [threading.Thread(target=self._keep_reading) for _ in range(readers)]
+        self._threads = [threading.Thread(target=self._keep_reading) for _ in range(READERS)]
         self._threads.append(threading.Thread(target=self._keep_exporting))
 
     def __enter__(self):
@@ -166,7 +171,7 @@ class Clients:
         return reply
 
     def _input(self, kind, week):
-        name = f"{kind}-{self._riders}-{week}"
+        name = tensors.name_of(kind, self._riders, week)
         with self._inputs_lock:
             if name not in self._inputs:
                 tensor = tensors.make(kind, self._riders, week)

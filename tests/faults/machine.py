@@ -1,11 +1,12 @@
 """One real machine's part in a fault test. Copy its record to the clients' afterwards.
 
-    python -m tests.faults.machine run RECORD --machine NAME --data-dir DIR --cluster FILE
+    python -m tests.faults.machine run RECORD --machine NAME --data-dir DIR --cluster FILE --data DIR
     python -m tests.faults.machine audit RECORD --machine NAME --data-dir DIR
     python -m tests.faults.machine fault RECORD WHAT --began T --until T [--silent NODE...] [--lost JOB]
 
-`run` stands in for `elastic-cp node`. `audit` lists the disk once the faults are over. `fault` tells the
-checker of a fault, with Unix times. Keep RECORD on a disk that the faults spare.
+`run` writes the inputs into the data folder, then stands in for `elastic-cp node`. `audit` lists the disk
+once the faults are over. `fault` tells the checker of a fault, with Unix times. Keep RECORD on a disk that
+the faults spare.
 """
 
 import argparse
@@ -15,6 +16,7 @@ from pathlib import Path
 
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.machine import MachineOptions, run_machine
+from tests.faults import tensors
 from tests.faults.record import Recorder
 from tests.faults.recorded_node import ENTRY
 from tests.faults.testbed import PACE_S, list_files
@@ -32,6 +34,8 @@ def main():
         verb.add_argument("--machine", required=True)
         verb.add_argument("--data-dir", type=Path, required=True)
     run.add_argument("--cluster", type=Path, required=True)
+    run.add_argument("--data", type=Path, required=True)
+    run.add_argument("--blocks", type=int, default=1, help="the clients' --nodes, which sizes the inputs")
     fault.add_argument("what")
     fault.add_argument("--began", type=float, required=True)
     fault.add_argument("--until", type=float, required=True)
@@ -42,6 +46,7 @@ def main():
     recorder = Recorder(options.record)
     if options.verb == "run":
         logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+        tensors.write_all(options.data, tensors.riders_for(options.blocks))
         os.environ.update(FAULTS_RECORD=str(options.record.absolute()), FAULTS_PACE_S=str(PACE_S))
         machine = MachineOptions(machine=options.machine, entry=ENTRY)
         run_machine(ClusterConfig.load(options.cluster), options.data_dir, machine)

@@ -1,5 +1,7 @@
 """Small planted tensors, one for each kind of data that a loss takes."""
 
+import itertools
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -7,6 +9,9 @@ import pyarrow.parquet as pq
 MODES = ("rider", "station", "hour", "fare")
 PLANTED_RANK = 3
 FILES = 4
+LEAST_RIDERS = 600
+RIDERS_A_BLOCK = 8
+WEEKS = (0, 1)
 KIND_FOR_LOSS = {
     "poisson": "counts",
     "gaussian": "signed",
@@ -19,6 +24,20 @@ KIND_FOR_LOSS = {
     "gamma": "dense",
     "rayleigh": "dense",
 }
+
+
+def riders_for(blocks):
+    return max(LEAST_RIDERS, RIDERS_A_BLOCK * blocks)
+
+
+def name_of(kind, riders, week):
+    return f"{kind}-{riders}-{week}"
+
+
+def write_all(folder, riders):
+    for kind, week in itertools.product(set(KIND_FOR_LOSS.values()), WEEKS):
+        if not (path := folder / name_of(kind, riders, week)).exists():
+            write(make(kind, riders, week), path)
 
 
 def make(kind, riders, week):

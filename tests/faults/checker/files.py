@@ -47,15 +47,15 @@ def _last_known_as_latest(history, version):
 
 def _check_audits(record, ledger, audits, findings):
     """An audit lists a machine's disk after the faults have been mended and the cluster has settled."""
-    asked = {event["job"] for event in record["delete"]}
-    for job in {event["job"] for event in record["delete"] if event["reply"]}:
+    asked, audited_at = {event["job"] for event in record["delete"]}, record["audit"][0]["t"]
+    for job in {event["job"] for event in record["delete"] if event["reply"] and event["t"] < audited_at}:
         left = [
             (machine, name) for machine, files in audits.items() for name in files if name.startswith(job)
         ]
         findings.require(not left, "a deleted job leaves no file", f"job {job}: {left[:3]}")
-    for job, history in ledger.histories.items():
-        last = history[-1]
-        if job in asked or not last["latest"]:
+    for job in ledger.histories:
+        last = ledger.at(job, audited_at)
+        if job in asked or not last or not last["latest"]:
             continue
         for name, checksum in (last["latest"]["files"] | last["labels"]).items():
             holders = [machine for machine, files in audits.items() if files.get(name) == checksum]
