@@ -58,6 +58,7 @@ class Memory(msgspec.Struct):
     search_s: float = 0.0
     """What is left of the search's time."""
     out_of_time: bool = False
+    setbacks: int = 0
 
 
 class Controller:
@@ -69,6 +70,9 @@ class Controller:
             self._state = msgspec.msgpack.decode(memory, type=Memory)
             if self._state.format != FORMAT:
                 raise ValueError(f"the controller's state has format {self._state.format}, not {FORMAT}")
+        if setbacks != self._state.setbacks:
+            # The saved version may itself be worse than the rounds before it, and would diverge for ever.
+            self._state.setbacks, self._state.losses, self._state.steady_since = setbacks, [], 0
         self._progress = Progress(problem.blocks, self._state.losses)
         self._pacing = Pacing(problem.blocks)
         self._schedule = Schedule(problem, self._pacing, setbacks)
