@@ -33,6 +33,10 @@ class Faults:
         draw = self._draw
         kinds = draw.sample(self._strikes, draw.choice((2, 4, len(self._strikes))))
         self._world.scheduler.after(draw.uniform(0, within_s / 2), self._back_up)
+        for background in (self.bad_weather, self.ledger_flaky):
+            if draw.random() < 0.3:
+                self._world.counts[f"throughout: {_name(background)}"] += 1
+                self._cures.append(background(None))
         for _ in range(count):
             arm = draw.choice((self._strike, self._strike_at_a_point))
             self._world.scheduler.after(within_s * draw.random() ** 2, arm, draw.choice(kinds))
@@ -51,7 +55,7 @@ class Faults:
         kind = draw.choice((*kinds, self.stays_off, self.stays_full, self.slow_disk, self.broken_disk))
 
         def strike():
-            world.counts[f"lasting fault: {kind.__name__.replace('_', ' ')}"] += 1
+            world.counts[f"lasting fault: {_name(kind)}"] += 1
             world.note(f"LASTING FAULT {kind.__name__} at {self._expendable}")
             cures.extend(map(kind, world.on(self._expendable)))
 
@@ -118,7 +122,7 @@ class Faults:
         return self._world.wires.cut(*ends, replies_pass=self._draw.random() < 0.5)
 
     def bad_weather(self, _):
-        weather = Weather(*(self._draw.choice((0, 0.02, 0.2)) for _ in range(3)))
+        weather = Weather(*map(self._draw.choice, ((0, 0.005, 0.02, 0.2), (0, 0.2, 0.5), (0, 0.02, 0.2))))
         return self._set(self._world.wires, "weather", weather, Weather())
 
     def empty_disk(self, victim):
@@ -152,7 +156,7 @@ class Faults:
         return self._set(self._world.ledger, "timeout_chance", 1.0, 0.0)
 
     def ledger_flaky(self, _):
-        return self._set(self._world.ledger, "timeout_chance", 0.3, 0.0)
+        return self._set(self._world.ledger, "timeout_chance", self._draw.choice((0.1, 0.3)), 0.0)
 
     def ledger_cut(self, victim):
         self._world.ledger.stranded.append(victim)
@@ -183,7 +187,7 @@ class Faults:
         world, draw = self._world, self._draw
         victim = victim or (draw.random() < 0.3 and world.leader) or draw.choice(world.places)
         lasting_s = draw.uniform(0, draw.choice((SHORT_S, MEDIUM_S, LONG_S)))
-        world.counts[f"fault: {kind.__name__.replace('_', ' ')}"] += 1
+        world.counts[f"fault: {_name(kind)}"] += 1
         world.note(f"FAULT {kind.__name__} at {victim} for {lasting_s:.2f} s")
         if cure := kind(victim):
             self._cures.append(cure)
@@ -228,3 +232,7 @@ class Faults:
             with contextlib.suppress(ElasticError):
                 await self._world.control.forget(self._expendable)
             await asyncio.sleep(1.0)
+
+
+def _name(kind):
+    return kind.__name__.replace("_", " ")

@@ -43,7 +43,12 @@ class Store:
         if landing_s is None and place not in self.stranded and draw.random() >= self.timeout_chance:
             after(self._latency(), lambda: after(self._latency(), settle, answer, operation(*arguments)))
             return
-        after(draw.choice((0.01, TIMEOUT_S)), settle, answer, LedgerUnavailable("the ledger did not answer"))
+        after(
+            draw.choice((0.01, 0.01, TIMEOUT_S)),
+            settle,
+            answer,
+            LedgerUnavailable("the ledger did not answer"),
+        )
         if operation == self.swap and (landing_s or draw.random() < 0.5):
             after(landing_s or draw.choice((0, draw.uniform(0, LATEST_LANDING_S))), self._land, *arguments)
 

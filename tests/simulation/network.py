@@ -81,7 +81,7 @@ class Wires:
     def send(self, flight):
         delay_s = self._latency() + sum(delay(flight) or 0 for delay in self.delays)
         if self._happens("repeated"):
-            self._after(delay_s + self._random.expovariate(1.0), self._repeat, flight)
+            self._after(delay_s + self._long_delay(), self._repeat, flight)
         if self._happens("lost"):
             self._break(flight)
             if self._random.random() < 0.5:
@@ -164,8 +164,12 @@ class Wires:
 
     def _latency(self):
         if self._happens("late"):
-            return self._random.expovariate(1.0)
+            return self._long_delay()
         return self.latency_s * (0.1 + self._random.expovariate(1.0))
+
+    def _long_delay(self):
+        """From about an exchange's time to about a recovery's."""
+        return self._random.choice((0.03, 0.2, 1.0)) * self._random.expovariate(1.0)
 
     def _happens(self, what):
         chance = getattr(self.weather, what)

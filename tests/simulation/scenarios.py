@@ -1,5 +1,7 @@
 """Words for writing scenarios: a story for the client, in a world that is calm unless the story says so."""
 
+import asyncio
+
 import pytest
 
 from tests.simulation import users
@@ -77,3 +79,19 @@ def followers(world):
 
 def holders(world, name):
     return [place for place in world.places if name in place.platter.files]
+
+
+async def lose_a_holder_before_the_commit(world):
+    """The holder falls silent after its last answer, so only asking again shows that its copies are gone."""
+    job, (holder, late) = await training(world, grid=(1, 1, 1), owners=3), followers(world)
+    world.leader.platter.full = True
+    world.wires.delays.append(lambda flight: flight.kind == "SaveShards" and flight.callee is late and 1.0)
+    await world.when(reply("SaveShards", at=holder))
+    await asyncio.sleep(0.5)
+    holder.lose_power()
+    holder.platter.become({})
+    world.leader.platter.full = False
+    await asyncio.sleep(2)
+    world.wires.delays.clear()
+    holder.start()
+    await finished(world, job)

@@ -18,7 +18,14 @@ from elastic_cp.protocol.worker import Working
 from tests.simulation import users
 from tests.simulation.checkers import Violation
 from tests.simulation.disk import Platter
-from tests.simulation.scenarios import finished, followers, play, reply, training, written
+from tests.simulation.scenarios import (
+    finished,
+    followers,
+    lose_a_holder_before_the_commit,
+    play,
+    training,
+    written,
+)
 from tests.simulation.world import World
 
 
@@ -112,21 +119,7 @@ def test_acknowledgements_that_outlive_a_restart(plant):
     async def skipped(*_):
         pass
 
-    @plant(Membership, "is_alive")
-    def unnoticed(*_):
-        return True
-
-    async def story(world):
-        job, holder = await training(world), followers(world)[0]
-        world.wires.delays.append(
-            lambda flight: flight.kind == "Put" and flight.callee is world.leader and 1.0
-        )
-        await world.when(reply("Put", at=holder))
-        await asyncio.sleep(0.5)
-        holder.platter.become({})
-        await finished(world, job)
-
-    assert_caught("P1: version 2 is committed", story, machines=2)
+    assert_caught("P1: version 2 is committed", lose_a_holder_before_the_commit, machines=3)
 
 
 def test_a_recovery_from_an_older_version(plant):

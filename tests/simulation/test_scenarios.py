@@ -13,6 +13,7 @@ from tests.simulation.scenarios import (
     finished,
     followers,
     holders,
+    lose_a_holder_before_the_commit,
     reply,
     request,
     role,
@@ -23,10 +24,6 @@ from tests.simulation.scenarios import (
 )
 
 STALL_SHOWN_WITHIN_S = 5.0
-
-
-def version_written(seen):
-    return seen.what == "write" and "-version/" in seen.name
 
 
 def restart(place, files=None):
@@ -284,14 +281,9 @@ async def test_a_large_cluster_loses_its_leader_and_all_its_successors(world):
 # Versions
 
 
-@scenario(machines=2)
+@scenario(machines=3)
 async def test_a_holders_restart_voids_its_uncommitted_acknowledgements(world):
-    job, holder = await training(world), followers(world)[0]
-    world.leader.platter.latency_s = 0.3
-    await world.when(lambda seen: version_written(seen) and seen.place is holder)
-    await asyncio.sleep(0.1)
-    restart(holder, {})
-    await finished(world, job)
+    await lose_a_holder_before_the_commit(world)
 
 
 @scenario()
