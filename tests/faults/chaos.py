@@ -22,6 +22,7 @@ FITTING_POINTS = (
 )
 LONG_PAUSE_S = 30.0
 FAULT_S = 8.0
+REPAIR_S = 15.0
 TRAP_PATIENCE_S = 15.0
 CALM_PATIENCE_S = 60.0
 
@@ -32,6 +33,7 @@ class Chaos:
     def __init__(self, bed, clients, seed, gap_s):
         self._bed, self._clients, self._gap_s = bed, clients, gap_s
         self._random = random.Random(seed)
+        self._damaged_at = 0.0
         self._faults = [getattr(self, name) for name in dir(self) if name.startswith("do_")]
         if isinstance(bed, LocalTestbed):
             for fault in (self.do_cut_link, self.do_kill_etcd, self.do_pause_etcd_leader):
@@ -86,16 +88,19 @@ class Chaos:
         self._hold(self._bed.down(self._bed.machines, "all down"), 1)
 
     def do_empty_disk(self):
-        self._hold(self._bed.emptied(self._machine()), 0)
+        self._hold(self._bed.emptied(self._machine_to_damage()), 0)
 
     def do_old_disk(self):
-        backup = self._bed.snapshot(machine := self._machine())
+        backup = self._bed.snapshot(machine := self._machine_to_damage())
         time.sleep(FAULT_S)
         self._hold(self._bed.restored(machine, backup), 0)
 
     def do_corrupt_files(self):
-        self._bed.corrupt(self._machine())
+        """Damage is found only by reading, so the disk is then replaced: left alone, it would add up."""
+        self._bed.corrupt(machine := self._machine_to_damage())
         self.do_kill_owner()
+        time.sleep(FAULT_S)
+        self._hold(self._bed.emptied(machine), 0)
 
     def do_full_disk(self):
         self._hold(self._bed.full_disks([self._machine()]))
@@ -123,6 +128,12 @@ class Chaos:
 
     def _machine(self):
         return self._random.choice(self._bed.machines)
+
+    def _machine_to_damage(self):
+        """Gives the cluster time to replace what the last damage took."""
+        time.sleep(max(0, self._damaged_at + REPAIR_S - time.monotonic()))
+        self._damaged_at = time.monotonic() + FAULT_S
+        return self._machine()
 
     def _with_role(self, role, count=1):
         ids = sorted(node["id"] for node in self._clients.nodes() or () if role in node["roles"])
