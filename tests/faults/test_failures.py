@@ -121,3 +121,11 @@ def test_a_local_cluster_rebuilds_a_lost_block_from_the_input(tmp_path):
         with s.bed.emptied(s.bed.machine(s.node("owner")["machine"])):
             s.finish(job)
     assert s.findings.checked[RESUMED]
+
+
+def test_a_job_whose_coordinator_cannot_answer_or_be_replaced_shows_as_stalled(tmp_path):
+    with scenario(tmp_path, 3) as s:
+        job = s.held_job()
+        with s.bed.paused_nodes([member.id for member in s.bed.members()]):
+            s.stalled(job, "no answer from the coordinator")
+        s.finish(job)

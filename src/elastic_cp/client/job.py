@@ -1,5 +1,7 @@
 """One job on a cluster: watching it, ending it, and exporting its versions."""
 
+import asyncio
+import contextlib
 import time
 from collections.abc import Collection, Coroutine
 from pathlib import Path
@@ -29,6 +31,9 @@ _LONGEST_POLL_S = 0.5
 _POLL_SHARE = 0.01
 """The pause between polls as a share of the time waited, which bounds the delay that polling adds."""
 _NO_NODES = "no node of the cluster is running"
+_NO_COORDINATOR = "no answer from the coordinator"
+_ROLL_CALL_S = 0.5
+"""Dead nodes refuse at once. Waiting for silent ones would delay the news of the stall."""
 
 
 class _Run(Protocol):
@@ -176,7 +181,12 @@ async def status_of(control: Control, record: JobRecord) -> Status:
             stragglers=progress.stragglers,
             controller=progress.controller,
         )
-    # With every node gone, nobody is left to write the stall to the ledger.
-    if not await control.alive():
-        return replace(status, state="queued" if record.state == "queued" else "stalled", reason=_NO_NODES)
-    return status
+    # With the coordinator or every node gone, nobody is left to write the stall to the ledger.
+    if record.state == "queued":
+        return status if await control.alive() else replace(status, reason=_NO_NODES)
+    with contextlib.suppress(TimeoutError):
+        if not await asyncio.wait_for(control.alive(), _ROLL_CALL_S):
+            return replace(status, state="stalled", reason=_NO_NODES)
+    if (newer := await control.book.job(record.id)) and newer.serial != record.serial and not newer.deleted:
+        return await status_of(control, newer)  # It may have just ended.
+    return replace(status, state="stalled", reason=record.reason or _NO_COORDINATOR)
