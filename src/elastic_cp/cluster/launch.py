@@ -23,6 +23,13 @@ READY = "ready"
 _ONE_THREAD = dict.fromkeys(
     ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "ARROW_IO_THREADS"), "1"
 )
+_ONE_HEAP = {
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+    "MALLOC_ARENA_MAX": "1",
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
+}
+"""A heap for each thread and library would each keep its own peak. One heap also reuses warm pages."""
 
 
 class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,7 +65,7 @@ class Launch:
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=errors,
-            env=os.environ | _ONE_THREAD,
+            env=_ONE_HEAP | os.environ | _ONE_THREAD,
             start_new_session=errors is not None,
             umask=0o077,
         )

@@ -4,6 +4,7 @@ A load lives within one epoch. If it is interrupted, the next epoch starts it ag
 piece is ever counted from two attempts.
 """
 
+import asyncio
 import itertools
 import math
 from collections import defaultdict
@@ -48,6 +49,7 @@ class Loader:
         self._reader = reader
         self._prepared: m.Prepare | None = None
         self._builders: dict[int, BlockBuilder] = {}
+        self._adding = asyncio.Lock()
         self._first_hops: dict[str, str] = {}
         self._offers: dict[int, dict[int, Offer]] = defaultdict(dict)
         self._offers_closed = False
@@ -104,7 +106,9 @@ class Loader:
         session = self._session
 
         async def add(parcel: m.Parcel) -> None:
-            await session.threads.compute(lambda: self._builders[parcel.block].add(parcel.chunk))
+            # Chunks wait here and not in threads, since each thread keeps memory of its own.
+            async with self._adding:
+                await session.threads.compute(lambda: self._builders[parcel.block].add(parcel.chunk))
 
         async def add_once(parcel: m.Parcel) -> None:
             await session.scope.once(("chunk", request.name, parcel.block), lambda: add(parcel))

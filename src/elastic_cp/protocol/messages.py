@@ -339,6 +339,8 @@ class Apply(Request[None], frozen=True):
     """(block, sequence number), in order."""
     pin: bool
     """Keep the rows as of this step, to be saved and scored."""
+    unpin: bool = False
+    """No save is under way, so rows that were pinned can go."""
 
 
 class SavedShard(msgspec.Struct, frozen=True):

@@ -37,7 +37,8 @@ class Owner:
         self.sequences = dict(shard.sequences)
         self._staged: dict[int, Part] = {}
         self._unread: dict[int, Rows] = dict.fromkeys(self.sequences, self.rows)
-        self._pinned: tuple[int, Shard] | None = None
+        self._pinned: Shard | None = None
+        self._pinned_step = 0
         self._arrived = Signal()
         self._applied = Signal()
 
@@ -73,8 +74,11 @@ class Owner:
         self._applied.notify()
 
     def pin(self, step: int) -> None:
-        self._pinned = (step, Shard(self.rows, dict(self.sequences)))
+        self._pinned, self._pinned_step = Shard(self.rows, dict(self.sequences)), step
         self._applied.notify()
+
+    def unpin(self) -> None:
+        self._pinned = None
 
     async def read(self, block: int, sequence: int) -> Rows:
         await self._applied.until(lambda: self.sequences[block] >= sequence)
@@ -83,8 +87,7 @@ class Owner:
         return self._unread[block]
 
     async def pinned(self, step: int) -> Shard:
-        while self._pinned is None or self._pinned[0] < step:
-            await self._applied.wait()
-        if self._pinned[0] > step:
+        await self._applied.until(lambda: self._pinned_step >= step)
+        if self._pinned is None or self._pinned_step > step:
             raise Refused("stale", f"step {step} is no longer pinned")
-        return self._pinned[1]
+        return self._pinned

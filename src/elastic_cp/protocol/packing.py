@@ -18,13 +18,19 @@ FORMAT = 1
 MAGIC = b"ECPF"
 HEADER = struct.Struct("<4sIQ")
 """The magic, the format number, and the size before compression."""
+FRAME_BYTES = 4 << 20
+"""Arrays are compressed where they lie, a frame at a time, so that saving needs no second copy of them."""
 LAST_STEP = 10**10 - 1
 
 
 def pack(value: object) -> Array:
-    plain = codec.dumps(value)
-    parts = HEADER.pack(MAGIC, FORMAT, len(plain)), pa.Codec("zstd", 1).compress(plain)
-    return np.concatenate([as_array(part) for part in parts])
+    plain, compressor = codec.buffers(value), pa.Codec("zstd", 1)
+    packed = [HEADER.pack(MAGIC, FORMAT, sum(map(len, plain)))]
+    for part in plain:
+        packed += (
+            compressor.compress(part[at : at + FRAME_BYTES]) for at in range(0, len(part), FRAME_BYTES)
+        )
+    return np.concatenate([as_array(part) for part in packed])
 
 
 def unpack(data: Array, kind: type[T]) -> T:

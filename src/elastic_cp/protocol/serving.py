@@ -62,6 +62,8 @@ class Serving:
                 owner.advance(exchanges, rows)
             if request.pin:
                 owner.pin(request.step)
+            elif request.unpin:
+                owner.unpin()
 
         async with self._applying:
             if request.step > self._step:

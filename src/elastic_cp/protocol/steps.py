@@ -42,6 +42,8 @@ class Steps:
         self.sequences = list(latest.sequences) if latest else [0] * count
         """Each block's last exchange that a step has named."""
         self.bytes_exchanged = latest.bytes_exchanged if latest else 0
+        self.saving = False
+        """From a step that pins until its version is committed."""
         self.closed = False
         self._step = latest.step if latest else 0
         self._crew = crew
@@ -116,6 +118,7 @@ class Steps:
 
     def _seal(self, blocks: Iterable[int], decision: Decision, *, pin: bool, final: bool) -> None:
         self._step += 1
+        self.saving |= pin
         exchanges = defaultdict(list)
         for block in blocks:
             self.sequences[block] += 1
@@ -125,7 +128,9 @@ class Steps:
             for node in self._touched[block]:
                 exchanges[node].append(exchange)
         for node in range(len(self._nodes)) if pin else list(exchanges):
-            apply = m.Apply(self._crew.epoch, self._step, decision.rule, tuple(exchanges[node]), pin)
+            apply = m.Apply(
+                self._crew.epoch, self._step, decision.rule, tuple(exchanges[node]), pin, not self.saving
+            )
             self._outboxes[node].put_nowait(apply)
 
     async def _deliver(self, node: Member, outbox: "asyncio.Queue[m.Apply]") -> None:

@@ -91,7 +91,7 @@ class Versions:
                 gap_s = min(
                     LONGEST_GAP_S, max(SHORTEST_GAP_S, self._gap_per_save * (now() - self._pinned_at))
                 )
-                self._pin, self._due_at = None, now() + gap_s
+                self._pin, self._due_at, self._steps.saving = None, now() + gap_s, False
 
     async def _write_unless_replaced(self, pin: Pin) -> Manifest | None:
         """The final step replaces a pin whose save is under way."""
