@@ -21,6 +21,7 @@ class File:
     """When it went with its disk, or in a power loss."""
     deleted: bool = False
     damaged: bool = False
+    unreadable: bool = False
 
     def content(self):
         return self.data[:-1] + bytes([self.data[-1] ^ 1]) if self.damaged else self.data
@@ -100,6 +101,8 @@ class Disk:
 
     async def read(self, name):
         file = await self._run(lambda: self._platter.files.get(name), share=0.1)
+        if file and file.unreadable:
+            raise _error(errno.EIO)
         return file and file.content()
 
     async def list(self, folder):

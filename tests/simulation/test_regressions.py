@@ -172,3 +172,25 @@ async def test_a_leader_that_cannot_reach_a_jobs_files_gives_way(world):
     await finished(world, job)
     for mend in mends:
         mend()
+
+
+@scenario(machines=2)
+async def test_a_shard_that_is_listed_and_unreadable_neither_spins_nor_blocks_the_queue(world):
+    job = await training(world)
+    copies = world.written[world.records[job].latest.shards.name(0)]
+    for file in copies:
+        file.unreadable = True
+    followers(world)[0].kill()
+    followers(world)[0].start()
+    await finished(world, await users.submit(world))
+    await asyncio.sleep(30)
+    assert (await stalled(world, job, "Input/output error")).epoch < 20
+    copies[0].unreadable = False
+
+
+@scenario()
+async def test_a_version_that_an_export_held_past_the_jobs_end_is_let_go(world):
+    job = await training(world)
+    world.wires.delays.append(lambda flight: flight.kind == "Render" and 8.0)
+    await users.export(world, job)
+    assert (world.records[job].state, len(world.records[job].manifests)) == ("converged", 1)

@@ -44,6 +44,7 @@ class Coordinator:
         self._crew: Crew | None = None
         self._fit: tuple[Controller, Steps, Versions] | None = None
         self._errors = 0
+        self._last_missing: str | None = None
 
     def learn(self, record: JobRecord) -> None:
         self._newest = record
@@ -276,6 +277,10 @@ class Coordinator:
             reason = f"files cannot be saved on two machines ({refusal})"
             await self._stall(reason, self._cluster.members.generation)
             return reason
+        elif refusal.code == "missing":
+            if str(refusal) == self._last_missing:  # A new epoch did not help, so the next is in no hurry.
+                await self._stall(str(refusal), self._cluster.members.generation)
+            self._last_missing = str(refusal)
         return str(refusal)
 
     async def _set_back(self) -> None:
