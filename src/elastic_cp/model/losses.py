@@ -18,6 +18,8 @@ EPSILON = 1e-10
 it a model that starts below it would never be pulled up."""
 LARGEST_VALUE = 1e60
 """Spread over two modes, such a value still fits float32 factors."""
+LARGEST_COUNT = 1e20
+"""For the losses that take values as they are, in float32 sums."""
 
 
 class NearZero(NamedTuple):
@@ -83,7 +85,12 @@ class Loss:
         return position, self._cause(float(values[position]))
 
     def check_tensor(self, shape: tuple[int, ...], totals: Totals) -> None:
-        """Refuses a tensor whose absent cells the loss cannot take as zeros."""
+        """Refuses a tensor that is too faint to fit, or whose absent cells the loss cannot take as zeros."""
+        if 0 < totals.largest < 1 / self._largest:
+            raise InputError(
+                f"the largest value, {totals.largest:g}, is below the limit of {1 / self._largest:g} "
+                f"for the {self.name} loss"
+            )
         cells = math.prod(shape)
         if self.positive and totals.nnz < cells:
             raise InputError(
@@ -92,8 +99,12 @@ class Loss:
                 "for sparse data use poisson, negative-binomial or beta"
             )
 
+    @property
+    def _largest(self) -> float:
+        return LARGEST_VALUE if self.degree is not None else LARGEST_COUNT
+
     def _allows(self, values: Array) -> Array:
-        allowed: Array = np.abs(values) <= LARGEST_VALUE
+        allowed: Array = np.abs(values) <= self._largest
         if self.binary:
             allowed &= (values == 0) | (values == 1)
         elif self.positive:
@@ -107,8 +118,8 @@ class Loss:
             return "the value is NaN"
         if math.isinf(value):
             return "the value is infinite"
-        if abs(value) > LARGEST_VALUE:
-            return f"the value {value:g} is beyond the limit of {LARGEST_VALUE:g}"
+        if abs(value) > self._largest:
+            return f"the value {value:g} is beyond the limit of {self._largest:g} for the {self.name} loss"
         if self.binary:
             return f"the value {value:g} is neither 0 nor 1, which the {self.name} loss needs"
         if value < 0:

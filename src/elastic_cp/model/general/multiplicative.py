@@ -34,6 +34,8 @@ class MultiplicativeSteps(Steps):
     ) -> None:
         super().__init__(ridge, block, blocks, random)
         self._loss = loss
+        # A ridge makes the rise grow with the row, so the plain ratio would overshoot.
+        self._damping = 1 / (1 / loss.damping + bool(ridge))
         self._power = loss.degree or 1.0
         self._discounted = loss.near_zero is not None and not self.listed
         self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0
@@ -102,7 +104,7 @@ class MultiplicativeSteps(Steps):
             fall *= _narrow(scale_error ** (scale_shares[mode] - 1))
             mean_rise = self._mean_rises[mode] = blend(self._mean_rises[mode], rise / fraction + TINY, rate)
             ratio = np.maximum(1 + (fall - rise) / (fraction * mean_rise), 1 - 1 / rate)
-            if self._loss.damping != 1:
+            if self._damping != 1:
                 ratio = 1 + (self._damped(np.maximum(1 + rate * (ratio - 1), 0)) - 1) / rate
             # The floor is on where the step ends, so that a noisy mini-batch is not cut off on one side.
             ends = _revived(other * (1 + rate * (ratio - 1)), mean_rise)
@@ -126,7 +128,7 @@ class MultiplicativeSteps(Steps):
         return rows if self._power == 1 else rows**self._power
 
     def _damped(self, ratio: Array) -> Array:
-        return ratio if self._loss.damping == 1 else ratio**self._loss.damping
+        return ratio if self._damping == 1 else ratio**self._damping
 
     def _model(self, cells: Cells, rows: Array) -> Array:
         m = cells.predict(rows, self.others)

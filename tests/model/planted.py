@@ -1,0 +1,55 @@
+"""Small dense arrays drawn from each loss's own distribution, and plain formulas to hold results against."""
+
+import functools
+
+import numpy as np
+
+from elastic_cp.model.losses import loss_named
+from tests.model.inprocess import Partitioned
+
+
+def full(factors):
+    """The CP model at every cell."""
+    columns = zip(*(np.asarray(rows, np.float64).T for rows in factors), strict=True)
+    return sum(functools.reduce(np.multiply.outer, column) for column in columns)
+
+
+def planted(name, shape, rank, seed=0, mean=2.0):
+    """Returns the factors, and the data as a dense array. `mean` is that of a non-negative model."""
+    random, loss = np.random.default_rng(seed), loss_named(name)
+    if loss.nonnegative:
+        factors = [random.gamma(0.5, 1, (size, rank)) + 0.02 for size in shape]
+        factors[0] *= mean / full(factors).mean()
+    else:
+        factors = [random.normal(size=(size, rank)) for size in shape]
+        factors[0] *= 1.5 / full(factors).std()
+        if loss.name == "poisson-log":
+            factors = [np.tanh(rows) * 1.2 for rows in factors]
+    m = full(factors)
+    draw = {
+        "poisson": lambda: random.poisson(m),
+        "beta": lambda: random.poisson(m),
+        "negative-binomial": lambda: random.negative_binomial(loss.parameter, 1 / (1 + m)),
+        "bernoulli-odds": lambda: random.random(shape) < m / (1 + m),
+        "bernoulli-logit": lambda: random.random(shape) < 1 / (1 + np.exp(-m)),
+        "poisson-log": lambda: random.poisson(np.exp(m)),
+        "gamma": lambda: random.exponential(m),
+        "rayleigh": lambda: random.rayleigh(m * np.sqrt(2 / np.pi)),
+        "gaussian": lambda: m + random.normal(0, 0.3, shape),
+        "huber": lambda: m + 0.3 * random.standard_t(2, shape),
+    }
+    return factors, draw[loss.name]().astype(np.float64)
+
+
+def partitioned(data, grid, **options):
+    return Partitioned(np.argwhere(data), data[data != 0], data.shape, grid, **options)
+
+
+def total_loss(name, data, factors):
+    return float(loss_named(name).value(data, full(factors)).sum())
+
+
+def congruence(found, truth):
+    """The worst, over the true components, of the best product of cosines with a found one."""
+    units = [[rows / np.linalg.norm(rows, axis=0) for rows in factors] for factors in (found, truth)]
+    return np.prod([a.T @ b for a, b in zip(*units, strict=True)], axis=0).max(axis=0).min()

@@ -1,0 +1,48 @@
+import numpy as np
+import pytest
+
+from elastic_cp.model.general.absent import EveryCell, Sampler
+from elastic_cp.model.general.cells import Cells
+from tests.model.planted import full
+
+
+@pytest.mark.parametrize("modes", [2, 3, 4, 5, 8])
+@pytest.mark.parametrize("rank", [1, 7, 16, 32, 41, 256])
+def test_the_native_loops_match_numpy(modes, rank):
+    random = np.random.default_rng([modes, rank])
+    factors = [random.normal(size=(size, rank)).astype(np.float32) for size in range(9, 9 - modes, -1)]
+    rows, *others = factors
+    lengths = random.integers(0, 40, len(rows)) * (np.arange(len(rows)) % 4 != 0)
+    indices = [np.repeat(np.arange(len(rows)), lengths)]
+    indices += [random.integers(len(other), size=lengths.sum()) for other in others]
+    cells = Cells(np.cumsum([0, *lengths]), np.column_stack(indices[1:]).astype(np.uint32))
+    weights = random.normal(size=lengths.sum())
+
+    picked = np.array([factor[index] for factor, index in zip(factors, indices, strict=True)], np.float64)
+    m = picked.prod(axis=0).sum(axis=1)
+    np.testing.assert_allclose(cells.predict(rows, others), m, rtol=1e-4, atol=1e-4)
+    np.testing.assert_allclose(cells.predict(rows, others, exactly=True), m, rtol=1e-11, atol=1e-11)
+    np.testing.assert_allclose(cells.per_slice(weights), np.bincount(indices[0], weights, len(rows)))
+    sums = [cells.sum_into_slices(weights, others), *cells.sum_into_others(weights, rows, others)]
+    for mode, found in enumerate(sums):
+        expected = np.zeros(factors[mode].shape)
+        np.add.at(expected, indices[mode], weights[:, None] * np.delete(picked, mode, axis=0).prod(axis=0))
+        np.testing.assert_allclose(found, expected, rtol=1e-3, atol=1e-3)
+
+
+def test_every_cell_is_listed_once():
+    random = np.random.default_rng(0)
+    rows, *others = (random.normal(size=(size, 3)).astype(np.float32) for size in (4, 5, 2))
+    m = EveryCell([5, 2]).cells(4).predict(rows, others, exactly=True)
+    np.testing.assert_allclose(m, full([rows, *others]).ravel())
+
+
+def test_drawn_cells_stand_for_every_cell_once_on_average():
+    random = np.random.default_rng(0)
+    rows, *others = (random.gamma(2, size=(size, 3)).astype(np.float32) for size in (3, 5, 4))
+    seen, repeats = np.zeros((3, 5, 4)), 200
+    for _ in range(repeats):
+        cells, stands_for = Sampler(others, random).draw(rows, np.array([2000, 700.5, 1000]))
+        np.add.at(seen, (np.repeat(np.arange(3), np.diff(cells.starts)), *cells.indices.T), stands_for)
+    np.testing.assert_allclose(seen / repeats, 1, atol=0.15)
+    assert seen.mean() / repeats == pytest.approx(1, abs=0.01)

@@ -1,0 +1,127 @@
+"""Whole fits with every loss but Poisson."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.general import steps
+from elastic_cp.model.losses import NAMES, loss_named
+from elastic_cp.model.problem import Settings
+from tests.model.inprocess import Job
+from tests.model.planted import congruence, full, partitioned, planted, total_loss
+
+GENERAL = [name for name in NAMES if name != "poisson"]
+SHAPE = (60, 24, 16)
+
+
+def fitted(data, grid, earlier=None, slice_mode=0, most_exchanges=400, **settings):
+    tensor = partitioned(data, grid, slice_mode=slice_mode)
+    job = Job(tensor, Settings(**settings), earlier=earlier, entry_s=1e-5)
+    while job.verdict is Verdict.CONTINUE:
+        assert job.setbacks < 4
+        if job.exchanges >= most_exchanges:
+            job.controller.stop()
+        job.step()
+    assert all(np.isfinite(rows).all() for rows in job.factors())
+    return job
+
+
+def assert_as_good_as_the_truth(job, name, data, truth):
+    assert job.verdict is Verdict.CONVERGED and job.setbacks == 0
+    assert total_loss(name, data, job.factors()) < total_loss(name, data, truth)
+
+
+@pytest.mark.parametrize("name", GENERAL)
+@pytest.mark.parametrize("grid", [(2, 1, 1), (2, 2, 1)])
+def test_planted_factors_are_recovered(name, grid):
+    truth, data = planted(name, SHAPE, 3)
+    job = fitted(data, grid, rank=3, loss=name)
+    assert_as_good_as_the_truth(job, name, data, truth)
+    assert congruence(job.factors(), truth) > 0.85
+
+
+@pytest.mark.parametrize(
+    "name", ["bernoulli-odds", "negative-binomial", "beta", "huber", "poisson-log", "bernoulli-logit"]
+)
+def test_sampled_zeros_lead_where_listed_ones_do(name, monkeypatch):
+    _, data = planted("poisson", (150, 40, 20), 3, mean=0.15)
+    data = np.minimum(data, 1) if loss_named(name).binary else data
+    monkeypatch.setattr(steps, "LISTED_CELLS_PER_ENTRY", 100)
+    listed = fitted(data, (1, 1, 1), rank=4, loss=name, most_exchanges=60).fit()
+    monkeypatch.setattr(steps, "LISTED_CELLS_PER_ENTRY", 0)
+    monkeypatch.setattr(steps, "LISTED_TENSOR_CELLS", 0)
+    sampled = fitted(data, (1, 1, 1), rank=4, loss=name, most_exchanges=60).fit()
+    # A log link takes short steps on a sample, and is still behind after so few exchanges.
+    assert sampled > (0.75 if name == "poisson-log" else 0.9) * listed > 0
+
+
+@pytest.mark.parametrize("name", ["gaussian", "bernoulli-odds"])
+@pytest.mark.parametrize("method", ["average", "tied", "sync"])
+def test_every_method_converges(name, method):
+    truth, data = planted(name, SHAPE, 2)
+    job = fitted(data, (2, 1, 1), rank=2, loss=name, method=method)
+    assert congruence(job.factors(), truth) > 0.9
+
+
+@pytest.mark.parametrize("name", ["gaussian", "gamma", "rayleigh", "beta", "huber"])
+@pytest.mark.parametrize("unit", [1e-50, 1e50])
+def test_the_datas_unit_does_not_matter(name, unit):
+    _, data = planted(name, (60, 40), 2)
+    fits = [
+        fitted(data * scale, (2, 1), rank=2, loss=f"huber:{scale}" if name == "huber" else name).fit()
+        for scale in (1, unit)
+    ]
+    assert fits[1] == pytest.approx(fits[0], rel=2e-3)
+
+
+@pytest.mark.parametrize("name", ["gaussian", "bernoulli-odds", "bernoulli-logit"])
+@pytest.mark.parametrize(
+    ("shape", "grid", "slice_mode", "rank"),
+    [
+        ((30, 20), (2, 1), 0, 1),
+        ((5, 6, 40), (1, 1, 3), 2, 5),
+        ((6, 3, 3, 3, 2, 2, 2, 2), (2, 1, 1, 1, 1, 1, 1, 1), 0, 2),
+        ((6, 5, 4), (8, 2, 1), 0, 2),
+        ((12, 8, 5), (2, 1, 1), 0, 256),
+    ],
+    ids=["matrix", "long mode last", "eight modes", "empty blocks", "rank 256"],
+)
+def test_any_shape_grid_and_rank_beats_the_null_model(name, shape, grid, slice_mode, rank):
+    _, data = planted(name, shape, 2)
+    job = fitted(
+        data, grid, slice_mode=slice_mode, rank=rank, loss=name, most_exchanges=12 if rank == 256 else 40
+    )
+    assert job.fit() > (0.9 if rank == 256 else 0)
+
+
+@pytest.mark.parametrize("name", ["gaussian", "bernoulli-odds", "huber", "beta"])
+def test_a_single_entry_is_fitted(name):
+    data = np.zeros((3, 4, 2))
+    data[1, 2, 0] = 1
+    job = fitted(data, (2, 1, 1), rank=2, loss=name, most_exchanges=60)
+    assert full(job.factors()).argmax() == data.argmax()
+
+
+@pytest.mark.parametrize("name", ["gaussian", "bernoulli-odds", "gamma", "poisson-log"])
+@pytest.mark.parametrize("grid", [(2, 1, 1), (2, 2, 1)])
+def test_a_warm_start_keeps_the_components_in_order_and_fits_new_labels(name, grid):
+    truth, data = planted(name, SHAPE, 3)
+    norm = 1 if loss_named(name).nonnegative else 2
+    earlier = [(rows / np.linalg.norm(rows, norm, axis=0)).astype(np.float32) for rows in truth]
+    earlier[1][:2] = np.nan
+    job = fitted(data, grid, earlier=earlier, rank=3, loss=name)
+    assert_as_good_as_the_truth(job, name, data, truth)
+    for r in range(3):
+        assert congruence(*([rows[:, [r]] for rows in factors] for factors in (job.factors(), truth))) > 0.85
+
+
+@pytest.mark.parametrize("name", ["gaussian", "gamma", "bernoulli-odds", "bernoulli-logit"])
+@pytest.mark.parametrize("grid", [(2, 1, 1), (2, 2, 1)])
+def test_a_ridge_fit_is_stationary_in_each_components_scale(name, grid):
+    _, data = planted(name, SHAPE, 2, mean=5)
+    ridge = 0.003 if name != "gaussian" else 0.5
+    factors = fitted(data, grid, rank=2, loss=name, ridge=ridge).factors()
+    slopes = loss_named(name).derivative(data, full(factors))
+    for r in range(2):
+        component = full([rows[:, [r]] for rows in factors])
+        assert -(slopes * component).sum() == pytest.approx(2 * ridge * (component**2).sum(), rel=0.05)
