@@ -1,0 +1,209 @@
+"""Measures shortfalls against the recorded `sync` fits, on local clusters of node processes.
+
+    python benchmarks/convergence.py DATA [CASE ...] [--seeds N] [--only TEXT]
+
+DATA holds the tensors of references.json, each in a folder of that name; the file says how to make them.
+Prints one JSON line of medians for each measurement. The case `references` is run only when named: it
+rewrites an entry of references.json if, and only if, it finds a better fit.
+"""
+
+import argparse
+import json
+import statistics
+import tempfile
+from pathlib import Path
+
+import numpy as np
+from audit import further_gains
+from job import timed_fit
+from rig import Rig, cost_to_reach, traced_fit
+
+from elastic_cp import Result
+
+REFERENCES = Path(__file__).with_name("references.json")
+SHORTFALL = 0.01
+REFERENCE_PASSES = 200
+NODES = 16
+STANDIN = "standin-30m"
+SAME_BATCH = 11_000
+"""About what `elastic` chooses on the stand-in with 16 workers."""
+LONGEST_S = 60
+
+
+def references() -> dict[str, dict]:
+    return json.loads(REFERENCES.read_text())["tensors"]
+
+
+def median(runs: list[dict], key: str) -> float:
+    return statistics.median(run[key] for run in runs)
+
+
+class Referee:
+    def __init__(self, args: argparse.Namespace) -> None:
+        self.data, self.seeds, self.scratch, self.only = args.data, range(args.seeds), args.scratch, args.only
+
+    def wanted(self, names: list[str]) -> list[str]:
+        return [name for name in names if any(text in name for text in self.only)]
+
+    def fits(self, cluster, tensor: str, **options) -> list[dict]:
+        options["loss"] = references()[tensor]["loss_name"]
+        return [traced_fit(cluster, self.data / tensor, seed=seed, **options) for seed in self.seeds]
+
+    def show(self, case: str, tensor: str, runs: list[dict], **more) -> None:
+        best = references()[tensor]["fit"]
+        shortfalls = [round(100 * (1 - run["fit"] / best), 2) for run in runs]
+        line = {
+            "case": case,
+            "tensor": tensor,
+            **more,
+            "fit": round(median(runs, "fit"), 4),
+            "shortfall_percent": statistics.median(shortfalls),
+            "shortfalls": shortfalls,
+            "converged": sum(run["converged"] for run in runs),
+            "failures": [run["failures"] for run in runs if run["failures"]],
+            "seconds": median(runs, "seconds"),
+            "exchanges": median(runs, "exchanges"),
+        }
+        if "curve" in runs[0]:
+            costs = np.median([cost_to_reach(run, (1 - SHORTFALL) * best) for run in runs], axis=0).round(2)
+            reached = dict(zip(("seconds", "exchanges", "bytes"), costs.tolist(), strict=True))
+            line["to_1_percent"] = reached if np.isfinite(costs).all() else None
+        print(json.dumps(line), flush=True)
+
+    def compare(self, case: str, rig: Rig, contenders: list[dict], tensor: str = STANDIN, **shared) -> None:
+        if not self.wanted([f"{case} {tensor}"]):
+            return
+        with rig.cluster(self.scratch) as cluster:
+            for options in contenders:
+                runs = self.fits(cluster, tensor, time_limit=LONGEST_S, **shared | options)
+                self.show(case, tensor, runs, **options)
+
+    def references(self) -> None:
+        with Rig(NODES, exchanges=REFERENCE_PASSES).cluster(self.scratch) as cluster:
+            for tensor in self.wanted(list(references())):
+                runs = self.fits(cluster, tensor, method="sync")
+                found = {"fit": median(runs, "fit"), "loss": median(runs, "loss")}
+                found["fits"] = sorted(round(run["fit"], 4) for run in runs)
+                print(json.dumps({"case": "references", "tensor": tensor, **found}), flush=True)
+                record = json.loads(REFERENCES.read_text())
+                if len(runs) >= 5 and found["fit"] > record["tensors"][tensor]["fit"]:
+                    record["tensors"][tensor] |= found | {"source": f"{REFERENCE_PASSES} passes of sync"}
+                    REFERENCES.write_text(json.dumps(record, indent=2) + "\n")
+
+    def defaults(self) -> None:
+        """The command as a user types it. The first seed's loss is recomputed from the export."""
+        for tensor in self.wanted([name for name in references() if not name.endswith("next")]):
+            options = ["--nodes", str(NODES), "--loss", references()[tensor]["loss_name"]]
+            runs = [
+                timed_fit(
+                    self.data / tensor,
+                    [*options, "--seed", str(seed)],
+                    verify=seed == 0,
+                    scratch=self.scratch,
+                )
+                for seed in self.seeds
+            ]
+            self.show("defaults", tensor, runs)
+
+    def grid(self) -> None:
+        self.compare("grid 64x8x1x1", Rig(NODES), [{}], grid=[64, 8, 1, 1])
+
+    def drift(self) -> None:
+        self.compare("drift", Rig(512), [{}], period=1000, batch=256)
+
+    def naive_drift(self) -> None:
+        contenders = [{"method": "average"}, {"method": "tied"}]
+        self.compare("drift", Rig(512), contenders, period=1000, batch=256)
+
+    def skew(self) -> None:
+        """Each worker gets a sixth of a core, so that a heavy block cannot use the cores of idle ones."""
+        contenders = [{"method": method} for method in ("elastic", "average", "sync")]
+        self.compare("skew", Rig(128, slowdown=6), contenders, grid=[8, 16, 1, 1], partition="ranges")
+
+    def stragglers(self) -> None:
+        contenders = [{"method": method} for method in ("elastic", "average", "sync")]
+        self.compare("stragglers", Rig(20, slow_tenth=20), contenders)
+
+    def exchanges(self) -> None:
+        contenders = [{"method": method} for method in ("elastic", "average", "sync")]
+        self.compare("fast links", Rig(NODES), contenders)
+        self.compare("100 Mbit/s", Rig(NODES, mbit_s=100), contenders)
+
+    def batches(self) -> None:
+        """Whether `sync` would do better with a mini-batch of less than its default, a whole block."""
+        contenders = [{"method": "sync", "batch": batch} for batch in (470_000, 120_000, SAME_BATCH)]
+        self.compare("sync's batch", Rig(NODES), contenders)
+
+    def probes(self) -> None:
+        """Checks the curves' estimates against the exact fits of runs that are cut short."""
+        for method in ("elastic", "sync"):
+            with Rig(NODES).cluster(self.scratch) as cluster:
+                curve = traced_fit(cluster, self.data / STANDIN, method=method)["curve"]
+            _, exchanges, _, estimate = next(row for row in curve if row[3] >= 0.98 * curve[-1][3])
+            with Rig(NODES, exchanges=round(exchanges) - 1).cluster(self.scratch) as cluster:
+                cut = traced_fit(cluster, self.data / STANDIN, method=method)
+            line = {"method": method, "probe": [exchanges, estimate], "exact": [cut["exchanges"], cut["fit"]]}
+            print(json.dumps({"case": "probes", **line}), flush=True)
+
+    def warm(self) -> None:
+        following, runs = f"{STANDIN}-next", []
+        with (
+            Rig(NODES).cluster(self.scratch) as cluster,
+            tempfile.TemporaryDirectory(dir=self.scratch) as work,
+        ):
+            self.show("cold", following, self.fits(cluster, following))
+            old, new = Path(work, "old"), Path(work, "new")
+            for seed in self.seeds:
+                traced_fit(cluster, self.data / STANDIN, old, seed=seed)
+                run = traced_fit(cluster, self.data / following, new, seed=seed, warm_start=old)
+                runs.append(run | mean_cosines(Result(old), Result(new)))
+            cosines = {mode: round(median(runs, mode), 3) for mode in Result(new).modes}
+        self.show("warm", following, runs, cosines=cosines)
+
+    def audit(self) -> None:
+        """200 more passes of `sync` from the export of the first seed."""
+        poisson = [name for name, entry in references().items() if entry["loss_name"] == "poisson"]
+        for tensor in self.wanted([name for name in poisson if not name.endswith("next")]):
+            with tempfile.TemporaryDirectory(dir=self.scratch) as work:
+                data, result, longer = self.data / tensor, Path(work, "result"), Path(work, "longer")
+                with Rig(NODES).cluster(self.scratch) as cluster:
+                    converged = traced_fit(cluster, data, result)["converged"]
+                with Rig(NODES, exchanges=REFERENCE_PASSES).cluster(self.scratch) as cluster:
+                    traced_fit(cluster, data, longer, method="sync", warm_start=result)
+                gains = {name: round(100 * x, 2) for name, x in further_gains(data, result, longer).items()}
+            line = {"case": "audit", "tensor": tensor, "converged": converged, "gain_percent": gains}
+            print(json.dumps(line), flush=True)
+
+
+def mean_cosines(old: Result, new: Result) -> dict[str, float]:
+    """For each mode, between same-numbered components, over the labels that both results have."""
+    means = {}
+    for mode in old.modes:
+        labels = [result.labels(mode).to_numpy() for result in (old, new)]
+        _, old_rows, new_rows = np.intersect1d(*labels, return_indices=True)
+        left, right = old.matrix(mode)[old_rows].astype(float), new.matrix(mode)[new_rows].astype(float)
+        lengths = np.linalg.norm(left, axis=0) * np.linalg.norm(right, axis=0)
+        means[mode] = float(np.mean((left * right).sum(axis=0) / lengths))
+    return means
+
+
+def main() -> None:
+    usual = ["defaults", "exchanges", "batches", "probes", "stragglers", "skew", "warm", "grid", "drift"]
+    usual += ["naive_drift", "audit"]
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("data", type=Path)
+    parser.add_argument("cases", nargs="*", help=f"of references, {', '.join(usual)}")
+    parser.add_argument("--seeds", type=int, default=5)
+    parser.add_argument(
+        "--only", nargs="+", default=[""], help="only tensors with one of these in their name"
+    )
+    parser.add_argument("--scratch", type=Path, help="where clusters and results go")
+    args = parser.parse_intermixed_args()
+    if unknown := set(args.cases) - {"references", *usual}:
+        parser.error(f"there is no case {min(unknown)}")
+    for case in args.cases or usual:
+        getattr(Referee(args), case)()
+
+
+if __name__ == "__main__":
+    main()
