@@ -2,6 +2,7 @@
 
 import asyncio
 
+from elastic_cp.protocol import leader
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults
@@ -9,6 +10,7 @@ from tests.simulation.scenarios import (
     finished,
     followers,
     holders,
+    play,
     reply,
     request,
     scenario,
@@ -194,3 +196,19 @@ async def test_a_version_that_an_export_held_past_the_jobs_end_is_let_go(world):
     world.wires.delays.append(lambda flight: flight.kind == "Render" and 8.0)
     await users.export(world, job)
     assert (world.records[job].state, len(world.records[job].manifests)) == ("converged", 1)
+
+
+def test_a_copy_that_rots_unread_is_replaced(monkeypatch):
+    monkeypatch.setattr(leader, "SCRUB_EVERY_S", 30.0)
+
+    async def story(world):
+        record = await finished(world, await users.submit(world))
+        await asyncio.sleep(10)
+        name = record.latest.shards.name(0)
+        files = holders(world, name)[0].platter.files
+        sound = files[name]
+        files[name] = bytes(len(sound))
+        await asyncio.sleep(leader.SCRUB_EVERY_S + leader.AUDIT_EVERY_S + 10)
+        assert [place.platter.files[name] for place in holders(world, name)] == [sound] * 3
+
+    play(story, World(0, 4, 1))

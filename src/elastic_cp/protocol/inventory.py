@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from elastic_cp.protocol import placement
-from elastic_cp.protocol.messages import Copy, ListFolders, Located
+from elastic_cp.protocol.messages import Copy, ListFolders, Located, Scrub
 from elastic_cp.protocol.peers import Caller, ask
 from elastic_cp.protocol.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.records import Folder, JobRecord, Stored
@@ -90,6 +90,17 @@ async def repair(
 
     mended = await every(itertools.starmap(mend, enumerate(files)))
     return dict(zip(files, mended, strict=True)), complete
+
+
+async def scrub(caller: Caller, files: Mapping[str, Stored], alive: Sequence[Member]) -> None:
+    """Has the holders read their copies, so that the next repair finds the damaged ones missing."""
+    held: dict[str, dict[str, int]] = defaultdict(dict)
+    for name, file in files.items():
+        for holder in file.holders:
+            held[holder][name] = file.checksum
+    await every(
+        ask(caller, node.address, Scrub(held[node.id]), COPY_TIMEOUT_S) for node in alive if node.id in held
+    )
 
 
 def folders_of(names: Iterable[str]) -> list[str]:

@@ -26,6 +26,7 @@ REPAIR_AFTER_S = 2.0
 REPAIR_AGAIN_S = 30.0
 AUDIT_EVERY_S = 120.0
 """Copies also go missing with no change of nodes: a third one fails, or a damaged one is deleted."""
+SCRUB_EVERY_S = 12 * 3600.0
 
 log = logging.getLogger(__name__)
 
@@ -71,9 +72,8 @@ class Leader:
     async def run(self) -> None:
         try:
             self._members.adopt(await self._cluster.book.roster())
-            await every(
-                [self._watch(), self._keep_roster(), self._rescan(), self._schedule(), self._repair()]
-            )
+            duties = (self._watch, self._keep_roster, self._rescan, self._schedule, self._repair, self._scrub)
+            await every(duty() for duty in duties)
         finally:
             self._scope.close()
 
@@ -227,6 +227,14 @@ class Leader:
                 self._repaired_generation = generation
             elif generation == members.generation:
                 await members.changed.wait(REPAIR_AGAIN_S)
+
+    async def _scrub(self) -> None:
+        """A finished job's files may lie unread for months, while damage to their copies adds up."""
+        while True:
+            await asyncio.sleep(SCRUB_EVERY_S)
+            for record in list(self._records.values()):
+                if record.ended:
+                    await inventory.scrub(self._cluster.peers, record.files(), self._members.alive())
 
     async def _repair_job(self, record: JobRecord) -> bool:
         members = self._members

@@ -148,6 +148,13 @@ class Copy(Request[None], frozen=True):
     file: Located
 
 
+class Scrub(Request[None], frozen=True):
+    """Asks a node to delete those of its copies that no longer match their checksums."""
+
+    checksums: dict[str, int]
+    """By file name."""
+
+
 class ListFolders(Request[dict[str, list[str]]], frozen=True):
     paths: tuple[str, ...]
 

@@ -96,6 +96,7 @@ class Node:
             m.Put: self._store.put,
             m.Get: self._store.get,
             m.Copy: self._store.copy,
+            m.Scrub: self._store.scrub,
             m.ListFolders: self._store.list_folders,
             m.ListInputs: self._reader.list_inputs,
             m.Describe: self._reader.describe,

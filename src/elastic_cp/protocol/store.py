@@ -1,12 +1,13 @@
 """A node's stored files: keeping them, copying them to other machines, fetching and deleting them."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol import packing
-from elastic_cp.protocol.messages import Copy, Get, Keeper, ListFolders, Located, Put, Retention
+from elastic_cp.protocol.messages import Copy, Get, Keeper, ListFolders, Located, Put, Retention, Scrub
 from elastic_cp.protocol.peers import Peers
 from elastic_cp.protocol.ports import Host, Refused, Unreachable
 from elastic_cp.protocol.records import Stored
@@ -96,6 +97,11 @@ class Store:
         except OSError as error:
             raise Refused("missing", f"{self._host.me.id} cannot read {request.name}: {error}") from None
         raise Refused("missing", f"{self._host.me.id} has no sound copy of {request.name}")
+
+    async def scrub(self, request: Scrub) -> None:
+        for name, checksum in request.checksums.items():
+            with contextlib.suppress(Refused):
+                await self.get(Get(name, checksum))
 
     async def copy(self, request: Copy) -> None:
         await self._write(request.file.name, await self._fetch(request.file))
