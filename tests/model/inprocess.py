@@ -117,7 +117,7 @@ class Job:
     def _make_replica(self, index):
         return make_replica(self.problem, index, self.tensor.blocks[index], self.tensor.block_margins(index))
 
-    def _read(self, index):
+    def read(self, index):
         factors = [self.center[mode][layer].view() for mode, layer in enumerate(self.tensor.layers[index])]
         for rows in factors:
             rows.flags.writeable = False
@@ -138,7 +138,7 @@ class Job:
             pass_s = max(1, len(self.tensor.blocks[index].values)) * plan.sample * self.entry_s * slowdown
             plan = msgspec.structs.replace(plan, seconds=None, passes=min(plan.passes, plan.seconds / pass_s))
         started = time.thread_time()
-        proposals, report = self.replicas[index].train(plan, self._read(index), lambda: False)
+        proposals, report = self.replicas[index].train(plan, self.read(index), lambda: False)
         seconds = time.thread_time() - started if self.entry_s is None else report.entries * self.entry_s
         report = msgspec.structs.replace(report, seconds=seconds * slowdown)
         return self.now + report.seconds + self.exchange_s, index, proposals, report
@@ -194,7 +194,7 @@ class Job:
         """The center's share of deviance explained; with `refit`, as if the job were stopped now."""
 
         def loss(index):
-            factors, replica, mode = self._read(index), self.replicas[index], self.problem.slice_mode
+            factors, replica, mode = self.read(index), self.replicas[index], self.problem.slice_mode
             if refit and self.problem.is_private(mode):
                 plan = Plan(refit=True, probe=False)
                 factors[mode] = self._make_replica(index).train(plan, factors, lambda: False)[0][mode].rows

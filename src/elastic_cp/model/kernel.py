@@ -45,10 +45,10 @@ class _State(ctypes.Structure):
         *_fields(ctypes.c_void_p, "products amounts ratios slice_rows exposure slice_counts"),
         ("most_inner", ctypes.c_int64),
         *_fields(ctypes.c_double, "tolerance slice_floor ridge"),
-        ("drop_negligible", ctypes.c_int64),
+        *_fields(ctypes.c_int64, "drop_negligible with_mass"),
         *_fields(ctypes.c_void_p, "rows counts spilled average proposal prior"),
         *_fields(ctypes.c_double, "weight memory span pull anchor row_floor"),
-        *_fields(ctypes.c_int64, "slices batch cursor in_batch unspilled inner_steps"),
+        *_fields(ctypes.c_int64, "slices batch cursor in_batch unspilled"),
     ]
 
 
@@ -188,6 +188,7 @@ class Kernel:
 
     def probe(self, slices: int) -> float:
         """The loss on the leading slices after inner steps that are not kept, with `row_scale` left in."""
+        self._state.with_mass = True
         return float(_library().poisson_loss(self._state, 0, slices, 1e-37))
 
     def log_likelihood(self, own: Array, shared: Sequence[Array], guard: float) -> float:
@@ -196,9 +197,5 @@ class Kernel:
             rows[:] = given
         self.set_slices(own, np.full(self._rank, self._unit))
         self.set_inner(Inner(0))
+        self._state.with_mass = False
         return -float(_library().poisson_loss(self._state, 0, len(own), guard))
-
-    @property
-    def inner_steps(self) -> int:
-        """Nonzeros times the inner steps taken on them, so far."""
-        return int(self._state.inner_steps)

@@ -4,6 +4,8 @@ import math
 import statistics
 from collections.abc import Mapping
 
+import numpy as np
+
 from elastic_cp.model.exchange import Plan, Report
 
 QUORUM = 0.75
@@ -13,7 +15,7 @@ GRACE = 0.25
 PATIENCE = 4
 """Without a quorum, the first block to be ready waits this many usual rounds."""
 DEADLINE = 1.5
-"""A period is cut off at this many times the median worker's."""
+"""A period is cut off at this many times its usual time."""
 LEAST_DEADLINE_S = 0.01
 SMOOTHING = 0.5
 
@@ -21,7 +23,7 @@ SMOOTHING = 0.5
 class Pacing:
     def __init__(self, blocks: int) -> None:
         self.pass_s: float | None = None
-        """The median worker's time for a pass."""
+        """The usual time for a pass."""
         self.exchange_s = 0.0
         """What a round takes beyond the median worker's period."""
         self.passes = 0.0
@@ -54,7 +56,7 @@ class Pacing:
         training = not plan.refit and plan.surveyor is None
         speeds = {block: r.seconds / (r.passes * plan.sample) for block, r in reports.items() if r.entries}
         if training and speeds and 2 * len(reports) >= self._blocks:
-            self.pass_s = _smooth(self.pass_s, statistics.median(speeds.values()))
+            self.pass_s = _smooth(self.pass_s, _usual(speeds, reports))
             self.passes = plan.sample * statistics.median(report.passes for report in reports.values())
             self._period_s = statistics.median(report.seconds for report in reports.values())
             if self._sealed_at is not None and self._quorum_at is not None:
@@ -69,6 +71,12 @@ class Pacing:
         if self.pass_s is None:
             return None
         return max(DEADLINE * passes * self.pass_s, 0.5 * self.exchange_s, LEAST_DEADLINE_S)
+
+
+def _usual(pass_s: Mapping[int, float], reports: Mapping[int, Report]) -> float:
+    """The time for a pass of the slowest block among the quickest that hold a quorum of the nonzeros."""
+    sizes = [reports[block].entries / reports[block].passes for block in pass_s]
+    return float(np.quantile(list(pass_s.values()), QUORUM, weights=sizes, method="inverted_cdf"))
 
 
 def _smooth(old: float | None, new: float) -> float:

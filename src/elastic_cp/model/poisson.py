@@ -24,6 +24,7 @@ PROBE_ENTRIES = (200_000, 1_000_000)
 FRESH_INNER = Inner(8, 0.05, floor=1000)
 INNER = Inner(8, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
+REPLICATED_INNER = Inner(1)
 PROBE_INNER_STEPS = 5
 MEMORY = 0.1
 """The time constant of a replica's running average, in passes."""
@@ -175,14 +176,13 @@ class PoissonReplica:
     def _new_counts(self, start: Start, slices: int) -> Array:
         """A new array for the slices' counts. Those that the period does not reach stay as they were.
 
-        A private row is refitted in place. A replicated row must not be solved to its own block's optimum,
-        so every visit starts from the center's.
+        A private row is refitted in place. A replicated row takes one step from the center's at each visit:
+        solved to its own block's optimum, it would stall the fit.
         """
         if self._private:
             counts = start.own[:slices].copy()
         elif self._counts is None:
-            counts = start.own * start.exposure.astype(np.float32)
-            counts[np.diff(self._block.starts) == 0] = 0
+            counts = start.own * (start.exposure * (self._total > 0)).astype(np.float32)
         else:
             counts = self._counts.copy()
         self._kernel.set_slices(counts if self._private else start.own, self._exposure(start), counts)
@@ -207,7 +207,7 @@ class PoissonReplica:
         if self._private:
             self._kernel.set_inner(inner, self._settings.ridge)
         else:
-            self._kernel.set_inner(Inner(1))
+            self._kernel.set_inner(REPLICATED_INNER)
 
     def _refit(self, budget: Budget, entries: int, final: bool, stopped: Callable[[], bool]) -> None:
         self._set_inner(REFIT_INNER)
@@ -233,7 +233,7 @@ class PoissonReplica:
         self._kernel.set_steps(
             batch=budget.batch,
             memory=memory,
-            span=max(memory, SPAN) if elastic else memory,
+            span=max(memory, SPAN / plan.step) if elastic else memory,
             pull=plan.pull if elastic else 0.0,
             anchor=ANCHOR if elastic else 0.0,
         )
@@ -254,7 +254,9 @@ class PoissonReplica:
     def _probe(self, plan: Plan) -> Probe:
         if self._probe_total == 0:
             return Probe(0.0, 0.0)
-        self._set_inner(Inner(PROBE_INNER_STEPS, floor=(FRESH_INNER if plan.forget else REFIT_INNER).floor))
+        floor = (FRESH_INNER if plan.forget else REFIT_INNER).floor
+        # A replicated row is probed as the center has it.
+        self._kernel.set_inner(Inner(PROBE_INNER_STEPS * self._private, floor=floor), self._settings.ridge)
         loss = self._kernel.probe(self._probe_slices)
         loss += self._probe_total * math.log(self._kernel.row_scale / self._unit)
         weight = self._total / self._probe_total

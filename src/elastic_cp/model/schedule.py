@@ -12,7 +12,7 @@ TIED_RATE = 0.9
 SAMPLE_PER_PARAMETER = (100, 12)
 """A sample has this many nonzeros for each entry of the shared rows: in all, and in each block."""
 SAMPLE_SLICES = 50_000
-FIRST_DEADLINE_S = 0.5
+FIRST_DEADLINE_S = 0.05
 SLOW_ENTRY_S = 3e-9
 """For each component. Sets the deadline until a period has been timed."""
 

@@ -25,7 +25,7 @@ struct state {
     float *slice_counts;
     int64_t most_inner;
     double tolerance, slice_floor, ridge;
-    int64_t drop_negligible;
+    int64_t drop_negligible, with_mass;
 
     /* Shared rows. */
     float *rows;        /* The replica. */
@@ -38,7 +38,7 @@ struct state {
     double memory, span, pull, anchor, row_floor;
 
     /* Progress through the first `slices` slices, which repeat. */
-    int64_t slices, batch, cursor, in_batch, unspilled, inner_steps;
+    int64_t slices, batch, cursor, in_batch, unspilled;
 };
 
 /* One instruction set's build of sweep.h. */

@@ -14,6 +14,8 @@ enum { MOST_VECTORS = MOST_WIDTH / LANES, SPILL_ENTRIES = 1 << 18 };
 
 /* An entry below this part of its row changes no fit that could be measured. */
 static const float NEGLIGIBLE = 1e-4f;
+/* Below 1, so that a row which one step would settle does not swing back and forth. */
+static const float OVERSHOOT = 0.8f;
 
 INLINE int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
 
@@ -144,6 +146,7 @@ INLINE float total(const vector *row, int64_t n) {
     return sum(lanes);
 }
 
+/* Reads a row of the slice mode, times the exposure. */
 INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int64_t n) {
     const float *row = s->slice_rows + slice * s->rank;
     vector padded[MOST_VECTORS];
@@ -168,34 +171,45 @@ static TARGET __attribute__((noinline)) vector shrink(vector counts, double ridg
     return counts;
 }
 
-/* Takes EM steps on a slice's own row until it settles. `before` is the row before the last step. */
-INLINE void fit_own_row(struct state *s, int64_t first, int64_t end, vector *own, vector *before, int64_t n) {
+/* How fast each entry of a slice's row would grow in an EM step. */
+INLINE void find_growth(struct state *s, int64_t first, int64_t end, int gathered, const vector *row,
+                        vector *growth, int64_t n) {
+    EACH(v) growth[v] = splat(0);
+    for (int64_t piece = first; piece < end; piece += s->buffered) {
+        int64_t count = smaller(end - piece, s->buffered);
+        if (!gathered || end - first > s->buffered) gather(s, piece, count, n);
+        find_ratios(s, count, row, n);
+        add_growth(s, count, growth, n);
+    }
+}
+
+/* Takes EM steps on a slice's row until it settles. `before` is the row before the last step. */
+INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *before, int64_t n) {
+    const int64_t first = s->starts[slice], end = s->starts[slice + 1];
+    const vector *exposure = (const vector *)s->exposure;
+    vector growth[MOST_VECTORS];
+    read_own_row(s, slice, own, n);
+    EACH(v) before[v] = own[v];
     float mass = total(own, n);
     for (int step = 0; step < s->most_inner; step++) {
         /* An entry at zero could never grow again. Padding has no exposure, and stays at zero. */
-        vector least = splat((step ? 0 : mass * s->slice_floor) + 1e-12f), growth[MOST_VECTORS];
-        EACH(v) {
-            before[v] = larger((vector)((mask)least & (((const vector *)s->exposure)[v] > 0)), own[v]);
-            growth[v] = splat(0);
-        }
-        for (int64_t piece = first; piece < end; piece += s->buffered) {
-            int64_t count = smaller(end - piece, s->buffered);
-            if (step == 0 || end - first > s->buffered) gather(s, piece, count, n);
-            find_ratios(s, count, before, n);
-            add_growth(s, count, growth, n);
-        }
+        vector least = splat((step ? 0 : mass * s->slice_floor) + 1e-12f);
+        EACH(v) before[v] = larger((vector)((mask)least & (exposure[v] > 0)), own[v]);
+        find_growth(s, first, end, step > 0, before, growth, n);
         vector change = splat(0);
         EACH(v) {
             own[v] = before[v] * growth[v];
-            if (s->ridge > 0) own[v] = shrink(own[v], s->ridge * s->unit);
+            if (s->ridge > 0) {
+                own[v] = shrink(own[v], s->ridge * s->unit);
+                growth[v] = own[v] / (before[v] + 1e-30f);
+            }
             change += magnitude(own[v] - before[v]);
         }
-        s->inner_steps += end - first;
         mass = total(own, n);
         if (step + 1 == s->most_inner || sum(change) <= mass * (float)s->tolerance) break;
         if (step > 0) {
-            /* EM creeps, so go on in the same direction. The next step restores the row's sum. */
-            EACH(v) own[v] *= 1 - 0.8f * larger(1 - growth[v], splat(-1));
+            /* EM creeps, so go on in the same direction. */
+            EACH(v) own[v] *= 1 - OVERSHOOT * larger(1 - growth[v], splat(-1));
             float rescale = mass / (total(own, n) + 1e-30f);
             EACH(v) own[v] *= rescale;
         }
@@ -205,9 +219,11 @@ INLINE void fit_own_row(struct state *s, int64_t first, int64_t end, vector *own
 INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
     vector own[MOST_VECTORS], before[MOST_VECTORS];
-    read_own_row(s, slice, own, n);
-    EACH(v) before[v] = own[v];
-    fit_own_row(s, first, end, own, before, n);
+    if (first == end) {
+        memset(s->slice_counts + slice * s->rank, 0, s->rank * sizeof(float));
+        return;
+    }
+    fit_own_row(s, slice, own, before, n);
     write_own_row(s, slice, own, n);
     if (!s->counts) return;
     for (int64_t piece = first; piece < end; piece += s->buffered) {
@@ -224,10 +240,9 @@ INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
 INLINE double slice_loss(struct state *s, int64_t slice, double guard, int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
     vector own[MOST_VECTORS], before[MOST_VECTORS];
-    read_own_row(s, slice, own, n);
-    fit_own_row(s, first, end, own, before, n);
+    fit_own_row(s, slice, own, before, n);
     double loss = 0;
-    for (int r = 0; r < s->rank && s->most_inner; r++) {
+    for (int r = 0; r < s->rank && s->with_mass; r++) {
         double count = own[r / LANES][r % LANES] * s->unit;
         loss += count + s->ridge * count * count;
     }

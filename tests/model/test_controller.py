@@ -1,0 +1,82 @@
+"""The controller's decisions, from made-up reports."""
+
+import math
+
+import pytest
+
+from elastic_cp.model.controller import Controller
+from elastic_cp.model.exchange import Probe, Report, Verdict
+from elastic_cp.model.problem import Problem, Settings, Totals
+
+BLOCKS = 8
+
+
+def controller(setbacks=0, **settings):
+    problem = Problem(
+        settings=Settings(rank=4, **settings),
+        shape=(1000, 10),
+        grid=(BLOCKS, 1),
+        slice_mode=0,
+        totals=Totals(8000, 8000.0, 8000.0, 8000.0, 1.0),
+        warm=True,
+    )
+    return Controller(problem, None, setbacks)
+
+
+def reports(loss, blocks=range(BLOCKS)):
+    return {block: Report(seconds=1.0, entries=1000, probe=Probe(loss, 100.0)) for block in blocks}
+
+
+def verdict_after(subject, losses, blocks=range(BLOCKS)):
+    for now, loss in enumerate(losses):
+        verdict = subject.step(reports(loss, range(BLOCKS) if subject.plan.barrier else blocks), now).verdict
+        if verdict is not Verdict.CONTINUE:
+            break
+    return verdict
+
+
+def test_a_flat_loss_converges():
+    assert verdict_after(controller(), [50.0] * 10) is Verdict.CONVERGED
+
+
+def test_slow_progress_is_not_convergence():
+    assert verdict_after(controller(), [50 - 0.03 * n for n in range(500)]) is Verdict.CONTINUE
+
+
+def test_a_silent_block_prevents_convergence():
+    assert verdict_after(controller(), [50.0] * 50, range(1, BLOCKS)) is Verdict.CONTINUE
+
+
+def test_a_plateau_counts_only_once_the_step_is_at_its_least():
+    subject, steps = controller(method="sync", batch=10), []
+    while not subject.plan.final:
+        steps.append(subject.plan.step)
+        subject.step(reports(50.0), len(steps))
+    assert steps[0] == 1
+    assert steps[-3:] == [0.02] * 3
+
+
+@pytest.mark.parametrize("bad", [math.nan, math.inf, 500.0])
+def test_divergence_is_caught_and_never_saved(bad):
+    subject = controller()
+    subject.step(reports(50.0), 0)
+    decision = subject.step(reports(bad), 1)
+    assert decision.verdict is Verdict.DIVERGED
+    assert not decision.may_save
+
+
+def test_a_setback_lowers_the_step_and_raises_the_pull():
+    assert controller(setbacks=1).plan.step < controller().plan.step
+    assert controller(setbacks=1).plan.pull > controller().plan.pull
+
+
+@pytest.mark.parametrize("method", ["elastic", "average", "sync"])
+def test_only_elastic_seals_without_a_late_block(method):
+    subject = controller(method=method)
+    subject.step(reports(60.0), 0.0)
+    ready = {}
+    for block in range(BLOCKS - 1):
+        ready[block] = 1.0
+        seal_at = subject.seal_at(ready, 1.0)
+    assert 1 < seal_at < 2 if method == "elastic" else seal_at == math.inf
+    assert subject.seal_at({**ready, BLOCKS - 1: 1.1}, 1.1) == 1.1

@@ -1,0 +1,121 @@
+"""The native Poisson kernel against plain NumPy, with every instruction set that this processor has."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.block import Block
+from elastic_cp.model.kernel import Inner, Kernel, column_sums, most_lanes
+
+every_isa = pytest.mark.parametrize("lanes", [lanes for lanes in (4, 8, 16) if lanes <= most_lanes()])
+
+
+def random_case(sizes, lengths, rank, index_type=np.uint16, value_type=np.uint8):
+    random = np.random.default_rng(rank)
+    starts = np.cumsum([0, *lengths])
+    indices = random.integers(0, sizes, (starts[-1], len(sizes))).astype(index_type)
+    values = random.integers(1, 9, starts[-1]).astype(value_type)
+    own, *shared = (
+        random.uniform(0.1, 1, (size, rank)).astype(np.float32) for size in (len(lengths), *sizes)
+    )
+    return Block((len(lengths), *sizes), 0, starts, indices, values), own, shared
+
+
+def slice_of_each_entry(block):
+    return np.repeat(np.arange(block.sizes[0]), np.diff(block.starts))
+
+
+def expected_counts(block, own, shared):
+    """One step of EM, for every mode."""
+    places = [slice_of_each_entry(block), *block.indices.T]
+    factors = [own.astype(np.float64), *(rows / rows.sum(axis=0, dtype=np.float64) for rows in shared)]
+    parts = np.prod([rows[place] for rows, place in zip(factors, places, strict=True)], axis=0)
+    parts *= (block.values / parts.sum(axis=1))[:, None]
+    counts = [np.zeros_like(rows) for rows in factors]
+    for rows, place in zip(counts, places, strict=True):
+        np.add.at(rows, place, parts)
+    return counts
+
+
+def started(block, own, shared, lanes, inner, batch, ridge=0.0):
+    rank = own.shape[1]
+    kernel, counts = Kernel(block, rank, lanes=lanes), np.full_like(own, np.nan)
+    kernel.set_slices(own, np.ones(rank), counts)
+    kernel.set_inner(inner, ridge)
+    kernel.start(shared, [100 / column_sums(rows) for rows in shared])
+    kernel.set_steps(batch=batch, memory=0.5, span=1e-9, pull=0.25, anchor=2.0)
+    return kernel, counts
+
+
+@every_isa
+@pytest.mark.parametrize(
+    ("sizes", "rank", "index_type", "value_type"),
+    [
+        ((30,), 1, np.uint16, np.uint8),
+        ((30, 7), 5, np.uint32, np.uint16),
+        ((30, 7, 3), 16, np.uint16, np.float32),
+        ((30, 7, 3), 32, np.uint16, np.uint8),
+        ((30, 7, 3), 41, np.uint32, np.float64),
+        ((70_000, 2), 3, np.uint32, np.uint8),
+        ((5, 4, 3, 2), 64, np.uint16, np.uint8),
+        ((3,) * 7, 128, np.uint16, np.uint8),
+        ((30, 7), 256, np.uint16, np.uint8),
+    ],
+)
+def test_a_whole_pass_is_one_step_of_em(lanes, sizes, rank, index_type, value_type):
+    # The longest slice does not fit the kernel's buffer at the higher ranks.
+    lengths = [0, 1, 15, 16, 0, 17, 2500, 75, 0, 0]
+    block, own, shared = random_case(sizes, lengths, rank, index_type, value_type)
+    kernel, counts = started(block, own, shared, lanes, Inner(1), batch=sum(lengths))
+    assert kernel.advance(sum(lengths)) == sum(lengths)
+    for got, expected in zip([counts, *kernel.finish()[0]], expected_counts(block, own, shared), strict=True):
+        np.testing.assert_allclose(got, expected, rtol=1e-4)
+
+
+@every_isa
+def test_the_second_mini_batch_sees_the_replica_that_the_spring_gives(lanes):
+    block, own, shared = random_case((20, 6), [40] * 10, rank=12)
+    kernel, _ = started(block, own, shared, lanes, Inner(1), batch=200)
+    kernel.advance(400)
+
+    def half(first):
+        entries = slice(40 * first, 40 * first + 200)
+        return Block((5, 20, 6), 0, block.starts[:6], block.indices[entries], block.values[entries])
+
+    taken, replica = 1 - np.exp(-0.5 / 0.5), []
+    for rows, counts in zip(shared, expected_counts(half(0), own[:5], shared)[1:], strict=True):
+        prior = 100 * rows / rows.sum(axis=0)
+        replica.append(prior + taken * (2 * counts - prior) / (1 + 0.25 + 2.0 / prior))
+    for got, expected in zip(kernel.finish()[0], expected_counts(half(5), own[5:], replica)[1:], strict=True):
+        np.testing.assert_allclose(got, 2 * expected, rtol=1e-4)
+
+
+@every_isa
+@pytest.mark.parametrize("ridge", [0.0, 0.05])
+def test_inner_steps_reach_the_optimum_of_a_row(lanes, ridge):
+    block, own, shared = random_case((20, 6), [60, 30_000, 5], rank=6)
+    shared = [rows**6 for rows in shared]
+    kernel, fitted = started(block, own, shared, lanes, Inner(2000, 1e-7), batch=1, ridge=ridge)
+    kernel.refit(len(block.values), drop_negligible=False)
+    counts = expected_counts(block, fitted, shared)[0]
+    np.testing.assert_allclose(counts, fitted + 2 * ridge * fitted**2, rtol=1e-3, atol=1e-3)
+
+
+def test_a_long_mini_batch_loses_no_small_counts():
+    block, own, shared = random_case((2,), [3_000_000], rank=2)
+    block.values[:] = 1
+    kernel, _ = started(block, own, shared, most_lanes(), Inner(1), batch=len(block.values))
+    kernel.advance(len(block.values))
+    np.testing.assert_allclose(kernel.finish()[0][0], expected_counts(block, own, shared)[1], rtol=2e-3)
+
+
+@every_isa
+@pytest.mark.parametrize("rank", [1, 7, 32, 100])
+def test_log_likelihood(lanes, rank):
+    block, own, shared = random_case((30, 7, 3), [0, 9, 3000, 40], rank)
+    model = own[slice_of_each_entry(block)].astype(np.float64)
+    for rows, place in zip(shared, block.indices.T, strict=True):
+        model *= rows[place]
+    expected = block.values @ np.log(model.sum(axis=1) + 1e-10)
+    assert Kernel(block, rank, lanes=lanes).log_likelihood(own, shared, 1e-10) == pytest.approx(
+        expected, 1e-7
+    )

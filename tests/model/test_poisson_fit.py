@@ -1,0 +1,210 @@
+"""Whole Poisson fits, in one process and in virtual time."""
+
+import functools
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.controller import Stage
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.problem import Settings
+from tests.model.counts import cosines, draw_counts, draw_factors, poisson_loss
+from tests.model.inprocess import Job, Partitioned
+
+SHAPE, RANK = (3000, 60, 24, 5), 6
+TRUTH = draw_factors(SHAPE, RANK, seed=1)
+COORDS, VALUES = draw_counts(TRUTH, 90_000, seed=2)
+
+
+@functools.cache
+def tensor(grid=(4, 1, 1, 1), ranges=False):
+    return Partitioned(COORDS, VALUES, SHAPE, grid, ranges=ranges)
+
+
+def job(partitioned, *, earlier=None, slowdowns=None, **settings):
+    settings = Settings(**{"rank": RANK, **settings})
+    return Job(partitioned, settings, earlier, exchange_s=0.005, entry_s=1e-6, slowdowns=slowdowns or {})
+
+
+@functools.cache
+def best_fit():
+    """Synchronous EM from the planted factors."""
+    return job(tensor(), earlier=TRUTH, method="sync").run().fit()
+
+
+def assert_converged(finished):
+    assert finished.verdict is Verdict.CONVERGED
+    assert finished.setbacks == 0
+    assert finished.fit() > 0.99 * best_fit()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_elastic_recovers_the_planted_factors(seed):
+    finished = job(tensor(), seed=seed).run()
+    assert_converged(finished)
+    for truth, found in zip(TRUTH[1:], finished.factors()[1:], strict=True):
+        assert cosines(truth, found).max(axis=1).min() > 0.98
+        np.testing.assert_allclose(found.sum(axis=0), 1, rtol=1e-4)
+
+
+@pytest.mark.parametrize("grid", [(1, 1, 1, 1), (64, 1, 1, 1), (2, 4, 1, 1), (1, 3, 1, 1), (2, 2, 2, 7)])
+def test_any_grid(grid):
+    finished = job(tensor(grid)).run()
+    assert_converged(finished)
+    replicas = enumerate(finished.replicas)
+    scored = sum(replica.score(finished.read(index)).loss for index, replica in replicas)
+    assert scored == pytest.approx(poisson_loss(finished.factors(), COORDS, VALUES), rel=1e-7)
+
+
+@pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
+@pytest.mark.parametrize(
+    "settings",
+    [{"method": "sync"}, {"method": "sync", "batch": 2000}, {"method": "average"}, {"method": "tied"}],
+    ids=str,
+)
+def test_the_baselines_reach_the_optimum_from_near_it(grid, settings):
+    blurred = [0.5 * rows + 0.5 / len(rows) for rows in TRUTH]
+    assert_converged(job(tensor(grid), earlier=blurred, **settings).run())
+
+
+@pytest.mark.parametrize("grid", [(10, 1, 1, 1), (5, 2, 1, 1)])
+@pytest.mark.parametrize("period", [None, 40])
+def test_a_straggler_does_not_spoil_the_fit(grid, period):
+    running = job(tensor(grid), slowdowns={3: 20}, period=period, batch=256)
+    assert_converged(running.run())
+    assert running.controller.stragglers() == [3]
+
+
+def test_a_given_period_and_pull_are_kept():
+    running = job(tensor(), period=10, batch=500, pull=0.3)
+    for _ in range(3):
+        assert running.controller.plan.pull == 0.3
+        running.step()
+    assert running.passes * len(VALUES) == pytest.approx(3 * 4 * 10 * 500, rel=0.03)
+
+
+def test_reseeding_leaves_a_local_optimum():
+    """Two components start on one pattern, and one covers two patterns."""
+    trapped = [rows.copy() for rows in TRUTH]
+    for rows in trapped:
+        rows[:, 1] = (rows[:, 1] + rows[:, 2]) / 2
+        rows[:, 2] = rows[:, 0]
+    fits = {}
+    for method in ("average", "elastic"):
+        running = job(tensor(), method=method)
+        for mode in (1, 2, 3):
+            running.center[mode] = [trapped[mode][tensor().rows[mode][0]].astype(np.float32)]
+        fits[method] = running.run().fit()
+    assert fits["average"] < 0.97 * best_fit()
+    assert fits["elastic"] > 0.99 * best_fit()
+
+
+@pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
+def test_a_warm_start_keeps_the_order_and_halves_the_exchanges(grid):
+    cold = job(tensor(grid)).run()
+    earlier = cold.factors()
+    earlier[1][:3] = np.nan
+    coords, values = draw_counts([draw_factors(SHAPE, RANK, seed=3)[0], *TRUTH[1:]], 90_000, seed=4)
+    warm = job(Partitioned(coords, values, SHAPE, grid), earlier=earlier).run()
+    assert warm.verdict is Verdict.CONVERGED
+    assert warm.exchanges <= cold.exchanges / 2
+    for before, after in zip(cold.factors()[1:], warm.factors()[1:], strict=True):
+        assert np.diag(cosines(before, after)).min() > 0.95
+
+
+@pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
+@pytest.mark.parametrize("every", [5, 11])
+def test_a_fit_survives_being_restored_again_and_again(grid, every):
+    running = job(tensor(grid))
+    for step in range(1, 400):
+        running.step()
+        if running.verdict is not Verdict.CONTINUE:
+            break
+        if step % every == 0 and step < 60:
+            running.restore()
+    assert_converged(running)
+
+
+@pytest.mark.parametrize("steps", range(0, 16, 3))
+def test_stopping_at_any_time_gives_refitted_rows(steps):
+    running = job(tensor())
+    for _ in range(steps):
+        running.step()
+    stage, saved_fit = running.controller.stage, running.fit(refit=True)
+    running.run(most_exchanges=0)
+    assert running.verdict is Verdict.STOPPED
+    assert running.exchanges <= steps + 5
+    assert running.fit() == pytest.approx(running.fit(refit=True), rel=1e-3)
+    assert stage is Stage.SEARCH or running.fit() > 0.999 * saved_fit
+
+
+@pytest.mark.parametrize("scale", [1e-6, 3e9, 1e25])
+def test_the_size_of_the_counts_does_not_matter(scale):
+    finished = job(Partitioned(COORDS, VALUES * scale, SHAPE, (4, 1, 1, 1))).run()
+    factors = finished.factors()
+    factors[0] = factors[0] / scale
+    assert poisson_loss(factors, COORDS, VALUES) == pytest.approx(
+        poisson_loss(job(tensor()).run().factors(), COORDS, VALUES), rel=2e-3
+    )
+
+
+@pytest.mark.parametrize(
+    ("shape", "slice_mode", "grid", "rank"),
+    [
+        ((200, 40), 0, (3, 1), 3),
+        ((9, 12, 300), 2, (1, 1, 4), 3),
+        ((6, 300, 5, 4, 3, 4, 3, 2), 1, (1, 2, 1, 1, 1, 1, 1, 1), 3),
+        ((200, 150, 100), 0, (2, 2, 2), 3),
+        ((5, 4, 3), 0, (16, 1, 1), 3),
+        ((200, 20, 10), 0, (2, 1, 1), 256),
+    ],
+)
+def test_any_shape_fits_as_well_as_the_planted_model(shape, slice_mode, grid, rank):
+    truth = draw_factors(shape, 3, seed=5)
+    coords, values = draw_counts(truth, 9000, seed=6)
+    finished = job(Partitioned(coords, values, shape, grid, slice_mode), rank=rank).run()
+    assert finished.verdict is Verdict.CONVERGED
+    truth[0] = truth[0] * 3000
+    assert poisson_loss(finished.factors(), coords, values) < poisson_loss(truth, coords, values) + 5
+
+
+def test_rank_one_is_the_null_model():
+    finished = job(tensor(), rank=1).run()
+    assert finished.verdict is Verdict.CONVERGED
+    assert finished.fit() == pytest.approx(0, abs=1e-4)
+
+
+def test_one_entry():
+    finished = job(Partitioned(np.array([[0, 1]]), np.array([7.0]), (2, 2), (2, 1))).run()
+    assert finished.verdict is Verdict.CONVERGED
+    first, second = finished.factors()
+    np.testing.assert_allclose(first @ second.T, [[0, 7], [0, 0]], atol=1e-3)
+
+
+def test_a_slice_with_a_large_part_of_the_counts():
+    truth = [rows.copy() for rows in TRUTH]
+    truth[0] *= 0.7
+    truth[0][0] += 0.3
+    heavy = Partitioned(*draw_counts(truth, 90_000, seed=7), SHAPE, (4, 1, 1, 1))
+    assert job(heavy).run().fit() > 0.99 * job(heavy, earlier=truth, method="sync").run().fit()
+
+
+@pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
+def test_a_ridge_lowers_the_penalised_loss(grid):
+    def penalised(factors):
+        return poisson_loss(factors, COORDS, VALUES) + 0.05 * np.square(factors[0], dtype=np.float64).sum()
+
+    plain, shrunk = (job(tensor(grid), earlier=TRUTH, ridge=ridge).run().factors() for ridge in (0.0, 0.05))
+    assert penalised(shrunk) < penalised(plain)
+    for change in (0.97, 1.03):
+        assert penalised(shrunk) < penalised([shrunk[0] * change, *shrunk[1:]])
+
+
+def test_a_large_tensor_is_explored_on_a_sample(monkeypatch):
+    monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_SLICES", 500)
+    monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_PER_PARAMETER", (20, 1))
+    monkeypatch.setattr("elastic_cp.model.poisson.PROBE_ENTRIES", (5000, 5000))
+    running = job(tensor())
+    assert running.controller.plan.sample < 0.25
+    assert_converged(running.run())
+    assert running.passes < running.exchanges / 2
