@@ -23,7 +23,7 @@ from elastic_cp.model.pacing import Pacing
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.progress import Progress
 from elastic_cp.model.schedule import Schedule
-from elastic_cp.model.search import Search
+from elastic_cp.model.search import CHEAP_S, Search
 
 FORMAT = 1
 WARM_ROUNDS = 4
@@ -32,8 +32,7 @@ PROBE_EVERY_ENTRIES = 8_000_000
 """Or every half pass, if that is sooner."""
 TRIAL_PERIODS = 2
 REPLICATED_TRIAL_PERIODS = 6
-LEAST_SEARCH_S = 2.0
-SEARCH_TIME = 3
+SEARCH_TIME = 2
 """A search may take this many times as long as exploring did."""
 
 
@@ -144,6 +143,8 @@ class Controller:
             status |= {"pass_seconds": self._pacing.pass_s, "exchange_seconds": self._pacing.exchange_s}
         if self._progress.losses:
             status["probe_loss"] = self._progress.losses[-1]
+        elif self._search is not None and self._search.best_loss is not None:
+            status["probe_loss"] = self._search.best_loss
         return status
 
     def stragglers(self) -> list[int]:
@@ -169,7 +170,7 @@ class Controller:
         after = self._training_plan()
         if state.stage is Stage.EXPLORE:
             if state.stalls >= self._schedule.tuning.exploring_stalls:
-                state.search_s = max(LEAST_SEARCH_S, SEARCH_TIME * elapsed_s)
+                state.search_s = max(2 * CHEAP_S, SEARCH_TIME * elapsed_s)
                 self._enter(Stage.SEARCH if self._settings.method == "elastic" else Stage.TRAIN)
         elif (before.step, before.pull) != (after.step, after.pull):
             state.steady_since = len(progress.losses)
@@ -182,7 +183,8 @@ class Controller:
             self._settings.seed,
             periods=TRIAL_PERIODS if self._private else REPLICATED_TRIAL_PERIODS,
             surveyor=max(reports, key=lambda block: reports[block].entries),
-            ends_at=now + self._state.search_s,
+            now=now,
+            limit_s=self._state.search_s,
         )
 
     def _search_step(self, search: Search, rule: Rule, reports: Mapping[int, Report], now: float) -> Decision:

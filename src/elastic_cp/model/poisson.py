@@ -30,7 +30,7 @@ MEMORY = 0.1
 """The time constant of a replica's running average, in passes."""
 SPAN = 0.5
 """The same for an elastic proposal, which gains nothing from being quick."""
-ANCHOR = 5.0
+ANCHOR = 3.0
 """An entry that the block expects to see this many times is pulled as by a spring of strength 1."""
 BATCH_ENTRIES_PER_ROW = 8
 """The end of a mini-batch touches every shared row, and should cost a small part of it."""

@@ -65,7 +65,7 @@ class Schedule:
         if self._settings.method == "sync" and batch:
             # Small batches need an average over about half a pass.
             least = min(least, 2 * batch * self._problem.blocks / self._problem.totals.nnz)
-        return max(0.5**halvings, least) * 0.5**self._setbacks
+        return max(self.tuning.first_step * 0.5**halvings, least) * 0.5**self._setbacks
 
     def _pull(self, halvings: int) -> float:
         if self._settings.pull is not None:

@@ -15,6 +15,8 @@ from elastic_cp.model.exchange import Move, Plan, Report
 
 PATIENCE = 4
 """A search ends after this many trials in a row that were not worth their time."""
+CHEAP_S = 2.0
+"""Once a search has taken this long, one such trial ends it."""
 WORTH = 0.0005
 """Of the gain over the null model."""
 RANK_PER_MOVE = 32
@@ -22,15 +24,16 @@ RANK_PER_MOVE = 32
 
 
 class Search:
-    def __init__(self, rank: int, seed: int, periods: int, surveyor: int, ends_at: float) -> None:
-        self.ends_at = ends_at
+    def __init__(self, rank: int, seed: int, periods: int, surveyor: int, now: float, limit_s: float) -> None:
+        self.ends_at = now + limit_s
+        self.best_loss: float | None = None
         self.done = False
         self.at_best = True
         """Whether the center is the best one so far, and so may be saved."""
         self._periods, self._surveyor = periods, surveyor
         self._random = random.Random(seed)
         self._at_once = max(1, rank // RANK_PER_MOVE)
-        self._best_loss: float | None = None
+        self._cheap_until = now + CHEAP_S
         self._survey = Report()
         self._splits: Counter[int] = Counter()
         self._merges: Counter[tuple[int, int]] = Counter()
@@ -49,19 +52,20 @@ class Search:
             return training if self._periods_left else self.assessment(training)
         self._assess(reports)
         moves = self._choose_moves()
-        self.done = not moves or self._failures >= PATIENCE or now >= self.ends_at
+        patience = PATIENCE if now < self._cheap_until else 1
+        self.done = not moves or self._failures >= patience or now >= self.ends_at
         self._periods_left = self._periods
         return msgspec.structs.replace(training, moves=moves, mark=self.at_best, undo=not self.at_best)
 
     def _assess(self, reports: Mapping[int, Report]) -> None:
         probes = [report.probe for report in reports.values() if report.probe is not None]
         loss, null = sum(probe.loss for probe in probes), sum(probe.null for probe in probes)
-        self.at_best = self._best_loss is None or loss < self._best_loss
-        if self._best_loss is not None:
-            worth = self._best_loss - loss > WORTH * abs(null - loss)
+        self.at_best = self.best_loss is None or loss < self.best_loss
+        if self.best_loss is not None:
+            worth = self.best_loss - loss > WORTH * abs(null - loss)
             self._failures = 0 if worth else self._failures + 1
         if self.at_best:
-            self._best_loss, self._survey = loss, reports[self._surveyor]
+            self.best_loss, self._survey = loss, reports[self._surveyor]
             self._merges.clear()
         elif self._at_once > 1:
             self._at_once //= 2

@@ -18,11 +18,12 @@ class Tuning(NamedTuple):
     """Exploring ends at this many stalls."""
     head_start: int = 0
     """Training after that begins as if it had stalled this often."""
+    first_step: float = 1.0
 
 
 _POISSON = {
     "elastic": Tuning(2, 4, 1 / 4, 0.5, head_start=2),
-    "average": Tuning(2, 4, 1 / 8, exploring_stalls=2, head_start=2),
+    "average": Tuning(2, 4, 1 / 8, exploring_stalls=2, head_start=2, first_step=0.4),
     "tied": Tuning(1, 1, 1 / 16),
     "sync": Tuning(1, 1, 1, exploring_stalls=3),
 }
