@@ -16,6 +16,7 @@ from tests.simulation.scenarios import (
     scenario,
     stalled,
     training,
+    written,
 )
 from tests.simulation.world import World
 
@@ -205,10 +206,23 @@ def test_a_copy_that_rots_unread_is_replaced(monkeypatch):
         record = await finished(world, await users.submit(world))
         await asyncio.sleep(10)
         name = record.latest.shards.name(0)
-        files = holders(world, name)[0].platter.files
-        sound = files[name]
-        files[name] = bytes(len(sound))
+        holders(world, name)[0].platter.files[name].damaged = True
         await asyncio.sleep(leader.SCRUB_EVERY_S + leader.AUDIT_EVERY_S + 10)
-        assert [place.platter.files[name] for place in holders(world, name)] == [sound] * 3
+        assert [place.platter.files[name].damaged for place in holders(world, name)] == [False] * 3
 
     play(story, World(0, 4, 1))
+
+
+@scenario(machines=3)
+async def test_a_node_that_was_wrongly_blamed_for_a_cut_is_taken_back(world):
+    def set_aside(place):
+        return world.when(written(lambda record: f"set aside {place.id}" in (record.reason or "")))
+
+    job, (faulty, innocent) = await training(world, exchanges=60), followers(world)
+    mends = [world.wires.cut([faulty], [innocent], replies_pass=True)]
+    await set_aside(innocent)
+    mends.append(world.wires.cut([world.leader], [faulty], replies_pass=True))
+    await set_aside(faulty)
+    await users.until(world, lambda: world.records[job].state == "running", within_s=15)
+    for mend in mends:
+        mend()

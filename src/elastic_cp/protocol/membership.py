@@ -48,6 +48,7 @@ class Membership:
         """Rises whenever the nodes that are alive or usable change."""
         self.clock = 0.0
         self._ticked_at = now
+        self._set_aside_at = 0.0
 
     @property
     def interval_s(self) -> float:
@@ -158,13 +159,28 @@ class Membership:
         That is the end which is cut off from more machines. In a tie it is not the leader, and then it is the
         one that has been set aside more often.
         """
-        while suspects := self._suspects(self.patience_s):
-            cut_from = self._suspects(0.0)
+        while suspects := self._cut_from(self.patience_s):
+            cut_from = self._cut_from(0.0)
             blame = {end: (cut_from[end], end != leader, self.nodes[end.id].aside_for_s) for end in suspects}
-            self._set_aside(self.nodes[max(blame, key=blame.__getitem__).id])
+            worst = max(blame, key=blame.__getitem__)
+            if any(map(self.is_aside, self.usable())):
+                if self.clock - self._set_aside_at > 2 * self.patience_s:  # By now every cut has shown.
+                    self._judge_again(worst, cut_from)
+                return
+            self._set_aside(self.nodes[worst.id])
 
-    def _suspects(self, lasting_s: float) -> dict[Member, int]:
-        """Trusted ends of cuts between usable nodes, and how many machines each is cut off from."""
+    def _judge_again(self, worst: Member, cut_from: dict[Member, int]) -> None:
+        """Too many were set aside, so all are in use again. Their cuts now show who was wrongly blamed."""
+        others = [member for member in self.usable() if member.machine != worst.machine]
+        better = [member for member in others if cut_from.get(member, 0) < cut_from[worst]]
+        for member in filter(self.is_aside, better):
+            self.nodes[member.id].aside_until = self.nodes[member.id].aside_for_s = 0.0
+            self._change()
+        if better == others and not self.is_aside(worst):
+            self._set_aside(self.nodes[worst.id])
+
+    def _cut_from(self, lasting_s: float) -> dict[Member, int]:
+        """The ends of cuts between usable nodes, and how many machines each is cut off from."""
         if not (cuts := self.cuts(lasting_s)):
             return {}
         usable, machines = set(self.usable()), defaultdict(set)
@@ -172,17 +188,14 @@ class Membership:
             if caller in usable and callee in usable:
                 machines[callee].add(caller.machine)
                 machines[caller].add(callee.machine)
-        # Once nodes that were set aside are in use again, one cut tells nothing new.
-        least = 2 if any(map(self.is_aside, usable)) else 1
-        return {
-            end: len(far) for end, far in machines.items() if len(far) >= least and not self.is_aside(end)
-        }
+        return {end: len(far) for end, far in machines.items()}
 
     def _set_aside(self, presence: Presence) -> None:
         """The time doubles for each second chance that the node has wasted."""
         if not presence.aside_until:
             presence.aside_for_s = min(2 * presence.aside_for_s or SET_ASIDE_S, LONGEST_SET_ASIDE_S)
         presence.aside_until = self.clock + presence.aside_for_s
+        self._set_aside_at = self.clock
         self._change()
 
     def _lose(self, presence: Presence) -> None:
