@@ -1,0 +1,79 @@
+# The simulator, and what it found
+
+When the simulator was started, the protocol ran a clean job and none of its failure paths had ever run.
+
+## Design
+
+**Ports, not state machines.** The protocol is coroutines over a `Host`, so the simulator supplies the host and the event loop.
+Each process has a loop of its own on one scheduler. Pausing a process is then a flag, killing it cancels its tasks, and its clock
+can run at its own rate. Every message passes through the production codec.
+
+**Exactly-once on numbers.** A plain count of exchanges cannot tell a lost exchange plus a doubled one from none, nor an exchange
+of an abandoned epoch from its replacement with the same sequence number. So each exchange draws a serial that no other has, and
+adds `serial - what it read` to its block's column. The checker keeps the tree of serials. From any row it can then read off the
+block's last exchange and all its ancestors, which also gives P1: each version must descend from the one before.
+
+**What "durable on two machines" means at a commit.** A disk can be destroyed between the last confirmation and the swap, and no
+protocol can prevent that. The checker asks for one moment at which all of the version's files were on two machines. Without the
+`Confirm` round that fails, in `test_acknowledgements_that_outlive_a_restart`.
+
+**Cost.** A seed takes 0.2 to 0.3 core-seconds for some 25 simulated seconds; the aim was 0.1 to 0.2. The profile is flat
+(scheduling, the codec, task creation), and reading the input is cached, so we left it.
+
+## A wrong guess: that faults which heal are enough
+
+With faults that all end, the first 400 seeds found no broken promise and two gaps in repair. Waiting cures nearly any mistake in
+liveness. We then let one machine stay faulty and demanded progress without it: 16 of the next 1,000 seeds failed. Most of the
+table comes from that mode. No seed has broken P1 to P4; every bug cost progress, copies, disk or a node.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| Uploads kept only their first two holders, also when those were drained | Check of copies | Repair works on every file that the record keeps |
+| A copy that went missing with no change of nodes (a failed third copy, a damaged file deleted) was never replaced | Check of copies | An audit every two minutes |
+| Listing insisted on a drained or set-aside node. Its death ends no epoch, so the job stayed `queued` for ever | Random seeds | Nodes outside the crew get one try |
+| A leader that kept crashing took its own seat back at once, and each time ended the epoch | Lasting crash loop | It waits twice as long as the others. A whole cluster's restart now takes 1.25 s more |
+| A leader that heard everyone and reached nobody set all others aside and stayed | Lasting one-way cut | The leader judges cuts, may blame itself, and then gives way |
+| An old cut ended each new epoch at once: 918 epochs in 205 s | The same | An epoch ends for a cut only if a different crew can be had |
+| Our first fix counted cuts by node, so a leader blamed itself for one unreachable machine with two nodes, and so did each successor | Lasting cut, 1 seed of 1,200 | Count machines |
+| A leader that lost its peers one by one never blamed itself | Lasting cut, 1 of 3,800 | Cuts count again once set-aside nodes are back in use |
+| A first leader, cut off before anyone joined, heard "most" of its roster of one | Lasting isolation | It must hear two machines |
+| With most nodes dead, every leader stepped down in turn | Reading | Not defending the seat no longer tells followers to take it |
+| A leader that reached half of the nodes, but no holder of a job's files, stayed | 1 of 4,500 | The seat is open while every job is stalled |
+| A burst of restarts doubled the time set aside at each one, to 10 minutes | Check of copies | It doubles only after a second chance |
+| Saves stalled on a full disk although a node with room had come back | Lasting full disk, 1 of 3,800 | Change the crew |
+| An I/O error in a listing ended the node, or counted as an internal error, three of which fail a job | Reading, then a new fault: 45 of 800 | Such a disk holds nothing and has no room |
+| An upload lost after its check was reported as an internal error or as bad input | The same | Check it again before blaming the input |
+| Every stalled job admitted the next, so a stall of the whole cluster started the whole queue at once | Reading, then a new check | `Turns`: a stalled job gives up its turn and must take it again |
+| A file that was listed but unreadable raised ten epochs a second | Reading | The second such refusal is a stall |
+| A version that an export held when its job ended was kept for ever | Reading | The export lets go of it |
+| The wrong end of a cut was set aside, and then the right one, so the job ran only when their terms ended apart | Lasting cut, 1 of 8,000 | When all are back in use, those with fewer cuts than the worst are pardoned |
+
+Two checks were themselves wrong, and were corrected in the first minutes. A job refused because every disk was full when it
+began counted as a lack of progress; that refusal is promised, so it is now accepted if the disks did report no room. A finished
+job's warm start counted as litter, though it is kept for the report.
+
+## Are the random seeds sharp enough?
+
+The planted bugs in the tests fire on every run. To measure the seeds, we removed one guard at a time and ran seeds 0 to 299.
+At first, bad networks came only in short bursts, and about one message a seed was lost or repeated. Now three seeds in ten have a
+bad network throughout, and as many a flaky ledger.
+
+| Guard removed | Seeds that fail, bursts only | Now |
+|---|---|---|
+| A chunk is added once | 2 | 29 |
+| Only a block's next exchange can be staged | 2 | 16 |
+| Writes to the record are fenced by epoch | 7 | 8 |
+| Nodes refuse other epochs | 6 | 8 |
+| A worker reads as of its own step | 1 | 4 |
+| A write's token is checked after a timeout | 0 | 3 |
+| Holders confirm before the commit | 0 | 0 |
+
+The last needs a disk to be destroyed silently within one save, so it has a named scenario.
+
+## Known and left
+
+- An upload to a node that has just been paused waits up to 10 minutes. A client that dies while uploading leaves a `queued`
+  job, which blocks nothing and has to be deleted.
+- In an even split where both sides reach the ledger and neither hears half of the nodes, the seat keeps changing hands.
+- Listing cannot wait for a machine that has never joined the roster, and takes files that are identical, times included, on all
+  machines that answer for a shared folder.
