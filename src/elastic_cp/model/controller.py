@@ -169,7 +169,8 @@ class Controller:
         state.stalls += progress.stalled()
         after = self._training_plan()
         if state.stage is Stage.EXPLORE:
-            if state.stalls >= self._schedule.tuning.exploring_stalls:
+            # Replicated rows take one step an exchange, so their fit is still rising at the first stall.
+            if state.stalls >= max(self._schedule.tuning.exploring_stalls, 1 if self._private else 2):
                 state.search_s = max(2 * CHEAP_S, SEARCH_TIME * elapsed_s)
                 self._enter(Stage.SEARCH if self._settings.method == "elastic" else Stage.TRAIN)
         elif (before.step, before.pull) != (after.step, after.pull):

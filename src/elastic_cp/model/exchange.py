@@ -41,7 +41,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     sample: float = 1.0
     """Train on this leading part of the slices alone, and propose no private rows. Only with `forget`."""
     forget: bool = False
-    """Fit each private row afresh at every visit. This and the orders below are for the Poisson loss."""
+    """Fit a slice's row afresh at every visit, if the block holds enough of it.
+
+    This and the orders below are for the Poisson loss.
+    """
     undo: bool = False
     """Start from the center that was last marked, and not from the one given."""
     mark: bool = False

@@ -25,6 +25,8 @@ FRESH_INNER = Inner(8, 0.05, floor=1000)
 INNER = Inner(8, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
 REPLICATED_INNER = Inner(1)
+DOMINANT = 0.4
+"""A block with this part of its slices' counts can fit their rows afresh from its own entries."""
 PROBE_INNER_STEPS = 5
 MEMORY = 0.1
 """The time constant of a replica's running average, in passes."""
@@ -71,6 +73,7 @@ class PoissonReplica:
         self._unit = problem.totals.total / problem.totals.nnz
         self._kernel = Kernel(block, self._settings.rank, self._unit)
         self._total = float(block.values.sum(dtype=np.float64))
+        self._dominant = self._total > DOMINANT * margins[block.slice_mode].sum()
         self._variety = min(_variety(np.diff(block.starts)), _variety(margins[block.slice_mode]))
         probe_entries = np.clip(PROBE_PART * problem.totals.nnz, *PROBE_ENTRIES)
         self._probe_slices = self._slices_holding(probe_entries / problem.blocks)
@@ -229,7 +232,10 @@ class PoissonReplica:
             self._kernel.start(first, [start.mass * entries / len(self._block.values)] * len(first))
         memory = max(MEMORY, BATCH_SLICES / self._variety) / plan.step
         elastic = method == "elastic"
-        self._set_inner(FRESH_INNER if plan.forget else INNER)
+        if plan.forget and self._dominant:
+            self._kernel.set_inner(FRESH_INNER, self._settings.ridge * self._private)
+        else:
+            self._set_inner(INNER)
         self._kernel.set_steps(
             batch=budget.batch,
             memory=memory,

@@ -9,6 +9,8 @@ from elastic_cp.model.tuning import tuning_for
 
 TIED_RATE = 0.9
 """The paper's pull is this over the number of workers."""
+REPLICATED_PULL = 0.3
+"""Replicated rows of the slice mode cannot be fitted afresh, so they carry drift past an exchange."""
 SAMPLE_PER_PARAMETER = (100, 12)
 """A sample has this many nonzeros for each entry of the shared rows: in all, and in each block."""
 SAMPLE_SLICES = 50_000
@@ -26,9 +28,9 @@ class Schedule:
     def plan(self, *, exploring: bool, stalls: int) -> Plan:
         settings = self._settings
         waits = settings.method in ("sync", "average")
-        forget = exploring and self._problem.is_private(self._problem.slice_mode)
-        sample = self._sample() if forget else 1.0
-        passes = self._passes(sample) if forget or settings.loss != "poisson" else min(self.tuning.passes, 1)
+        free = exploring and self._problem.is_private(self._problem.slice_mode)
+        sample = self._sample() if free else 1.0
+        passes = self._passes(sample) if free or settings.loss != "poisson" else min(self.tuning.passes, 1)
         halvings = stalls + (0 if exploring else self.tuning.head_start)
         return Plan(
             barrier=waits,
@@ -37,7 +39,7 @@ class Schedule:
             step=self._step(halvings),
             pull=self._pull(halvings),
             sample=sample,
-            forget=forget,
+            forget=exploring,
         )
 
     def _sample(self) -> float:
@@ -75,4 +77,6 @@ class Schedule:
         if self._settings.method != "elastic":
             return 0.0
         most_halvings = max(1.0, -math.log2(self.tuning.least_step))
-        return min(halvings / most_halvings, 1) * self.tuning.most_pull + self._setbacks
+        pull = min(halvings / most_halvings, 1) * self.tuning.most_pull + self._setbacks
+        replicated = not self._problem.is_private(self._problem.slice_mode)
+        return pull + REPLICATED_PULL if replicated and self._settings.loss == "poisson" else pull
