@@ -24,7 +24,8 @@ protocol can prevent that. The checker asks for one moment at which all of the v
 
 With faults that all end, the first 400 seeds found no broken promise and two gaps in repair. Waiting cures nearly any mistake in
 liveness. We then let one machine stay faulty and demanded progress without it: 16 of the next 1,000 seeds failed. Most of the
-table comes from that mode. No seed has broken P1 to P4; every bug cost progress, copies, disk or a node.
+table comes from that mode. No seed has broken P1 to P4 as the checkers state them; every bug cost progress, copies, disk or a
+node.
 
 | Bug | Found by | Fix |
 |---|---|---|
@@ -69,6 +70,11 @@ bad network throughout, and as many a flaky ledger.
 | Holders confirm before the commit | 0 | 0 |
 
 The last needs a disk to be destroyed silently within one save, so it has a named scenario.
+
+## Where it stands
+
+Seeds 0 to 5,999 pass on commit b00fdba: 9,542 jobs, 7,681 exports checked, 1,375 core-seconds. In 28 cases a job stalled with
+every copy of a file gone, and in 4 an export did; 42 jobs were refused because the disks were full.
 
 ## Known and left
 
