@@ -40,6 +40,8 @@ BATCH_SLICES = 64
 """A mini-batch holds at least as much variety as this many equal slices."""
 POLL_FLOATS = 1 << 24
 """Nonzeros times rank between looks at the clock: some milliseconds."""
+LEAST_CHUNK = 1 << 17
+"""A deadline never cuts a mini-batch that is smaller than this."""
 TINY = 1e-300
 
 
@@ -70,6 +72,7 @@ class PoissonReplica:
         self._settings = problem.settings
         self._private = problem.is_private(problem.slice_mode)
         self._shared_modes = [mode for mode in range(len(block.sizes)) if mode != block.slice_mode]
+        self._shared_rows = sum(block.sizes[mode] for mode in self._shared_modes)
         self._unit = problem.totals.total / problem.totals.nnz
         self._kernel = Kernel(block, self._settings.rank, self._unit)
         self._total = float(block.values.sum(dtype=np.float64))
@@ -198,13 +201,14 @@ class PoissonReplica:
         return merges, reseed.rank_splits(start.shared, start.mass)
 
     def _default_batch(self, entries: int, slices: int) -> int:
-        rows = sum(self._block.sizes[mode] for mode in self._shared_modes)
         variety = self._variety * slices / max(1, len(self._block.starts) - 1)
-        batches = min(entries / (BATCH_ENTRIES_PER_ROW * rows + 1), variety / BATCH_SLICES)
+        batches = min(entries / (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1), variety / BATCH_SLICES)
         return math.ceil(entries / max(1, int(batches)))
 
-    def _chunk(self, entries: int) -> int:
-        return min(POLL_FLOATS // max(16, self._settings.rank), max(4096, entries // 32))
+    def _chunk(self, entries: int, batch: int) -> int:
+        """Nonzeros between looks at the clock. The end of a mini-batch costs about a nonzero a row."""
+        floats = max(16, self._settings.rank) * (1 + self._shared_rows / batch)
+        return min(math.ceil(POLL_FLOATS / floats), max(min(batch, LEAST_CHUNK), entries // 32))
 
     def _set_inner(self, inner: Inner) -> None:
         if self._private:
@@ -216,7 +220,8 @@ class PoissonReplica:
         self._set_inner(REFIT_INNER)
         self._kernel.seek(0)
         while budget.done < entries and not stopped():
-            budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), final))
+            chunk = min(self._chunk(entries, entries), entries - budget.done)
+            budget.spend(self._kernel.refit(chunk, final))
 
     def _run_period(self, plan: Plan, budget: Budget, start: Start, slices: int) -> list[Array]:
         """Runs the local steps, and returns the block's counts for each shared mode."""
@@ -243,13 +248,17 @@ class PoissonReplica:
             pull=plan.pull if elastic else 0.0,
             anchor=ANCHOR if elastic else 0.0,
         )
+        chunk = self._chunk(entries, budget.batch)
         while budget.more():
-            budget.spend(self._kernel.advance(min(self._chunk(entries), budget.planned - budget.done)))
+            budget.spend(self._kernel.advance(min(chunk, budget.planned - budget.done)))
         averages, weight = self._kernel.finish()
         scale = self._total / column_sums(averages[0]).sum()
         counts = [rows * np.float32(scale) for rows in averages]
-        if method in ("average", "tied"):
-            # These propose the replica itself, in which its start has not yet faded.
+        if method in ("elastic", "sync"):
+            # A period that was cut short saw few slices, and counts for that much less. Averaging and the
+            # tied rule propose the replica itself, in which its start has not yet faded.
+            weight = min(1.0, budget.done / min(budget.planned, entries))
+        if weight < 1:
             for new, rows in zip(counts, first, strict=True):
                 new *= np.float32(weight)
                 new += rows * ((1 - weight) * start.mass / (column_sums(rows) + TINY)).astype(np.float32)

@@ -15,8 +15,11 @@ STALL = 0.003
 """A round that gains less has stalled."""
 SETTLED = 0.001
 """If the gap to the optimum falls as 1/rounds, it is twice what the last third of the rounds gained."""
+SETTLED_PER_ROUND = 0.00005
+"""A short window says little about how fast the gains fall. Even this rate, kept up, is 1% in 200 rounds."""
 DIVERGENCE = 0.5
 LEAST_WINDOW = 2
+MOST_WINDOW = 60
 
 
 class Progress:
@@ -66,10 +69,12 @@ class Progress:
 
         None of them may come before round `since`, when the steps stopped being noisy.
         """
-        start = len(self.losses) - 1 - max(LEAST_WINDOW, len(self.losses) // 3)
+        window = min(max(LEAST_WINDOW, len(self.losses) // 3), MOST_WINDOW)
+        start = len(self.losses) - 1 - window
         if start < since:
             return False
         # A straggler's probe shows only what happened before its period began.
         if self._probed_in.min() <= start + 1:
             return False
-        return min(self.losses[: start + 1]) - min(self.losses[start + 1 :]) < SETTLED * self.gain
+        gained = min(self.losses[since : start + 1]) - min(self.losses[start + 1 :])
+        return gained < min(SETTLED, SETTLED_PER_ROUND * window) * self.gain
