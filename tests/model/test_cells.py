@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.general.absent import EveryCell, Sampler
+from elastic_cp.model.general.absent import EveryCell, Sampler, drop_nonzeros
 from elastic_cp.model.general.cells import Cells
 from tests.model.planted import full
 
@@ -46,3 +46,13 @@ def test_drawn_cells_stand_for_every_cell_once_on_average():
         np.add.at(seen, (np.repeat(np.arange(3), np.diff(cells.starts)), *cells.indices.T), stands_for)
     np.testing.assert_allclose(seen / repeats, 1, atol=0.15)
     assert seen.mean() / repeats == pytest.approx(1, abs=0.01)
+
+
+def test_drawn_cells_that_are_nonzeros_are_dropped():
+    random = np.random.default_rng(0)
+    present = random.random((6, 7, 5)) < np.linspace(0, 1, 6)[:, None, None]
+    starts = np.cumsum([0, *present.sum(axis=(1, 2))])
+    nonzeros = Cells(starts, np.argwhere(present)[:, 1:].astype(np.uint32, order="C"))
+    weights = np.ones(present.size, np.float32)
+    drop_nonzeros(EveryCell([7, 5]).cells(6), weights, nonzeros)
+    np.testing.assert_array_equal(weights == 0, present.ravel())

@@ -61,7 +61,7 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
     """Applies one step to some rows of a mode. Writes none of its inputs."""
     if not proposals:
         return center
-    if problem.settings.loss == "poisson":
+    if problem.settings.loss == "poisson" or rule.mass is not None:
         return _merge_counts(problem, rule, mode, center, proposals)
     if problem.is_private(mode):
         return proposals[0].rows

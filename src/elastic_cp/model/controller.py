@@ -3,6 +3,7 @@
     WARM     fit the slice mode to an earlier result's rows
     EXPLORE  quick, noisy steps until the fit stalls, on a sample if the tensor is large (Poisson only)
     SEARCH   trials of reseeding (Poisson and `elastic` only)
+    CONVERT  after exploring as Poisson for another loss: fit the slice mode, and change over
     TRAIN    steps on all the data; each stall halves the step and raises the pull, up to their limits
     FINISH   fit the private rows to the final shared rows, and give the verdict
 
@@ -24,6 +25,7 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.progress import Progress
 from elastic_cp.model.schedule import Schedule
 from elastic_cp.model.search import CHEAP_S, Search
+from elastic_cp.model.tuning import starts_as_poisson
 
 FORMAT = 1
 WARM_ROUNDS = 4
@@ -40,6 +42,7 @@ class Stage(enum.Enum):
     WARM = "warm"
     EXPLORE = "explore"
     SEARCH = "search"
+    CONVERT = "convert"
     TRAIN = "train"
     FINISH = "finish"
 
@@ -73,8 +76,7 @@ class Controller:
             # The saved version may itself be worse than the rounds before it, and would diverge for ever.
             self._state.setbacks, self._state.losses, self._state.steady_since = setbacks, [], 0
         self._progress = Progress(problem.blocks, self._state.losses)
-        self._pacing = Pacing(problem.blocks)
-        self._schedule = Schedule(problem, self._pacing, setbacks)
+        self._start_pacing()
         self._search: Search | None = None
         self._mass: Array | None = None
         self._began_at: float | None = None
@@ -110,6 +112,9 @@ class Controller:
             state.warm_rounds += 1
             if self._private or state.warm_rounds >= WARM_ROUNDS:
                 self._enter(Stage.TRAIN)
+        elif state.stage is Stage.CONVERT:
+            self._enter(Stage.TRAIN)
+            self._start_pacing()
         elif state.stage in (Stage.EXPLORE, Stage.TRAIN):
             self._unprobed += sum(report.entries for report in reports.values())
             if self._progress.record(reports):
@@ -151,12 +156,29 @@ class Controller:
         return sorted(self._pacing.behind)
 
     def _first_stage(self) -> Stage:
-        if self._settings.loss != "poisson":
+        if self._settings.loss != "poisson" and not starts_as_poisson(self._problem):
             return Stage.WARM if self._problem.warm else Stage.TRAIN
         if not self._problem.warm:
             return Stage.EXPLORE
         # A private row is fitted at each visit, before it has any effect.
         return Stage.TRAIN if self._private else Stage.WARM
+
+    @property
+    def _as_poisson(self) -> bool:
+        early = self._state.stage in (Stage.EXPLORE, Stage.SEARCH, Stage.CONVERT)
+        return early and self._settings.loss != "poisson"
+
+    @property
+    def _after_exploring(self) -> Stage:
+        return Stage.CONVERT if self._as_poisson else Stage.TRAIN
+
+    def _start_pacing(self) -> None:
+        """For the kernel now in use, since another's times and tuning do not carry over."""
+        settings = replace(self._settings, loss="poisson") if self._as_poisson else self._settings
+        self._pacing = Pacing(self._problem.blocks)
+        self._schedule = Schedule(
+            replace(self._problem, settings=settings), self._pacing, self._state.setbacks
+        )
 
     def _enter(self, stage: Stage) -> None:
         self._state.stage, self._state.stalls, self._state.steady_since = stage, 0, 0
@@ -172,11 +194,15 @@ class Controller:
             # Replicated rows take one step an exchange, so their fit is still rising at the first stall.
             if state.stalls >= max(self._schedule.tuning.exploring_stalls, 1 if self._private else 2):
                 state.search_s = max(2 * CHEAP_S, SEARCH_TIME * elapsed_s)
-                self._enter(Stage.SEARCH if self._settings.method == "elastic" else Stage.TRAIN)
+                self._enter(Stage.SEARCH if self._settings.method == "elastic" else self._after_exploring)
         elif (before.step, before.pull) != (after.step, after.pull):
             state.steady_since = len(progress.losses)
         elif state.stalls and progress.settled(state.steady_since):
             state.stage = Stage.FINISH
+            # A log link can come to rest far above the null model's loss, where its steps are tiny.
+            state.out_of_time = (
+                self._settings.loss != "poisson" and not self._settings.ridge and progress.lost()
+            )
 
     def _new_search(self, reports: Mapping[int, Report], now: float) -> Search:
         return Search(
@@ -195,17 +221,19 @@ class Controller:
         self._state.search_s = search.ends_at - now
         if search.done:
             self._search = None
-            self._enter(Stage.TRAIN)
+            self._enter(self._after_exploring)
             self.plan = replace(self._next_plan(), barrier=True, undo=not search.at_best)
         return Decision(rule=rule, plan=self.plan, may_save=search.at_best)
 
     def _training_plan(self) -> Plan:
         exploring = self._state.stage in (Stage.EXPLORE, Stage.SEARCH)
-        return self._schedule.plan(exploring=exploring, stalls=self._state.stalls)
+        plan = self._schedule.plan(exploring=exploring, stalls=self._state.stalls)
+        return replace(plan, as_poisson=self._as_poisson)
 
     def _next_plan(self, blocks: Iterable[int] = ()) -> Plan:
-        if self._state.stage in (Stage.WARM, Stage.FINISH):
-            return Plan(barrier=True, refit=True, final=self._state.stage is Stage.FINISH, probe=False)
+        if self._state.stage in (Stage.WARM, Stage.CONVERT, Stage.FINISH):
+            final = self._state.stage is Stage.FINISH
+            return Plan(barrier=True, refit=True, final=final, probe=False, as_poisson=self._as_poisson)
         plan = self._training_plan()
         due = self._unprobed >= min(PROBE_EVERY_ENTRIES, 0.5 * plan.sample * self._problem.totals.nnz)
         if due:

@@ -34,12 +34,16 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """A worker that has not finished its passes by then exchanges what it has."""
     step: float = 1.0
     """Multiplies the replica's own step size. Lowered when the fit stalls, and after a divergence."""
+    caution: float = 1.0
+    """The part of `step` that is due to divergences, which applies even to steps that have no noise."""
     pull: float = 0.0
     """For `elastic`, the spring's strength; for `tied`, the part of the way that a replica is pulled in."""
     probe: bool = True
     """Whether to report the loss of the center."""
     sample: float = 1.0
     """Train on this leading part of the slices alone, and propose no private rows. Only with `forget`."""
+    as_poisson: bool = False
+    """Work as if the loss were Poisson, whose kernel finds the components of binary data sooner."""
     forget: bool = False
     """Fit a slice's row afresh at every visit, if the block holds enough of it.
 

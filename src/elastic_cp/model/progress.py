@@ -61,6 +61,10 @@ class Progress:
         lost = self.losses[-1] - min(self.losses)
         return lost > DIVERGENCE * self.gain and self.losses[-1] > self.losses[0] + 0.01 * abs(self._null)
 
+    def lost(self) -> bool:
+        """Whether the latest round is clearly worse than the null model."""
+        return self.losses[-1] > self._null + 0.05 * abs(self._null)
+
     def stalled(self) -> bool:
         return len(self.losses) > 1 and self.losses[-2] - self.losses[-1] < STALL * self.gain
 

@@ -5,9 +5,11 @@ from typing import Protocol
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
+from elastic_cp.model.general.poisson_first import PoissonFirstReplica
 from elastic_cp.model.general.replica import GeneralReplica
 from elastic_cp.model.poisson import PoissonReplica
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.tuning import starts_as_poisson
 
 
 class Replica(Protocol):
@@ -32,4 +34,6 @@ def make_replica(problem: Problem, index: int, block: Block, margins: list[Array
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
     if problem.settings.loss == "poisson":
         return PoissonReplica(problem, index, block, margins)
+    if starts_as_poisson(problem):
+        return PoissonFirstReplica(problem, index, block, margins)
     return GeneralReplica(problem, index, block, margins)

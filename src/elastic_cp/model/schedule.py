@@ -37,6 +37,7 @@ class Schedule:
             passes=passes,
             seconds=None if waits or settings.period else self._deadline_s(passes * sample),
             step=self._step(halvings),
+            caution=0.5**self._setbacks,
             pull=self._pull(halvings),
             sample=sample,
             forget=exploring,

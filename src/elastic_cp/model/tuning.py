@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from elastic_cp.model.problem import Settings
+from elastic_cp.model.problem import Problem, Settings
 
 
 class Tuning(NamedTuple):
@@ -28,12 +28,20 @@ _POISSON = {
     "sync": Tuning(1, 1, 1, exploring_stalls=3),
 }
 _OTHER_LOSSES = {
-    "elastic": Tuning(1, 4, 1 / 16, 0.5),
-    "average": Tuning(1, 4, 1 / 16),
-    "tied": Tuning(1, 1, 1 / 16),
-    "sync": Tuning(1, 1, 1 / 16),
+    "elastic": Tuning(1, 4, 1 / 8, 0.5),
+    "average": Tuning(1, 4, 1 / 8),
+    "tied": Tuning(1, 1, 1 / 8),
+    "sync": Tuning(1, 1, 1 / 8),
 }
 
 
 def tuning_for(settings: Settings) -> Tuning:
     return (_POISSON if settings.loss == "poisson" else _OTHER_LOSSES)[settings.method]
+
+
+def starts_as_poisson(problem: Problem) -> bool:
+    """Whether a job for another loss explores, and reseeds, as if its loss were Poisson."""
+    settings = problem.settings
+    # The two kernels define the ridge differently, and `tied` has no barrier to change over at.
+    suitable = not problem.warm and not settings.ridge and settings.method != "tied"
+    return suitable and settings.loss == "bernoulli-odds"

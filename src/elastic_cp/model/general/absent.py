@@ -71,6 +71,17 @@ class Sampler:
         return np.repeat(rows, counts.ravel()).reshape(rank, length)
 
 
+def drop_nonzeros(drawn: Cells, stands_for: Array, nonzeros: Cells) -> None:
+    """Makes drawn cells stand for the absent cells alone, by setting the others' float32 weights to zero."""
+    table = np.empty(8 * int(np.diff(nonzeros.starts).max()) + 2, np.uint64)
+    arrays = nonzeros.starts, nonzeros.indices, drawn.starts, drawn.indices, stands_for, table
+    libraries.load("model", "cells").drop_nonzeros(
+        ctypes.c_int64(len(drawn.starts) - 1),
+        ctypes.c_int64(drawn.indices.shape[1]),
+        *(ctypes.c_void_p(array.ctypes.data) for array in arrays),
+    )
+
+
 def _chances(guide: Array, axis: int) -> Array:
     chances: Array = np.add(guide, 1e-30, dtype=np.float32, order="C")
     totals = np.einsum("ij->i", chances)[:, None] if axis else chances.sum(axis=0, dtype=np.float64)

@@ -44,7 +44,9 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
     def of_slices(cls, block: Block, first: int, last: int) -> "Cells":
         """The nonzeros of slices `first:last`."""
         begin, end = block.starts[first], block.starts[last]
-        return cls(block.starts[first : last + 1] - begin, block.indices[begin:end].astype(np.uint32))
+        return cls(
+            block.starts[first : last + 1] - begin, block.indices[begin:end].astype(np.uint32, order="C")
+        )
 
     def predict(self, rows: Array, others: Sequence[Array], exactly: bool = False) -> Array:
         """The model at each cell, computed in float32, or in float64 if `exactly`."""

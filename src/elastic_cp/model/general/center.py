@@ -10,7 +10,7 @@ from elastic_cp.model.exchange import Proposal
 from elastic_cp.model.losses import Loss, loss_named
 from elastic_cp.model.problem import Problem
 
-EVEN_WEIGHT = 1e-4
+EVEN_WEIGHT = 1e-9
 """Of a component's mean curvature, given to every block so that the weights always have an inverse."""
 
 
@@ -65,10 +65,11 @@ def merge_by_curvature(center: Array, proposals: Sequence[Proposal], rate: float
     """
     fraction = rate * sum(float(proposal.share[0, 0]) for proposal in proposals)
     curvatures = np.array([proposal.share[1:] for proposal in proposals])
+    curvatures /= np.abs(curvatures).max() or 1
     is_matrix = curvatures.shape[1] > 1
     mean = curvatures.mean(axis=0)
     sizes = np.diag(mean) if is_matrix else mean[0]
-    sizes = np.maximum(sizes, 1e-30 * sizes.max() + 1e-300)
+    sizes = np.maximum(sizes, 1e-30)
 
     step = np.zeros_like(center)
     if is_matrix:

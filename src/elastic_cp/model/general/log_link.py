@@ -17,8 +17,8 @@ from elastic_cp.model.zeros import row_chances
 
 LARGEST_SLICE_CHANGE = 2.0
 """Of the model at any cell that a slice's step looks at."""
-LARGEST_CHANGE_PER_PASS = 8.0
-"""Of the model at a row's most extreme cell. A slice is not refitted to such a change for a whole pass."""
+HOT = 1000.0
+"""A slice whose model expects this many times its count has run away."""
 EXTREME_DEVIATIONS = 3.0
 SAMPLED_SLICE_STEP = 0.3
 EXTREME_SHARE = 0.3
@@ -31,9 +31,21 @@ class LogLinkSteps(NewtonSteps):
     """For a block that lists all its cells."""
 
     pace = 0.5
+    momentum = 0.0
+    change_per_pass = 4.0
+    """The most at a row's most extreme cell. A slice is not refitted to such a change for a whole pass."""
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        return super().refit(chunk, rows if rows.any() else self._level_rows(chunk), step)
+        if not rows.any():
+            rows = self._level_rows(chunk)
+        terms = self._terms(chunk, rows)
+        moved = self._newton_step(chunk, rows, terms, step)
+        # Newton's method lowers an exponent by only 1 a step. The loss is convex in a row, so a row that is
+        # far too high gains more by going half of the way to a harmless one.
+        hot = terms[-1].cells.per_slice(terms[-1].slope) > HOT * (chunk.nonzeros.per_slice(chunk.x) + 1)
+        if hot.any():
+            moved[hot] = ((rows + self._level_rows(chunk)) / 2)[hot]
+        return moved
 
     def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
         moves = super().finish(fraction, rate, scale_shares)
@@ -41,7 +53,7 @@ class LogLinkSteps(NewtonSteps):
         slice_extremes = EXTREME_DEVIATIONS * np.sqrt(np.diag(self._mean_moment))
         for move, extremes in zip(moves, all_but_each(self._extremes()), strict=True):
             change = np.linalg.norm(move * (slice_extremes * extremes).astype(np.float32), axis=1)
-            move /= np.maximum(1, rate * change / (LARGEST_CHANGE_PER_PASS * fraction))[:, None]
+            move /= np.maximum(1, rate * change / (self.change_per_pass * fraction))[:, None]
         return moves
 
     def _extremes(self) -> list[Array]:
@@ -69,9 +81,9 @@ class SampledLogLinkSteps(LogLinkSteps):
     """For a sparse block. A sampled curvature is too noisy to divide by, so the data's counts stand in."""
 
     pace = 0.3
-    damping = 1e-2
     draws_per_entry = 3.0
-    momentum = 0.0
+    change_per_pass = 8.0
+    noisy = True
 
     def __init__(
         self,

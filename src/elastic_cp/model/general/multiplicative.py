@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.general.absent import drop_nonzeros
 from elastic_cp.model.general.cells import Cells
 from elastic_cp.model.general.steps import Chunk, Steps, all_but_each, blend, column_sums
 from elastic_cp.model.losses import NonnegativeLoss
@@ -18,10 +19,16 @@ LEAST_MODEL = np.float32(1e-25)
 TINY = np.float32(1e-30)
 LEAST_SHARE = 1e-5
 """No component holds less of a row than this, since a multiplicative step cannot bring back a zero."""
-PRIOR_SHARE = 0.01
+DRAWS_PER_DISCOUNT = 3
+DRAWS_PER_ENTRY = (1 / 32, 2)
+"""The least and the most."""
+MANY_DRAWS_PER_ENTRY = 0.2
+"""Beyond this the zeros matter enough for shorter steps, and for taking the nonzeros out of their sample."""
+LEAST_SLICE_STEP = 0.4
+SLICE_PRIOR, OTHERS_PRIOR = 0.02, 0.005
 """The weight of "no discount" against the sample, which decides where no drawn cell touches an entry."""
-NOISY_DRAWS_PER_ENTRY = 0.5
-"""Where the zeros need more draws than this, a slice's step shrinks with the plan's, to average the noise."""
+LEAST_ABSENT = 1e-3
+"""Of an entry's cells. Taking the nonzeros from a closed form in float32 cannot resolve much less."""
 LEAST_RISE = 0.2
 """A sampled rise is not believed below this part of what the component would have alone."""
 
@@ -39,54 +46,54 @@ class MultiplicativeSteps(Steps):
         self._power = loss.degree or 1.0
         self._discounted = loss.near_zero is not None and not self.listed
         self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0
-        self._draws_per_entry = 0.25 if self._discounted else 1.0
-        self._falls: list[Array] = []
-        self._rises: list[Array] = []
+        self._draws_per_entry = 0.5 if self._discounted else 1.0
         self._mean_rises: list[Array | None] = [None] * (len(block.sizes) - 1)
-        self._sums: list[Array] = []
-        self._squares: list[Array] = []
 
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
-        self._falls, self._rises = [], []
+        self._falls: list[Array] = []
+        self._rises: list[Array] = []
         self._sums = [column_sums(self._guide(other)) for other in others]
-        if self._ridge:
-            self._squares = [column_sums(other * other) for other in others]
+        self._squares = [column_sums(other * other) for other in others] if self._ridge else []
+        self._many_draws = self._draws_per_entry > MANY_DRAWS_PER_ENTRY and not self.listed
+        # Large odds sit at the nonzeros. With their rise moved over to their fall, the rest varies little.
+        self._absent_only = self._many_draws and self._loss.binary
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        chunk.falls = rows, self._fall_weights(chunk, rows)
-        fall = chunk.nonzeros.sum_into_slices(chunk.falls[1], self.others)
-        cells, stands_for, slopes = self._absent(chunk, rows)
-        rise = cells.sum_into_slices(stands_for * slopes, self.others)
+        self._weigh(chunk, rows)
+        fall = chunk.nonzeros.sum_into_slices(self._fall_weights, self.others)
+        rise = self._drawn.sum_into_slices(self._rise_weights, self.others)
         product = np.prod(self._sums, axis=0)
         if self._discounted:
-            rise = self._discount(rise, cells.sum_into_slices(stands_for, self.others), product)
+            seen = self._drawn.sum_into_slices(self._stands_for, self.others)
+            present = chunk.nonzeros.sum_into_slices(chunk.x, self.others) if self._absent_only else None
+            rise = self._discount(rise, seen, product, present, SLICE_PRIOR)
         elif not self.listed:
             fall, rise = self._steadied(fall, rise, rows, product)
         if self._ridge:
             rise += _narrow(2 * self._ridge * np.prod(self._squares, axis=0)) * rows
         rise += TINY
         ratio = self._damped(fall / rise)
-        if self._draws_per_entry > NOISY_DRAWS_PER_ENTRY and not self.listed:
-            ratio = 1 + step * (ratio - 1)
+        if self._many_draws:
+            ratio = 1 + max(step, LEAST_SLICE_STEP) * (ratio - 1)
         return _revived(rows * ratio, rise)
 
     def add(self, chunk: Chunk, rows: Array) -> None:
-        # The weights of the refit serve again, with the rows that they were computed from.
-        assert chunk.falls is not None
-        rows, weights = chunk.falls
-        falls = chunk.nonzeros.sum_into_others(weights, rows, self.others)
-        cells, stands_for, slopes = self._absent(chunk, rows)
-        rises = cells.sum_into_others(stands_for * slopes, rows, self.others)
+        # The refit's weights serve again, with the rows that they were computed from.
+        rows = self._weighed_rows
+        falls = chunk.nonzeros.sum_into_others(self._fall_weights, rows, self.others)
+        rises = self._drawn.sum_into_others(self._rise_weights, rows, self.others)
         products = all_but_each([column_sums(self._guide(rows)), *self._sums])[1:]
         if self._discounted:
-            seen = cells.sum_into_others(stands_for, rows, self.others)
-            rises = list(map(self._discount, rises, seen, products))
-        elif not self.listed:
+            seen = self._drawn.sum_into_others(self._stands_for, rows, self.others)
+            present: Sequence[Array | None] = [None] * len(seen)
+            if self._absent_only:
+                present = chunk.nonzeros.sum_into_others(chunk.x, rows, self.others)
             for mode, product in enumerate(products):
-                falls[mode], rises[mode] = self._steadied(
-                    falls[mode], rises[mode], self.others[mode], product
-                )
+                rises[mode] = self._discount(rises[mode], seen[mode], product, present[mode], OTHERS_PRIOR)
+        elif not self.listed:
+            for mode, other in enumerate(self.others):
+                falls[mode], rises[mode] = self._steadied(falls[mode], rises[mode], other, products[mode])
         if self._ridge:
             products = all_but_each([column_sums(rows * rows), *self._squares])[1:]
             for rise, other, product in zip(rises, self.others, products, strict=True):
@@ -98,27 +105,22 @@ class MultiplicativeSteps(Steps):
             self._falls, self._rises = falls, rises
 
     def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
-        steps = []
+        moves = []
         for mode, (other, fall, rise) in enumerate(zip(self.others, self._falls, self._rises, strict=True)):
             scale_error = (column_sums(other * fall) + TINY) / (column_sums(other * rise) + TINY)
             fall *= _narrow(scale_error ** (scale_shares[mode] - 1))
             mean_rise = self._mean_rises[mode] = blend(self._mean_rises[mode], rise / fraction + TINY, rate)
-            ratio = np.maximum(1 + (fall - rise) / (fraction * mean_rise), 1 - 1 / rate)
-            if self._damping != 1:
-                ratio = 1 + (self._damped(np.maximum(1 + rate * (ratio - 1), 0)) - 1) / rate
-            # The floor is on where the step ends, so that a noisy mini-batch is not cut off on one side.
-            ends = _revived(other * (1 + rate * (ratio - 1)), mean_rise)
-            steps.append((ends - other) / rate)
-        return steps
+            ratio = np.maximum(1 + (rate / fraction) * (fall - rise) / mean_rise, 0)
+            moves.append((_revived(other * self._damped(ratio), mean_rise) - other) / rate)
+        return moves
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
         products = all_but_each([column_sums(self._guide(part)) for part in (rows, *others)])
         return [product[None] for product in products]
 
     def bounded(self, moved: Array, rows: Array | None) -> Array:
-        return np.asarray(
-            np.maximum(moved, LEAST_MODEL if rows is None else np.maximum(0.1 * rows, LEAST_MODEL))
-        )
+        least = LEAST_MODEL if rows is None else np.maximum(0.1 * rows, LEAST_MODEL)
+        return np.asarray(np.maximum(moved, least))
 
     def extrapolate(self, rows: Array, before: Array, part: float) -> Array:
         growth = np.clip(rows / (before + TINY), 1 / 2, 2)
@@ -134,32 +136,39 @@ class MultiplicativeSteps(Steps):
         m = cells.predict(rows, self.others)
         return np.asarray(np.maximum(m, LEAST_MODEL, out=m))
 
-    def _fall_weights(self, chunk: Chunk, rows: Array) -> Array:
-        weights = self._loss.fall(chunk.x, self._model(chunk.nonzeros, rows))
-        return np.asarray(np.minimum(weights, 1e28, out=weights))
-
-    def _absent(self, chunk: Chunk, rows: Array) -> tuple[Cells, Array, Array]:
-        """Cells that stand for all the chunk's, how many each stands for, and the rise at each."""
-        if chunk.absent is None or not (self._discounted or self.listed):
-            chunk.absent = self._all_cells(chunk, rows, self._draws_per_entry)
-        cells, stands_for = chunk.absent
-        slopes = self._loss.rise(self._model(cells, rows))
+    def _weigh(self, chunk: Chunk, rows: Array) -> None:
+        """Works out the fall at the chunk's nonzeros, and the rise at cells that stand for all of its own."""
+        self._weighed_rows = rows
+        m = self._model(chunk.nonzeros, rows)
+        self._fall_weights = np.minimum(self._loss.fall(chunk.x, m), 1e28)
+        self._drawn, self._stands_for = self._all_cells(chunk, rows, self._draws_per_entry)
+        if self._absent_only:
+            self._fall_weights *= self._loss.rise(m)
+            drop_nonzeros(self._drawn, self._stands_for, chunk.nonzeros)
+        slopes = self._loss.rise(m if self.dense else self._model(self._drawn, rows))
+        self._rise_weights = self._stands_for * slopes
         if self._discounted and len(slopes):
             # The cells follow the model, so this is the mean discount. A small one needs few draws.
             discount = 1 - float(slopes.mean()) / self._slope_at_zero
-            self._draws_per_entry += 0.2 * (min(max(4 * discount, 1 / 32), 2) - self._draws_per_entry)
-        return cells, stands_for, slopes
+            wanted = float(np.clip(DRAWS_PER_DISCOUNT * discount, *DRAWS_PER_ENTRY))
+            self._draws_per_entry += 0.2 * (wanted - self._draws_per_entry)
 
-    def _discount(self, sampled: Array, seen: Array, product: Array) -> Array:
+    def _discount(
+        self, sampled: Array, seen: Array, product: Array, present: Array | None, prior_share: float
+    ) -> Array:
         """The closed form times the sample's mean slope. Unlike a difference, this cannot fall below zero.
 
-        `seen` is what `sampled` would be if every slope were 1.
+        `seen` is what `sampled` would be if every slope were 1, and `present` the same sum over the nonzeros,
+        where the sample leaves them out.
         """
-        prior = _narrow(PRIOR_SHARE * product) + TINY
+        mass = _narrow(product)
+        if present is not None:
+            mass = np.maximum(mass - present, LEAST_ABSENT * mass)
+        prior = prior_share * mass + TINY
         sampled += prior * self._slope_at_zero
         seen += prior
         sampled /= seen
-        sampled *= _narrow(product)
+        sampled *= mass
         return sampled
 
     def _steadied(self, fall: Array, rise: Array, rows: Array, product: Array) -> tuple[Array, Array]:

@@ -15,6 +15,9 @@ from elastic_cp.model.general.cells import Cells
 from elastic_cp.model.general.steps import NO_VALUE, Chunk, Steps, all_but_each, blend, column_sums
 from elastic_cp.model.losses import FreeLoss
 
+LARGEST_GROWTH = 0.5
+LARGEST_DAMPING = 0.1
+
 
 class Term(NamedTuple):
     """Part of a chunk's loss: its derivatives with respect to the model at some cells."""
@@ -50,8 +53,9 @@ class Hessian:
 class NewtonSteps(Steps):
     """The steps for any loss, with each row's curvature summed over its cells."""
 
-    pace = 0.7
-    damping = 1e-5
+    pace = shared_slice_pace = 0.65
+    momentum = 0.5
+    damping = 1e-2
     draws_per_entry = 1.0
 
     def __init__(
@@ -77,7 +81,9 @@ class NewtonSteps(Steps):
         self._slice_curvature = 1e-300
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        terms = self._terms(chunk, rows)
+        return self._newton_step(chunk, rows, self._terms(chunk, rows), step)
+
+    def _newton_step(self, chunk: Chunk, rows: Array, terms: Sequence[Term], step: float) -> Array:
         gradient = self._slice_gradient(terms, rows)
         move = self._slice_hessian.solve(gradient, self._slice_curvatures(chunk, terms))
         changes = [term.cells.predict(move, self.others) for term in terms]
@@ -105,6 +111,8 @@ class NewtonSteps(Steps):
             self._slice_squares += column_sums(rows * rows)
 
     def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
+        if self._mean_moment is not None and not self._mean_moment.any():
+            self._mean_moment = self._mean_squares = None  # The slice mode starts as zeros.
         self._mean_moment = blend(self._mean_moment, self._slice_moment / self._slice_curvature, rate)
         self._mean_squares = blend(self._mean_squares, self._slice_squares / fraction, rate)
         rest_moments, rest_squares = all_but_each(self._moments), all_but_each(self._squares)
@@ -122,12 +130,27 @@ class NewtonSteps(Steps):
                 self._ridge,
                 self.damping,
             )
-            moves.append(hessian.solve(gradient / -fraction, self._row_curvatures(mode, fraction, rate)))
+            move = hessian.solve(gradient / -fraction, self._row_curvatures(mode, fraction, rate))
+            # The modes move at once, and their steps multiply, so none may outgrow the rows that it moves.
+            sizes = np.diag(hessian.moments)
+            growth = np.sqrt(sizes @ column_sums(move * move) / (sizes @ self._squares[mode] + 1e-300))
+            moves.append(self._trusted(move / max(1.0, float(rate * growth / LARGEST_GROWTH)), other, rate))
         return moves
+
+    def _trusted(self, move: Array, rows: Array, rate: float) -> Array:
+        """Holds each row's step to the size of its columns, since other blocks' slices will meet it too."""
+        growth = np.abs(move / (np.abs(rows).max(axis=0) + np.float32(1e-6))).max(axis=1)
+        return np.asarray(move / np.maximum(1, rate * growth / LARGEST_GROWTH)[:, None])
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
         grams = [len(other) * moment(other, self._row_weights(mode)) for mode, other in enumerate(others)]
-        return all_but_each([len(rows) * moment(rows, None), *grams])
+        hessians = all_but_each([len(rows) * moment(rows, None), *grams])
+        # A step that the damping decided must be weighed by it too.
+        return [hessian + self.damping * np.diag(np.diag(hessian)) for hessian in hessians]
+
+    def adapt(self, worse: bool, caution: float) -> None:
+        least = type(self).damping / caution**6
+        self.damping = min(max(self.damping * (10 if worse else 1 / 2), least), LARGEST_DAMPING)
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
         loss, m = self._loss, chunk.nonzeros.predict(rows, self.others)

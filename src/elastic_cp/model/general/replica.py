@@ -27,6 +27,9 @@ CHUNK_NUMBERS = 1 << 18
 ENTRIES_PER_ROW = 40
 """A full local step rests on at least this many entries for each row that it moves."""
 MOST_STEPS_PER_PASS = 8
+RAMP_PERIODS = 5
+MARKED_LOSS = 0.02
+"""A probe that loses this part of what had been gained on the null model is no noise."""
 
 
 class GeneralReplica:
@@ -84,7 +87,7 @@ class GeneralReplica:
             with np.errstate(all="ignore"):
                 try:
                     center = self._working_copy(factors)
-                    probe = self._probe(factors, center) if plan.probe else None
+                    probe = self._probe(plan, factors, center) if plan.probe else None
                     moved = (
                         self._refit(center, budget, stopped)
                         if plan.refit
@@ -120,7 +123,7 @@ class GeneralReplica:
             proposals[mode] = Proposal(_scaled(rows, scale), share)
         return proposals
 
-    def _probe(self, factors: list[Array], center: list[Array]) -> Probe:
+    def _probe(self, plan: Plan, factors: list[Array], center: list[Array]) -> Probe:
         if self._private:
             # Private rows were fitted to this replica's own rows, and that would hide the center's progress.
             rows = center[0][: self._prober.slices].copy()
@@ -130,8 +133,10 @@ class GeneralReplica:
             factors = list(factors)
             factors[self._block.slice_mode] = _scaled(rows, self._scales[0])
         probe = self._prober.probe(factors)
+        worse = probe.loss > self._last_loss + MARKED_LOSS * abs(probe.null - self._last_loss)
+        self._steps.adapt(worse, plan.caution)
         if probe.loss > self._last_loss:
-            self._periods //= 2
+            self._periods = 0 if worse else self._periods // 2
         self._last_loss = probe.loss
         return probe
 
@@ -151,14 +156,13 @@ class GeneralReplica:
     def _period(self, plan: Plan, center: list[Array], budget: Budget) -> list[Array]:
         steps, method = self._steps, self._problem.settings.method
         pull = plan.pull if method == "elastic" else 0.0
-        start, *seen = center if method == "tied" else self._ahead_of(center)
+        start, *seen = center if method == "tied" else self._ahead_of(center, plan)
         rows, others = start.copy(), self._tied or seen
         self._last_step = plan.step
         while True:
             steps.begin(others)
-            fraction = self._visit_batch(rows, start, plan.step, budget)
-            reach = 1.0 if method == "sync" else min(self._steps_per_pass * fraction, 1.0)
-            rate = min(plan.step * steps.pace * reach, 1.0)
+            fraction = self._visit_batch(rows, start, plan, budget)
+            rate = self._rate(plan, fraction)
             moves = steps.finish(fraction, rate, self._scale_shares)
             others = [
                 aligned(steps.bounded(x + rate / (1 + pull) * (move - pull * (x - anchor)), x))
@@ -175,14 +179,28 @@ class GeneralReplica:
             others = [steps.bounded(x + pull * (x - anchor), x) for x, anchor in pairs]
         return [rows, *others]
 
-    def _ahead_of(self, center: list[Array]) -> list[Array]:
+    def _rate(self, plan: Plan, fraction: float) -> float:
+        """How much of a full step to take on a mini-batch that held `fraction` of the block."""
+        steps = self._steps
+        rate = plan.step
+        if self._problem.settings.method != "sync":
+            rate *= min(self._steps_per_pass * fraction, 1)
+        if not steps.noisy:
+            # One step a pass already averages over all the data, so a stall is no reason to take less.
+            rate = max(rate, plan.caution * fraction)
+        if not self._private and self._loss.signed and self._problem.settings.method != "tied":
+            # Far from the optimum, the slice mode's step and the others' would multiply into an overshoot.
+            rate *= min(self._periods / RAMP_PERIODS, 1)
+        return min(steps.pace * rate, 1)
+
+    def _ahead_of(self, center: list[Array], plan: Plan) -> list[Array]:
         """Where a period starts: Nesterov's momentum, with the exchanges as its steps."""
         before, self._last_center = (
             self._last_center,
             center if not self._private else [center[0][:0], *center[1:]],
         )
         self._periods += 1
-        part = min(self._steps.momentum, (self._periods - 2) / (self._periods + 2))
+        part = min(self._steps.momentum * plan.caution, (self._periods - 2) / (self._periods + 2))
         if part <= 0:
             return center
         ahead = [
@@ -191,18 +209,19 @@ class GeneralReplica:
         ]
         return [ahead[0], *map(aligned, ahead[1:])]
 
-    def _visit_batch(self, rows: Array, start: Array, step: float, budget: Budget) -> float:
+    def _visit_batch(self, rows: Array, start: Array, plan: Plan, budget: Budget) -> float:
         """Refits the next slices' `rows` and adds up their gradients. Returns their part of the block."""
         steps, visited = self._steps, 0
         entries = math.inf if budget.batch >= len(self._block.values) else budget.batch
         for run, chunk in self._chunks(self._next_slice, len(rows), entries):
             if self._private:
-                rows[run] = steps.refit(chunk, rows[run].copy(), step)
+                rows[run] = steps.refit(chunk, rows[run].copy(), plan.step)
                 steps.add(chunk, rows[run])
             else:
                 # A row that other blocks share must not follow this one alone, so it takes a single step
                 # from the center, and the other modes see it unmoved.
-                rows[run] = steps.refit(chunk, start[run], step)
+                moved = steps.refit(chunk, start[run], plan.step)
+                rows[run] = start[run] + steps.shared_slice_pace * plan.caution * (moved - start[run])
                 steps.add(chunk, start[run])
             budget.spend(len(chunk.x))
             visited += run.stop - run.start

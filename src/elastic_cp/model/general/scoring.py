@@ -26,7 +26,9 @@ def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array
     dense = len(block.values) == math.prod(block.sizes)
 
     def model(cells: list[Array]) -> Array:
-        indices = np.column_stack(cells[: block.slice_mode] + cells[block.slice_mode + 1 :]).astype(np.uint32)
+        indices = np.column_stack(cells[: block.slice_mode] + cells[block.slice_mode + 1 :]).astype(
+            np.uint32, order="C"
+        )
         each_alone = Cells(np.arange(len(indices) + 1), indices)
         return each_alone.predict(rows.take(cells[block.slice_mode], axis=0), others, exactly=True)
 

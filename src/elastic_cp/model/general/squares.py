@@ -14,6 +14,8 @@ class GaussianSteps(NewtonSteps):
     """Every cell has the same curvature, so the Hessian is exact and nothing is sampled."""
 
     full_refits = 1
+    momentum = 0.8
+    damping = 1e-5
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
         terms = self._terms(chunk, rows)
@@ -27,6 +29,9 @@ class GaussianSteps(NewtonSteps):
 
     def _slice_curvatures(self, chunk: Chunk, terms: Sequence[Term]) -> Array:
         return np.array([2.0 * math.prod(map(len, self.others))], np.float32)
+
+    def _trusted(self, move: Array, rows: Array, rate: float) -> Array:
+        return move
 
     def _add_curvatures(self, terms: Sequence[Term]) -> None:
         pass
@@ -47,6 +52,7 @@ class SparseHuberSteps(GaussianSteps):
     pace = 0.3
     momentum = 0.0
     damping = 1e-2
+    noisy = True
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
         return np.asarray(rows + step * (super().refit(chunk, rows, step) - rows))

@@ -16,15 +16,11 @@ LISTED_TENSOR_CELLS = 1 << 17
 NO_VALUE = np.zeros(1, np.float32)
 
 
-class Chunk(msgspec.Struct, eq=False):
+class Chunk(msgspec.Struct, frozen=True, eq=False):
     """A run of slices. A mini-batch is one or more chunks."""
 
     nonzeros: Cells
     x: Array
-    absent: tuple[Cells, Array] | None = None
-    """A sample of all its cells, kept for the length of a visit."""
-    falls: tuple[Array, Array] | None = None
-    """The rows last refitted, and the weights of the nonzeros under them."""
 
 
 class Steps:
@@ -34,6 +30,10 @@ class Steps:
     """Times that a private row is refitted in a period that does nothing else."""
     pace: float
     """The part of the way to a mini-batch's own optimum that all modes can safely go at once."""
+    shared_slice_pace = 1.0
+    """The same for the slice mode, where blocks share its rows and it moves at once with the rest."""
+    noisy = False
+    """Whether sampled zeros make even a whole pass's gradient so noisy that steps must keep shrinking."""
     momentum = 0.8
     """The part of the center's last move by which a period starts ahead of it."""
 
@@ -60,7 +60,7 @@ class Steps:
         raise NotImplementedError
 
     def add(self, chunk: Chunk, rows: Array) -> None:
-        """Adds the chunk to the gradients of the other modes."""
+        """Adds the chunk that was just refitted to the gradients of the other modes."""
         raise NotImplementedError
 
     def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
@@ -82,6 +82,9 @@ class Steps:
     def extrapolate(self, rows: Array, before: Array, part: float) -> Array:
         """Carries on `part` of the way that led from `before` to `rows`."""
         return np.asarray(rows + part * (rows - before))
+
+    def adapt(self, worse: bool, caution: float) -> None:
+        """Called after each probe, with whether the center has become markedly worse."""
 
     def forget_sampler(self) -> None:
         self._sampler = None
