@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import sqlite3
 import subprocess
@@ -10,7 +11,7 @@ import sys
 import pytest
 import uvloop
 
-from elastic_cp.cluster import local, sqlite_ledger
+from elastic_cp.cluster import files, local, sqlite_ledger
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.protocol.ports import Entry, LedgerUnavailable
 from tests.cluster.echo import ENTRY
@@ -113,3 +114,33 @@ def test_a_stuck_sqlite_writer_blocks_writes_but_not_reads(tmp_path, monkeypatch
         with pytest.raises(LedgerUnavailable):
             asyncio.run(ledger.swap("key", 0, b""))
     assert asyncio.run(ledger.swap("key", 0, b"")) == 1
+
+
+def test_sqlite_syncs_outside_its_lock_and_before_anyone_hears_of_a_revision(tmp_path, monkeypatch):
+    path, synced = tmp_path / "ledger", []
+    sqlite_ledger.create(path)
+    writer, reader = sqlite_ledger.SqliteLedger(path), sqlite_ledger.SqliteLedger(path)
+
+    def sync(descriptor):
+        with contextlib.closing(sqlite3.connect(path, timeout=0)) as other:
+            other.execute("BEGIN IMMEDIATE")
+        synced.append(os.fstat(descriptor).st_ino)
+
+    monkeypatch.setattr(os, "fsync", sync)
+    asyncio.run(writer.swap("key", 0, b"value"))
+    log = (tmp_path / "ledger-wal").stat().st_ino
+    assert synced == [log]
+    assert asyncio.run(reader.read("key")) == asyncio.run(reader.scan(""))["key"] == Entry(b"value", 1)
+    assert synced == [log, log]
+
+
+def test_only_one_sqlite_writer_at_a_time_may_run_a_checkpoint(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite_ledger, "CHECKPOINT_PAGES", 1)
+    path = tmp_path / "ledger"
+    sqlite_ledger.create(path)
+    ledger, empty_bytes = sqlite_ledger.SqliteLedger(path), path.stat().st_size
+    other_writer = files.open_lock(tmp_path / "ledger-checkpoint")
+    assert files.try_lock(other_writer)
+    assert asyncio.run(ledger.swap("a", 0, bytes(100_000))) and path.stat().st_size == empty_bytes
+    os.close(other_writer)
+    assert asyncio.run(ledger.swap("b", 0, b"")) and path.stat().st_size > 100_000

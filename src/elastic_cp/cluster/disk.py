@@ -71,7 +71,7 @@ class FolderDisk:
         files.make_folder(self._root)
         # An earlier process may have died between making a name and syncing it.
         for path, _, _ in os.walk(self._root):
-            files.sync_folder(Path(path))
+            files.sync(Path(path))
 
     async def write(self, name: str, data: bytes | memoryview) -> None:
         await self._off_loop(self._write, self._locate(name), data)
@@ -115,7 +115,7 @@ class FolderDisk:
         except OSError:
             temporary.unlink()
             raise
-        files.sync_folder(path.parent)
+        files.sync(path.parent)
 
     def _delete(self, path: Path) -> None:
         with self._tree_lock, contextlib.suppress(FileNotFoundError, NotADirectoryError):
@@ -123,4 +123,4 @@ class FolderDisk:
                 shutil.rmtree(path)
             else:
                 path.unlink()
-            files.sync_folder(path.parent)
+            files.sync(path.parent)

@@ -146,7 +146,7 @@ class EtcdMember:
             folder.rename(aside)
         else:
             shutil.rmtree(folder, ignore_errors=True)
-        files.sync_folder(folder.parent)
+        files.sync(folder.parent)
         self._standing = founding.load(folder)
 
     def _complain_of(self, others: Sequence[founding.Standing | None]) -> None:

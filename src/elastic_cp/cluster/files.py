@@ -9,8 +9,9 @@ SYNC_EVERY_BYTES = 32 << 20
 """Bounds the unwritten data that another fsync on the disk, such as the ledger's, can be stuck behind."""
 
 
-def sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
+def sync(path: Path) -> None:
+    """Makes a file's contents durable, or the names in a folder."""
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
@@ -22,7 +23,7 @@ def make_folder(folder: Path) -> None:
     if not folder.is_dir():
         make_folder(folder.parent)
         folder.mkdir(mode=0o700, exist_ok=True)
-        sync_folder(folder.parent)
+        sync(folder.parent)
 
 
 def write_temporary(folder: Path, data: bytes | memoryview) -> Path:
@@ -43,7 +44,7 @@ def write_temporary(folder: Path, data: bytes | memoryview) -> Path:
 
 def write_durably(path: Path, data: bytes | memoryview) -> None:
     write_temporary(path.parent, data).replace(path)
-    sync_folder(path.parent)
+    sync(path.parent)
 
 
 def open_lock(path: Path) -> int:

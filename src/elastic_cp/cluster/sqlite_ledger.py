@@ -1,16 +1,26 @@
-"""The ledger of a local cluster: one SQLite file that all nodes and clients open."""
+"""The ledger of a local cluster: one SQLite file that all nodes and clients open.
+
+A process that is paused while it holds SQLite's write lock blocks every other writer, and a commit spends
+nearly all its time in fsync. So commits are not synced under that lock. Instead, nobody is told of a
+revision, as its writer or as a reader, before syncing the write-ahead log that holds it.
+"""
 
 import asyncio
 import contextlib
+import os
 import sqlite3
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import TypeVar
 
 from elastic_cp.cluster import files
 from elastic_cp.protocol.ports import Entry, LedgerUnavailable
 
+T = TypeVar("T")
+
 BUSY_S = 10.0
+CHECKPOINT_PAGES = 1000
 
 
 def create(path: Path) -> None:
@@ -23,64 +33,87 @@ def create(path: Path) -> None:
             "CREATE TABLE IF NOT EXISTS entries"
             " (key TEXT PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL)"
         )
-    files.sync_folder(path.parent)
+    files.sync(path.parent)
 
 
 class SqliteLedger:
-    """A Ledger. Each operation is one statement, so no lock is held while Python code runs."""
+    """A Ledger. Each operation is one statement, so SQLite holds no lock while Python code runs."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
         self._thread = ThreadPoolExecutor(1, "ledger")
         self._database: sqlite3.Connection | None = None
+        self._durable: dict[str, int] = {}
+        """Each key's latest revision that is known to be on the disk."""
 
     async def read(self, key: str) -> Entry | None:
-        rows, _ = await self._execute("SELECT value, revision FROM entries WHERE key = ?", key)
-        return Entry(*rows[0]) if rows else None
+        return (await self._off_loop(lambda: self._select("key = ?", key))).get(key)
 
     async def scan(self, prefix: str) -> dict[str, Entry]:
-        rows, _ = await self._execute(
-            # No UTF-8 text contains the byte FF, so it sorts after every key with the prefix.
-            "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? || x'FF' ORDER BY key",
-            prefix,
-            prefix,
-        )
-        return {key: Entry(value, revision) for key, value, revision in rows}
+        # No UTF-8 text contains the byte FF, so it sorts after every key with the prefix.
+        return await self._off_loop(lambda: self._select("key >= ? AND key < ? || x'FF'", prefix, prefix))
 
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
-        if revision == 0:
-            _, changed = await self._execute("INSERT OR IGNORE INTO entries VALUES (?, 1, ?)", key, value)
-        else:
-            _, changed = await self._execute(
-                "UPDATE entries SET revision = revision + 1, value = ? WHERE key = ? AND revision = ?",
-                value,
-                key,
-                revision,
-            )
-        return revision + 1 if changed else None
+        return await self._off_loop(lambda: self._swap(key, revision, value))
 
     async def close(self) -> None:
-        await asyncio.get_running_loop().run_in_executor(self._thread, self._disconnect)
+        await self._off_loop(self._disconnect)
         self._thread.shutdown(wait=False)
 
-    async def _execute(self, statement: str, *values: object) -> tuple[list[Any], int]:
-        """The rows found, and the number of rows changed."""
-
-        def execute() -> tuple[list[Any], int]:
-            cursor = self._connect().execute(statement, values)
-            return cursor.fetchall(), cursor.rowcount
-
+    async def _off_loop(self, work: Callable[[], T]) -> T:
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._thread, execute)
-        except sqlite3.DatabaseError as error:
+            return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+        except (sqlite3.DatabaseError, OSError) as error:
             raise LedgerUnavailable(f"the ledger {self._path} is unavailable: {error}") from error
+
+    def _select(self, condition: str, *values: str) -> dict[str, Entry]:
+        statement = f"SELECT key, value, revision FROM entries WHERE {condition} ORDER BY key"
+        rows = self._connect().execute(statement, values).fetchall()
+        self._make_durable({key: revision for key, _, revision in rows})
+        return {key: Entry(value, revision) for key, value, revision in rows}
+
+    def _swap(self, key: str, revision: int, value: bytes) -> int | None:
+        database = self._connect()
+        with self._sole_checkpointer(database):
+            if revision == 0:
+                cursor = database.execute("INSERT OR IGNORE INTO entries VALUES (?, 1, ?)", (key, value))
+            else:
+                cursor = database.execute(
+                    "UPDATE entries SET revision = revision + 1, value = ? WHERE key = ? AND revision = ?",
+                    (value, key, revision),
+                )
+        if not cursor.rowcount:
+            return None
+        self._make_durable({key: revision + 1})
+        return revision + 1
+
+    def _make_durable(self, revisions: Mapping[str, int]) -> None:
+        """A commit is either in the log still, or a checkpoint has moved it and has synced it."""
+        if not revisions.items() <= self._durable.items():
+            files.sync(
+                Path(f"{self._path.resolve()}-wal")
+            )  # SQLite has no lock on it that closing could drop.
+            self._durable.update(revisions)
+
+    @contextlib.contextmanager
+    def _sole_checkpointer(self, database: sqlite3.Connection) -> Iterator[None]:
+        """Lets a commit run a checkpoint only if no other process can have run one since that commit.
+
+        SQLite before 3.51.3 can lose commits if a checkpoint starts on a log that another has just emptied.
+        """
+        lock = files.open_lock(Path(f"{self._path}-checkpoint"))
+        try:
+            database.execute(f"PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES if files.try_lock(lock) else 0}")
+            yield
+        finally:
+            os.close(lock)
 
     def _connect(self) -> sqlite3.Connection:
         if self._database is None:
             # With mode=rw a missing ledger is an error, and not an empty ledger.
             uri = f"{self._path.absolute().as_uri()}?mode=rw"
             database = sqlite3.connect(uri, uri=True, timeout=BUSY_S, isolation_level=None)
-            database.execute("PRAGMA synchronous = FULL")  # Anything less can lose commits with the power.
+            database.execute("PRAGMA synchronous = NORMAL")  # Syncs checkpoints, but not commits.
             database.execute("PRAGMA cache_size = -256")  # In KiB. There may be 1,000 such caches.
             self._database = database
         return self._database
