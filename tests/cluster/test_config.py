@@ -1,4 +1,5 @@
 import datetime
+import ssl
 
 import pytest
 from cryptography import x509
@@ -8,6 +9,7 @@ from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.founding import Standing
 from elastic_cp.cluster.machine import MachineOptions, run_machine
 from elastic_cp.cluster.setup import init
+from elastic_cp.cluster.tls import Tls
 from elastic_cp.errors import InputError
 
 
@@ -82,3 +84,13 @@ def test_only_hosts_that_were_all_blank_found_a_ledger():
     assert founding.my_founding(a, [b, None], is_first=True) == ()
     assert founding.my_founding(b, [a, c], is_first=False) == ()
     assert founding.my_founding(wiped, [founder, c], is_first=True) == ()
+
+
+def test_certificates_satisfy_a_strict_verifier(config):
+    for context in (config.caller_tls, config.server_tls):
+        context.verify_flags |= ssl.VERIFY_X509_STRICT
+    caller, server = Tls(config.caller_tls, is_caller=True), Tls(config.server_tls, is_caller=False)
+    for _ in range(2):
+        caller.decrypt(server.output())
+        server.decrypt(caller.output())
+    assert server.decrypt(caller.encrypt(b"hello")) == b"hello"

@@ -29,6 +29,17 @@ from elastic_cp.errors import InputError
 VALID_BEFORE = datetime.timedelta(days=365)
 """So that a machine whose clock is behind still accepts the certificates."""
 VALID_AFTER = datetime.timedelta(days=20 * 365)
+_SIGNS_CERTIFICATES = x509.KeyUsage(
+    key_cert_sign=True,
+    crl_sign=False,
+    digital_signature=False,
+    content_commitment=False,
+    key_encipherment=False,
+    data_encipherment=False,
+    key_agreement=False,
+    encipher_only=False,
+    decipher_only=False,
+)
 
 
 def init(
@@ -87,6 +98,7 @@ def _write_certificates(keys: Keys, ledger_hosts: Sequence[str]) -> None:
     authority_name = _name(f"elastic-cp authority {secrets.token_hex(8)}")
     now = datetime.datetime.now(datetime.UTC)
 
+    # Strict verifiers, such as Python's since 3.13, require the key identifiers and the authority's usage.
     def sign(name: x509.Name, holder: ec.EllipticCurvePrivateKey, *extensions: x509.ExtensionType) -> bytes:
         builder = x509.CertificateBuilder(
             issuer_name=authority_name,
@@ -96,17 +108,24 @@ def _write_certificates(keys: Keys, ledger_hosts: Sequence[str]) -> None:
             not_valid_before=now - VALID_BEFORE,
             not_valid_after=now + VALID_AFTER,
         )
-        for extension in extensions:
-            builder = builder.add_extension(extension, critical=isinstance(extension, x509.BasicConstraints))
+        identifiers = (
+            x509.SubjectKeyIdentifier.from_public_key(holder.public_key()),
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()),
+        )
+        for extension in (*identifiers, *extensions):
+            critical = isinstance(extension, x509.BasicConstraints | x509.KeyUsage)
+            builder = builder.add_extension(extension, critical)
         return builder.sign(authority_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
-    authority = sign(authority_name, authority_key, x509.BasicConstraints(ca=True, path_length=0))
+    authority = sign(
+        authority_name, authority_key, x509.BasicConstraints(ca=True, path_length=0), _SIGNS_CERTIFICATES
+    )
     certificate = sign(
         _name("elastic-cp"),
         key,
         x509.BasicConstraints(ca=False, path_length=None),
         x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]),
-        # etcd's members check each other's names.
+        # Callers of etcd and of the dashboard may check the name.
         x509.SubjectAlternativeName([_subject_name(host) for host in ledger_hosts]),
     )
     private_key = key.private_bytes(
