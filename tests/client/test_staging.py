@@ -1,6 +1,10 @@
+import errno
+import os
+import stat
+
 import pytest
 
-from elastic_cp import InputError
+from elastic_cp import ElasticError, InputError
 from elastic_cp.client.staging import check_destination, staged
 
 
@@ -43,3 +47,24 @@ def test_the_users_own_files_are_never_overwritten(tmp_path):
             check_destination(tmp_path / place, overwrite=True)
     with pytest.raises(InputError, match="not a folder"):
         check_destination(tmp_path / "out/notes.txt/deeper", overwrite=True)
+
+
+def test_every_name_on_the_way_to_a_result_is_synced(tmp_path, monkeypatch):
+    synced, out = set(), tmp_path / "new/newer/out"
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+    publish(out, "first")
+    assert synced == {path.stat().st_ino for path in (tmp_path, *tmp_path.rglob("*"))}
+
+
+def test_a_drive_may_refuse_to_syncs_but_not_files(tmp_path, monkeypatch):
+    def refuse(descriptor):
+        if is_refused(os.fstat(descriptor).st_mode):
+            raise OSError(errno.EINVAL, "Invalid argument")
+
+    monkeypatch.setattr(os, "fsync", refuse)
+    is_refused = stat.S_ISDIR
+    publish(tmp_path / "out", "first")
+    is_refused = stat.S_ISREG
+    with pytest.raises(ElasticError, match="cannot write"):
+        publish(tmp_path / "out", "second", overwrite=True)
+    assert (tmp_path / "out/result.json").read_text() == "first"

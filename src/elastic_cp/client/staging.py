@@ -1,5 +1,6 @@
 """Result folders appear whole or not at all, and replace an earlier one only when asked to."""
 
+import errno
 import os
 import secrets
 import shutil
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
+from elastic_cp.cluster import files
 from elastic_cp.errors import ElasticError, InputError, require_utf8
 
 SUMMARY = "result.json"
@@ -61,11 +63,13 @@ def staged(folder: Path, overwrite: bool) -> Iterator[Path]:
     folder = folder.resolve()
     staging = _hidden_beside(folder, "partial")
     draft = staging / "result"
+    existing = nearest_folder(folder)
+    new_folders = [parent for parent in folder.parents if existing in parent.parents]
     try:
         draft.mkdir(parents=True)
         yield staging
         with ThreadPoolExecutor(_SYNC_THREADS) as pool:
-            list(pool.map(_sync, [*draft.rglob("*"), draft]))
+            list(pool.map(_sync, [*draft.rglob("*"), draft, *(new.parent for new in new_folders)]))
         check_destination(folder, overwrite)
         _publish(draft, folder, overwrite)
     except OSError as error:
@@ -96,6 +100,7 @@ def write_whole(path: Path, text: str) -> None:
     draft = _hidden_beside(path, "partial")
     try:
         draft.write_text(text, encoding="utf-8")
+        _sync(draft)
         draft.replace(path)
     except OSError as error:
         raise InputError(f"{path}: cannot write: {error.strerror}") from error
@@ -108,8 +113,9 @@ def _hidden_beside(path: Path, suffix: str) -> Path:
 
 
 def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
     try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+        files.sync(path)
+    except OSError as error:
+        # Results go to shared drives, and some of those cannot sync a folder.
+        if error.errno != errno.EINVAL or not path.is_dir():
+            raise
