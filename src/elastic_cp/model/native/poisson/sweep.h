@@ -11,6 +11,7 @@
 #define EACH(v) _Pragma("GCC unroll 8") for (int64_t v = 0; v < n; v++)
 
 enum { MOST_VECTORS = MOST_WIDTH / LANES, SPILL_ENTRIES = 1 << 18 };
+enum { CACHE_LINE_FLOATS = 16, CACHED_FLOATS = 1 << 17 };
 
 /* An entry below this part of its row changes no fit that could be measured. */
 static const float NEGLIGIBLE = 1e-4f;
@@ -46,18 +47,34 @@ INLINE void read_amounts(const struct state *s, int64_t first, int64_t count) {
     *(vector *)(amounts + count) = splat(0);
 }
 
-INLINE void multiply_rows(const struct state *s, int64_t first, int64_t count, int64_t n, int64_t modes, int wide) {
-    const vector *rows[MOST_MODES];
-    for (int m = 0; m < modes; m++) rows[m] = (const vector *)s->rows + s->first_row[m] * n;
+/* For a mode whose rows outgrow the level-2 cache: asks for what the scatter and the next slice will need. */
+INLINE void prefetch(const vector *counts_row, const vector *next_row, int64_t n) {
+    for (int64_t v = 0; v < n; v += CACHE_LINE_FLOATS / LANES) {
+        __builtin_prefetch(counts_row + v, 1, 2);
+        __builtin_prefetch(next_row + v, 0, 2);
+    }
+}
+
+INLINE void multiply_rows(const struct state *s, int64_t first, int64_t count, int64_t n, int64_t modes,
+                          int wide) {
+    const vector *rows[MOST_MODES], *counts[MOST_MODES];
+    int large[MOST_MODES];
+    for (int m = 0; m < modes; m++) {
+        rows[m] = (const vector *)s->rows + s->first_row[m] * n;
+        counts[m] = s->counts ? (const vector *)s->counts + s->first_row[m] * n : rows[m];
+        large[m] = (s->first_row[m + 1] - s->first_row[m]) * n * LANES > CACHED_FLOATS;
+    }
     const void *indices = s->indices;
+    const int64_t ahead = first + 2 * count <= s->starts[s->slices] ? count * modes : 0;
     vector *product = (vector *)s->products;
     for (int64_t e = first; e < first + count; e++, product += n) {
         vector p[MOST_VECTORS];
-        const vector *row = rows[0] + index_at(indices, wide, e * modes) * n;
-        EACH(v) p[v] = row[v];
-        for (int m = 1; m < modes; m++) {
-            row = rows[m] + index_at(indices, wide, e * modes + m) * n;
-            EACH(v) p[v] *= row[v];
+        EACH(v) p[v] = splat(1);
+#pragma GCC unroll 3
+        for (int m = 0; m < modes; m++) {
+            int64_t place = e * modes + m, row = index_at(indices, wide, place) * n;
+            EACH(v) p[v] *= rows[m][row + v];
+            if (large[m]) prefetch(counts[m] + row, rows[m] + index_at(indices, wide, place + ahead) * n, n);
         }
         EACH(v) product[v] = p[v];
     }
@@ -105,8 +122,8 @@ INLINE void add_growth(const struct state *s, int64_t count, vector *growth, int
     EACH(v) growth[v] += even[v] + odd[v];
 }
 
-INLINE void add_counts(const struct state *s, int64_t first, int64_t count, const vector *own, int64_t n, int64_t modes,
-                       int wide) {
+INLINE void add_counts(const struct state *s, int64_t first, int64_t count, const vector *own, int64_t n,
+                       int64_t modes, int wide) {
     vector *counts[MOST_MODES];
     for (int m = 0; m < modes; m++) counts[m] = (vector *)s->counts + s->first_row[m] * n;
     const void *indices = s->indices;
