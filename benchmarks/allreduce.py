@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import psutil
 
 from elastic_cp.cluster import local, parent
 from elastic_cp.protocol.node import Node
@@ -61,17 +62,23 @@ def measure(processes: int, stations: int, rounds: int, owners: int | None) -> d
         with local.temporary(processes, Path(work), entry=entry) as folder, Cluster(folder) as cluster:
             cluster.wait_for_nodes()
             job = cluster.submit(table, RANK, method="sync", grid=[processes, 1, 1, 1], owners=owners)
-            while not times_file.exists():
+            nodes, samples = [psutil.Process(node.pid) for node in cluster.nodes()], []
+            while len(samples) < 2 or not times_file.exists():
+                time.sleep(0.25)
                 if (status := job.status()).ended:
                     raise SystemExit(f"the job ended early: {status.reason}")
-                time.sleep(0.5)
+                if status.exchanges > WARM_UP_ROUNDS:
+                    samples.append([status.exchanges, *(sum(node.cpu_times()[:2]) for node in nodes)])
             job.cancel()
         low, median, high = np.percentile(np.load(times_file) * 1000, [10, 50, 90]).round(3)
+    counted, *cpu_s = np.subtract(samples[-1], samples[0])
+    cpu_ms = np.sort(1000 * np.array(cpu_s) / counted).round(2)
     report = {
         "processes": processes,
         "cores": len(os.sched_getaffinity(0)),
         "payload_bytes": 4 * RANK * (stations + 168 + 9),
     }
+    report["cpu_ms"] = {"median_node": np.median(cpu_ms), "busiest": cpu_ms[-3:].tolist()}
     return report | {"median_ms": median, "p10_ms": low, "p90_ms": high}
 
 
@@ -79,7 +86,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--processes", type=int, nargs="+", default=[8, 16])
     parser.add_argument("--stations", type=int, nargs="+", default=[1200, 12_000])
-    parser.add_argument("--rounds", type=int, default=300)
+    parser.add_argument("--rounds", type=int, default=1000)
     parser.add_argument("--owners", type=int, help="of shared rows; default: the job's own choice")
     args = parser.parse_args()
     for processes in args.processes:
