@@ -422,6 +422,12 @@ class Read(Request[dict[int, np.ndarray]], frozen=True):
     sequence: int
 
 
+class StageAndRead(Request[dict[int, np.ndarray]], frozen=True):
+    """A Stage and then its Read in one round trip, for when nothing waits for the acknowledgement."""
+
+    stage: Stage
+
+
 class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
     epoch: Epoch
     shard: int

@@ -13,6 +13,7 @@ from elastic_cp.protocol.election import Election
 from elastic_cp.protocol.leader import Leader
 from elastic_cp.protocol.loader import Loader
 from elastic_cp.protocol.numerics import GENERALIZED_CP, Numerics
+from elastic_cp.protocol.owner import Rows
 from elastic_cp.protocol.peers import Peers
 from elastic_cp.protocol.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.reader import Reader
@@ -93,6 +94,7 @@ class Node:
         self._handlers: dict[type, Handler] = {
             m.Probe: self._probe,
             m.Open: self._open,
+            m.StageAndRead: self._stage_and_read,
             m.Put: self._store.put,
             m.Get: self._store.get,
             m.Copy: self._store.copy,
@@ -134,6 +136,11 @@ class Node:
     async def _probe(self, _: m.Probe) -> Member:
         self._election.look_again()
         return self._host.me
+
+    async def _stage_and_read(self, request: m.StageAndRead) -> Rows:
+        stage = request.stage
+        await self.handle(stage)
+        return await self.handle(m.Read(stage.epoch, stage.shard, stage.block, stage.sequence))
 
     async def _open(self, request: m.Open) -> m.Opened:
         job, number = request.epoch.job, request.epoch.number

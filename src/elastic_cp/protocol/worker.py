@@ -54,13 +54,18 @@ class Working:
             proposals, report = await session.threads.compute(
                 lambda: replica.train(plan, factors, lambda: session.scope.closed)
             )
-            stagings = [
-                session.peers.insist(owners[shard], m.Stage(session.epoch, shard, block, sequence, part))
+            stages = {
+                shard: m.Stage(session.epoch, shard, block, sequence, part)
                 for shard, part in _cut(held, proposals).items()
-            ]
-            staged = session.scope.spawn(every(stagings))
-            fresh = session.scope.spawn(read(sequence))
-            if not plan.barrier:
+            }
+            if plan.barrier:
+                fresh = session.scope.spawn(
+                    self._gather(held, owners, lambda shard: m.StageAndRead(stages[shard]))
+                )
+            else:
+                stagings = [session.peers.insist(owners[shard], stage) for shard, stage in stages.items()]
+                staged = session.scope.spawn(every(stagings))
+                fresh = session.scope.spawn(read(sequence))
                 await staged
             sent_bytes = _shared_bytes(request.problem, proposals, factors)
             ready = m.Ready(session.epoch, block, sequence, report, sent_bytes)
