@@ -74,15 +74,16 @@ class RecordedNetwork(Wrapper):
         self._inner.silence_s = seconds
 
     async def call(self, address, request):
-        if isinstance(request, m.Stage):
-            rows = {mode: proposal.rows for mode, proposal in request.part.items()}
-            self._tap.write("sent", **_exchange(request), sketch=sketch(rows))
+        inner = request.stage if isinstance(request, m.StageAndRead) else request
+        if isinstance(inner, m.Stage):
+            rows = {mode: proposal.rows for mode, proposal in inner.part.items()}
+            self._tap.write("sent", **_exchange(inner), sketch=sketch(rows))
         if f"cut-{self._tap.me.machine}-{address.rpartition(':')[0]}" in self._tap.switches:
             await asyncio.sleep(self.silence_s)
             raise Unreachable(f"{address} does not answer")
         reply = await self._inner.call(address, request)
-        if isinstance(request, m.Read):
-            self._tap.write("read", **_exchange(request), sketch=sketch(reply))
+        if isinstance(request, m.Read | m.StageAndRead):
+            self._tap.write("read", **_exchange(inner), sketch=sketch(reply))
         return reply
 
 
