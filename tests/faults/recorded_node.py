@@ -222,7 +222,7 @@ class RecordedNode(Node):
                 write("serve", **_epoch(epoch), problem=request.problem, shared=shared)
             case m.Work(epoch=epoch, block=block, sequence=sequence):
                 write("work", **_epoch(epoch), block=block, sequence=sequence, shards=list(request.owners))
-            case m.Stage():
+            case m.Stage(epoch=epoch) if epoch in self._shardings:  # A restarted node refuses a retry.
                 write("staged", **_exchange(request), part=request.part)
             case m.Apply(epoch=epoch, step=step, rule=rule, exchanges=exchanges):
                 write("step", **_epoch(epoch), step=step, rule=rule, exchanges=exchanges)
