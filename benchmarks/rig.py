@@ -28,7 +28,7 @@ from elastic_cp.protocol.numerics import GENERALIZED_CP
 
 RANK = 32
 POLL_S = 0.015
-HUB = ipaddress.ip_address("10.77.0.1")
+HUB = ipaddress.ip_address("172.29.0.1")
 CLONE_NEWNET = 0x40000000
 
 
