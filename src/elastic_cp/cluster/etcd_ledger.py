@@ -3,6 +3,7 @@
 The gateway leaves out fields that have their default value, and writes 64-bit integers as text.
 """
 
+import asyncio
 import base64
 import random
 import ssl
@@ -17,6 +18,9 @@ from elastic_cp.protocol.ports import Entry, LedgerUnavailable
 ATTEMPT_S = 2.0
 """The first attempt's deadline. Later ones get longer, so that a slow ledger is not taken for a dead one."""
 ROUNDS = 2
+HEDGE_AFTER_S = 0.8
+"""Until etcd has replaced a silent leader, every member loses what it is asked, and says nothing."""
+HEDGES = 3
 
 
 class Gateway:
@@ -28,16 +32,32 @@ class Gateway:
         self._preferred = random.randrange(len(addresses))
         self._session: aiohttp.ClientSession | None = None
 
-    async def post(self, path: str, request: dict[str, Any]) -> tuple[Any, bool]:
+    async def post_hedged(self, path: str, request: dict[str, Any]) -> Any:
+        """For a request with no effect: while no answer comes, also asks the next member."""
+        first = self._preferred
+        posts: list[asyncio.Future[tuple[Any, bool]]] = []
+        try:
+            while True:
+                posts.append(asyncio.ensure_future(self.post(path, request, first + len(posts))))
+                wait_s = HEDGE_AFTER_S if len(posts) <= HEDGES else None
+                done, _ = await asyncio.wait(posts, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+                if done:
+                    return min(done, key=lambda post: post.exception() is not None).result()[0]
+        finally:
+            for post in posts:
+                post.cancel()
+
+    async def post(self, path: str, request: dict[str, Any], first: int | None = None) -> tuple[Any, bool]:
         """The answer, and whether an earlier attempt may have had an effect, or may have one yet."""
         body = msgspec.json.encode(request)
-        count, first = len(self._addresses), self._preferred
+        count, first = len(self._addresses), self._preferred if first is None else first
         in_doubt = False
         failures = {}
         for attempt in range(ROUNDS * count):
             address = self._addresses[(first + attempt) % count]
             try:
                 answer = await self._post_once(f"https://{address}/v3/{path}", body, attempt)
+                self._preferred = (first + attempt) % count
                 return answer, in_doubt
             except (aiohttp.ClientError, OSError, ValueError) as error:
                 in_doubt |= not isinstance(error, aiohttp.ClientConnectorError)
@@ -93,7 +113,7 @@ class EtcdLedger:
         # A write in the branch that is never taken sends the transaction through the log.
         never_run = {"request_delete_range": {"key": b"unused"}}
         request = {"success": [{"request_range": keys}], "failure": [never_run]}
-        answer, _ = await self.gateway.post("kv/txn", request)
+        answer = await self.gateway.post_hedged("kv/txn", request)
         return {
             base64.b64decode(item["key"])[1:].decode(): Entry(
                 base64.b64decode(item.get("value", "")), int(item["mod_revision"])
