@@ -36,8 +36,8 @@ class Chaos:
         self._damaged_at = 0.0
         self._faults = [getattr(self, name) for name in dir(self) if name.startswith("do_")]
         if isinstance(bed, LocalTestbed):
-            for fault in (self.do_cut_link, self.do_kill_etcd, self.do_pause_etcd_leader):
-                self._faults.remove(fault)
+            self._faults = [fault for fault in self._faults if "etcd" not in fault.__name__]
+            self._faults.remove(self.do_cut_link)
 
     def run(self, seconds):
         """Goes through all the faults in a shuffled order, again and again."""
@@ -120,6 +120,9 @@ class Chaos:
 
     def do_pause_etcd_leader(self):
         self._hold(self._bed.ledger_signalled([self._bed.machines.leader()], signal.SIGSTOP))
+
+    def do_pause_machine_of_etcd_leader(self):
+        self._hold(self._bed.paused(self._bed.machines.leader()))
 
     def _is_training(self):
         return any(

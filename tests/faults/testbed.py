@@ -115,6 +115,17 @@ class Testbed:
         finally:
             self.resume_nodes(ids)
 
+    @contextlib.contextmanager
+    def paused(self, machine):
+        """With its ledger member, if it has one."""
+        ids = [member.id for member in machine.members()]
+        machine.pause()
+        try:
+            with self.noted("pause machine", silent=ids):
+                yield
+        finally:
+            machine.resume()
+
     def resume_nodes(self, ids):
         self._signal(ids, signal.SIGCONT)
 

@@ -187,6 +187,6 @@ async def status_of(control: Control, record: JobRecord) -> Status:
     with contextlib.suppress(TimeoutError):
         if not await asyncio.wait_for(control.alive(), _ROLL_CALL_S):
             return replace(status, state="stalled", reason=_NO_NODES)
-    if (newer := await control.book.job(record.id)) and newer.serial != record.serial and not newer.deleted:
-        return await status_of(control, newer)  # It may have just ended.
+    if (newer := await control.book.job(record.id)) and newer.ended and not newer.deleted:
+        return await status_of(control, newer)  # A job that has just ended needs no coordinator.
     return replace(status, state="stalled", reason=record.reason or _NO_COORDINATOR)
