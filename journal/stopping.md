@@ -14,3 +14,7 @@ The limit is now 0.005% a round, which is 1% in 200 rounds even if the gains nev
 
 No rule of this kind sees beyond a saddle. Before reseeding existed, `sync` once gained 0.0002 in four passes at
 0.3175, and then rose to 0.3232. Only `elastic` searches for such exits.
+
+A review found a fourth case. With `--period 10 --batch 32`, a small tensor stopped 10% short, and with
+`--period 1 --batch 1` it diverged: a few slices' counts replaced the whole center, so no step was ever small.
+A period now counts in proportion to its length, and both end within 0.1% of the default's fit.

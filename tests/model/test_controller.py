@@ -53,7 +53,7 @@ def test_a_plateau_counts_only_once_the_step_is_at_its_least():
         steps.append(subject.plan.step)
         subject.step(reports(50.0), len(steps))
     assert steps[0] == 1
-    assert steps[-3:] == [0.02] * 3
+    assert steps[-3:] == [1 / 8] * 3
 
 
 @pytest.mark.parametrize("bad", [math.nan, math.inf, 500.0])

@@ -75,6 +75,11 @@ def test_a_straggler_does_not_spoil_the_fit(grid, period):
     assert running.controller.stragglers() == [3]
 
 
+@pytest.mark.parametrize("settings", [{"period": 1, "batch": 300}, {"period": 10, "batch": 32, "pull": 0.5}])
+def test_a_short_period_converges(settings):
+    assert_converged(job(tensor(), **settings).run(most_exchanges=5000))
+
+
 def test_a_given_period_and_pull_are_kept():
     running = job(tensor(), period=10, batch=500, pull=0.3)
     for _ in range(3):

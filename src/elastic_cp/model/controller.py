@@ -34,6 +34,7 @@ PROBE_EVERY_ENTRIES = 8_000_000
 """Or every half pass, if that is sooner."""
 TRIAL_PERIODS = 2
 REPLICATED_TRIAL_PERIODS = 6
+MOST_TRIAL_PERIODS = 100
 SEARCH_TIME = 2
 """A search may take this many times as long as exploring did."""
 
@@ -205,10 +206,12 @@ class Controller:
             )
 
     def _new_search(self, reports: Mapping[int, Report], now: float) -> Search:
+        periods = TRIAL_PERIODS if self._private else REPLICATED_TRIAL_PERIODS
+        passes = min(1.0, max(report.passes for report in reports.values()))  # A given period may be short.
         return Search(
             self._settings.rank,
             self._settings.seed,
-            periods=TRIAL_PERIODS if self._private else REPLICATED_TRIAL_PERIODS,
+            periods=min(round(periods / passes), MOST_TRIAL_PERIODS),
             surveyor=max(reports, key=lambda block: reports[block].entries),
             now=now,
             limit_s=self._state.search_s,
@@ -247,8 +250,6 @@ class Controller:
         masses = [report.mass for report in reports.values() if report.mass is not None]
         if not masses:
             return Rule(rate=rate, full=full)
-        if self._settings.method == "sync":
-            rate = self.plan.step
         replaced, proposed = np.array(masses, np.float64).sum(axis=0, keepdims=True)[0]
         if full or self._mass is None:
             before = after = proposed

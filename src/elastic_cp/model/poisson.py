@@ -241,10 +241,11 @@ class PoissonReplica:
             self._kernel.set_inner(FRESH_INNER, self._settings.ridge * self._private)
         else:
             self._set_inner(INNER)
+        span = max(memory, SPAN / plan.step) if elastic else memory
         self._kernel.set_steps(
             batch=budget.batch,
             memory=memory,
-            span=max(memory, SPAN / plan.step) if elastic else memory,
+            span=span,
             pull=plan.pull if elastic else 0.0,
             anchor=ANCHOR if elastic else 0.0,
         )
@@ -255,9 +256,9 @@ class PoissonReplica:
         scale = self._total / column_sums(averages[0]).sum()
         counts = [rows * np.float32(scale) for rows in averages]
         if method in ("elastic", "sync"):
-            # A period that was cut short saw few slices, and counts for that much less. Averaging and the
-            # tied rule propose the replica itself, in which its start has not yet faded.
-            weight = min(1.0, budget.done / min(budget.planned, entries))
+            # A short period saw few slices, and counts for that much less. Averaging and the tied rule
+            # propose the replica itself, in which its start has not yet faded.
+            weight = min(1.0, budget.passes / min(span, 1.0))
         if weight < 1:
             for new, rows in zip(counts, first, strict=True):
                 new *= np.float32(weight)

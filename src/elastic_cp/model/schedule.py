@@ -66,9 +66,14 @@ class Schedule:
     def _step(self, halvings: int) -> float:
         least, batch = self.tuning.least_step, self._settings.batch
         if self._settings.method == "sync" and batch:
-            # Small batches need an average over about half a pass.
-            least = min(least, 2 * batch * self._problem.blocks / self._problem.totals.nnz)
+            least = min(least, self._least_batch_step(batch))
         return max(self.tuning.first_step * 0.5**halvings, least) * 0.5**self._setbacks
+
+    def _least_batch_step(self, batch: int) -> float:
+        """Small batches need an average over most of a pass. Poisson's step is already a rate per pass."""
+        if self._settings.loss == "poisson":
+            return 1 / 8
+        return 2 * batch * self._problem.blocks / self._problem.totals.nnz
 
     def _pull(self, halvings: int) -> float:
         if self._settings.pull is not None:
