@@ -6,6 +6,7 @@ from cryptography import x509
 
 from elastic_cp.cluster import founding
 from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.etcd_process import find_program
 from elastic_cp.cluster.founding import Standing
 from elastic_cp.cluster.machine import MachineOptions, run_machine
 from elastic_cp.cluster.setup import init
@@ -94,3 +95,17 @@ def test_certificates_satisfy_a_strict_verifier(config):
         caller.decrypt(server.output())
         server.decrypt(caller.output())
     assert server.decrypt(caller.encrypt(b"hello")) == b"hello"
+
+
+def test_etcd_releases_that_cannot_serve_are_refused(tmp_path):
+    def etcd(release):
+        program = tmp_path / release
+        program.write_text(f"#!/bin/sh\necho 'etcd Version: {release}'\necho 'Go Version: go1.19.8'\n")
+        program.chmod(0o700)
+        return str(program)
+
+    for release in ("3.4.16", "3.5.8", "3.5.21", "3.6.0"):
+        assert find_program(etcd(release)) == str(tmp_path / release)
+    for release in ("3.3.25", "3.5.0", "3.5.7"):
+        with pytest.raises(InputError, match=f"is etcd {release}"):
+            find_program(etcd(release))

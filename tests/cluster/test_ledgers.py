@@ -11,7 +11,7 @@ import sys
 import pytest
 import uvloop
 
-from elastic_cp.cluster import files, local, sqlite_ledger
+from elastic_cp.cluster import etcd_ledger, files, local, sqlite_ledger
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.protocol.ports import Entry, LedgerUnavailable
 from tests.cluster.echo import ENTRY
@@ -37,7 +37,8 @@ def with_ledger(config, work):
     return uvloop.run(main())
 
 
-def test_random_operations_match_a_dictionary(config):
+def test_random_operations_match_a_dictionary(config, monkeypatch):
+    monkeypatch.setattr(etcd_ledger, "PAGE_KEYS", 3)
     rng = random.Random(1)
     keys = ["m/", "m/a", "m/a/", "m/a/b", "m/A", "m/a%", "m/a_", "m/é", "m/\U0010ffff", "m0", "m/'"]
 

@@ -21,6 +21,11 @@ ROUNDS = 2
 HEDGE_AFTER_S = 0.8
 """Until etcd has replaced a silent leader, every member loses what it is asked, and says nothing."""
 HEDGES = 3
+PAGE_KEYS = 1024
+
+
+class _AnswerTooLarge(LedgerUnavailable):
+    """The gateway of older releases, such as 3.4.16, passes on 4 MiB at most."""
 
 
 class Gateway:
@@ -77,6 +82,8 @@ class Gateway:
         async with self._session.post(url, data=body, timeout=deadline) as response:
             text = await response.read()
         if response.status != 200:
+            if b"received message larger than max" in text:
+                raise _AnswerTooLarge(text[:200].decode(errors="replace"))
             raise ValueError(text[:200].decode(errors="replace"))
         return msgspec.json.decode(text)
 
@@ -86,13 +93,28 @@ class EtcdLedger:
 
     def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext) -> None:
         self.gateway = Gateway(addresses, tls)
+        self._page_keys = PAGE_KEYS
 
     async def read(self, key: str) -> Entry | None:
-        return (await self._range({"key": _stored(key)})).get(key)
+        entries, _ = await self._range({"key": _stored(key)})
+        return entries.get(key)
 
     async def scan(self, prefix: str) -> dict[str, Entry]:
         # No UTF-8 text contains the byte FF, so it sorts after every key with the prefix.
-        return await self._range({"key": _stored(prefix), "range_end": _stored(prefix) + b"\xff"})
+        start, end = _stored(prefix), _stored(prefix) + b"\xff"
+        found: dict[str, Entry] = {}
+        while True:
+            try:
+                page, more = await self._range({"key": start, "range_end": end, "limit": self._page_keys})
+            except _AnswerTooLarge:
+                if self._page_keys == 1:
+                    raise
+                self._page_keys //= 2
+                continue
+            found |= page
+            if not more:
+                return found
+            start = _stored(max(page)) + b"\0"
 
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
         """Repeating a swap is safe, since at most one of the attempts can find the revision unchanged."""
@@ -108,18 +130,21 @@ class EtcdLedger:
     async def close(self) -> None:
         await self.gateway.close()
 
-    async def _range(self, keys: dict[str, bytes]) -> dict[str, Entry]:
+    async def _range(self, keys: dict[str, Any]) -> tuple[dict[str, Entry], bool]:
+        """The entries, and whether the limit left some out."""
         # etcd answers a read-only transaction outside its log, where a paused member can give stale data.
         # A write in the branch that is never taken sends the transaction through the log.
         never_run = {"request_delete_range": {"key": b"unused"}}
         request = {"success": [{"request_range": keys}], "failure": [never_run]}
         answer = await self.gateway.post_hedged("kv/txn", request)
-        return {
+        found = answer["responses"][0]["response_range"]
+        entries = {
             base64.b64decode(item["key"])[1:].decode(): Entry(
                 base64.b64decode(item.get("value", "")), int(item["mod_revision"])
             )
-            for item in answer["responses"][0]["response_range"].get("kvs", ())
+            for item in found.get("kvs", ())
         }
+        return entries, found.get("more", False)
 
 
 def _stored(key: str) -> bytes:

@@ -4,7 +4,10 @@ import asyncio
 import contextlib
 import ctypes
 import os
+import re
+import shutil
 import signal
+import subprocess
 import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -12,9 +15,33 @@ from pathlib import Path
 
 from elastic_cp.cluster import sockets
 from elastic_cp.cluster.config import Keys
+from elastic_cp.errors import InputError
 
 STOP_S = 3.0
 _PR_SET_PDEATHSIG = 1
+
+
+def find_program(name: str | Path) -> str:
+    """Refuses releases that would start, but never serve."""
+    program = shutil.which(name)
+    if program is None:
+        raise InputError(
+            f"this machine is a ledger host, but has no program {name};"
+            " install etcd (Debian: etcd-server), or give its path with --etcd"
+        )
+    said = subprocess.run([program, "--version"], capture_output=True, env=_without_etcd_settings()).stdout
+    found = re.search(rb"(\d+)\.(\d+)\.(\d+)", said)
+    release = tuple(map(int, found.groups())) if found else ()
+    # 3.3 lacks flags that are used here, and 3.5 had no TLS 1.3 at first.
+    if release < (3, 4) or (3, 5) <= release < (3, 5, 8):
+        which = f"etcd {found[0].decode()}" if found else "not etcd"
+        raise InputError(f"{program} is {which}; the ledger needs etcd 3.4, or 3.5.8 or later")
+    return program
+
+
+def _without_etcd_settings() -> dict[str, str]:
+    """etcd refuses to start if the environment repeats a flag."""
+    return {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
 
 
 @dataclass(frozen=True)
@@ -53,8 +80,7 @@ class EtcdProcess:
 
     async def run(self, members: Sequence[Seat], founding_token: str | None = None) -> int:
         """Returns the exit status. etcd ignores both arguments once its folder has a log."""
-        # etcd refuses to start if the environment repeats a flag.
-        environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        environment = _without_etcd_settings()
         # A host may call from another address than its certificate names. The setting was renamed in 3.6,
         # and only in the environment is an unknown name harmless.
         environment["ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION"] = "true"

@@ -6,7 +6,6 @@ The data folder holds `lock`, `nodes/<slot>/` and, on a ledger host, `etcd/`.
 import asyncio
 import logging
 import os
-import shutil
 import signal
 import socket
 from collections.abc import Sequence
@@ -17,7 +16,7 @@ from elastic_cp.cluster import addresses, files, resources
 from elastic_cp.cluster.backoff import Backoff
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.etcd_member import EtcdMember, seats_of
-from elastic_cp.cluster.etcd_process import EtcdProcess, Seat
+from elastic_cp.cluster.etcd_process import EtcdProcess, Seat, find_program
 from elastic_cp.cluster.launch import DEFAULT_ENTRY, Launch, NodePlan, Plan
 from elastic_cp.errors import ElasticError, InputError
 
@@ -54,7 +53,7 @@ def run_machine(config: ClusterConfig, data_dir: Path, options: MachineOptions |
         raise InputError("this machine is not a ledger host, so it needs at least one node")
     etcd = None
     if seat is not None:
-        etcd = EtcdProcess(_find_etcd(options), seat, listen, data_dir / "etcd", config.keys)
+        etcd = EtcdProcess(find_program(options.etcd or "etcd"), seat, listen, data_dir / "etcd", config.keys)
     plan = Plan(cluster_file=str(config.path), nodes=nodes, tied=True, restart=True)
     lock = _claim(data_dir)
     try:
@@ -104,16 +103,6 @@ def _plan_nodes(
         )
         for slot in range(count)
     ]
-
-
-def _find_etcd(options: MachineOptions) -> str:
-    program = shutil.which(options.etcd or "etcd")
-    if program is None:
-        raise InputError(
-            f"this machine is a ledger host, but has no program {options.etcd or 'etcd'};"
-            " install etcd (Debian: etcd-server), or give its path with --etcd"
-        )
-    return program
 
 
 def _claim(data_dir: Path) -> int:

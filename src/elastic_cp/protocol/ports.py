@@ -71,7 +71,8 @@ class Ledger(Protocol):
 
     async def read(self, key: str) -> Entry | None: ...
 
-    async def scan(self, prefix: str) -> dict[str, Entry]: ...
+    async def scan(self, prefix: str) -> dict[str, Entry]:
+        """Like a read of each key with the prefix. They need not be of one moment."""
 
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
         """Writes if the key is at `revision` (0: absent). Returns the new revision, or None if it was not."""
