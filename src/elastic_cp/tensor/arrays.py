@@ -1,7 +1,7 @@
 """Between Arrow and NumPy without pandas.
 
 `pa.array`, `pa.scalar` and `Array.to_numpy` import pandas wherever it is installed, which would cost every
-node a few tenths of a second and tens of megabytes.
+node a few tenths of a second and tens of megabytes. In older releases `to_pandas_dtype` even requires it.
 """
 
 from collections.abc import Sequence
@@ -17,10 +17,18 @@ def as_numpy(array: pa.Array) -> np.ndarray:
         return as_numpy(pc.cast(array, pa.uint8())).view(np.bool_)
     if array.null_count:
         raise ValueError("NumPy has no nulls")
-    dtype = np.dtype(array.type.to_pandas_dtype())
+    dtype = _dtype(array.type)
     if not len(array):
         return np.empty(0, dtype)
     return np.frombuffer(array.buffers()[1], dtype, len(array), array.offset * dtype.itemsize)
+
+
+def _dtype(kind: pa.DataType) -> np.dtype:
+    if pa.types.is_floating(kind):
+        return np.dtype(f"float{kind.bit_width}")
+    if pa.types.is_integer(kind):
+        return np.dtype(str(kind))
+    raise TypeError(f"{kind} is not a type of number")
 
 
 def as_arrow(numbers: np.ndarray) -> pa.Array:
