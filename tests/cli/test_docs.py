@@ -1,7 +1,9 @@
 """Runs the tutorial's commands and the Python page's examples as they are written."""
 
+import os
 import re
 import shlex
+import subprocess
 from pathlib import Path
 
 import pyarrow.csv
@@ -10,7 +12,7 @@ import typer.main
 
 from elastic_cp.cli import app
 from elastic_cp.client.summary import Summary
-from tests.cli.running import run, taps
+from tests.cli.running import COMMAND, run, run_json, taps
 
 DOCS = Path(__file__).parents[2] / "docs"
 
@@ -43,6 +45,21 @@ def test_the_tutorial(desk):
     assert "Similarity" in (desk / "results/week-2/report.html").read_text()
     shared = (desk / "to-share/report.html").read_text()
     assert "Weekend middays" in shared and not (desk / "to-share/factors/card").exists()
+
+
+def test_the_weekly_script(desk):
+    run("cluster", "up", "team", "--nodes", 2)
+    (desk / "results").mkdir()
+    (script,) = blocks("machines.md", "sh")
+    settings = {"ELASTIC_CP_CLUSTER": str(desk / "team"), "TAPS": str(desk / "taps"), "RANK": "3"}
+    for week in ("week-1", "week-2"):
+        stand_ins = f'date() {{ echo {week}; }}\nelastic-cp() {{ {shlex.join(COMMAND)} "$@"; }}\n'
+        subprocess.run(
+            ["bash", "-c", stand_ins + script], cwd="results", env=os.environ | settings, check=True
+        )
+    assert (desk / "results/latest").resolve().name == "week-2"
+    assert "Similarity" in (desk / "results/latest/report.html").read_text()
+    assert run_json("jobs", "--cluster", "team") == []
 
 
 def test_the_python_page(desk):
