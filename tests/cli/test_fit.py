@@ -70,7 +70,7 @@ def test_bad_usage_gives_status_2_and_leaves_nothing(tmp_path, taps_csv, argumen
     assert list(tmp_path.iterdir()) == []
 
 
-@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
 def test_a_stopped_fit_leaves_no_process_or_file(tmp_path, taps_csv, stop):
     with start("fit", taps_csv, *MODES, "--rank", 2, "--out", tmp_path / "out", *ENDLESS_FLAGS) as process:
         try:

@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import Coordinates, InputError, fit, verify
+from tests.cli.running import run, run_json
 
 CLEAN = "card,stop,count\n007,A,2\n7,A,1\n7,B,4\n007,A,3\n"
 CLEAN_MARGINS = {"card": {"007": 5, "7": 5}, "stop": {"A": 6, "B": 4}}
@@ -147,3 +148,10 @@ def test_the_extremes_of_order_rank_and_cell_count(cluster, order, size, rank):
 def test_a_job_too_large_for_the_cluster_is_refused_with_the_estimate(cluster, tmp_path):
     with pytest.raises(InputError, match=r"[GT]i?B"):
         fit(write(tmp_path, "a.tns", "1 1 1\n"), 256, cluster=cluster, shape=[2 * 10**9, 2 * 10**9])
+
+
+def test_labels_that_the_terminal_cannot_show_are_escaped(tmp_path, monkeypatch):
+    (tmp_path / "in.csv").write_text("card,station\n1,Café\n2,Café\n", encoding="utf-8")
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    assert r"Caf\xe9" in run("inspect", tmp_path / "in.csv").stdout
+    assert run_json("inspect", tmp_path / "in.csv")["modes"][1]["busiest"] == ["Café"]

@@ -1,5 +1,6 @@
 """The `elastic-cp` command. Commands import what they need when they run, so that each starts quickly."""
 
+import io
 import signal
 import sys
 
@@ -48,7 +49,11 @@ def _root(
 
 def main() -> None:
     # As an exception, a request to stop removes half-written results and temporary clusters on its way.
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    for stop in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(stop) != signal.SIG_IGN:  # As under nohup.
+            signal.signal(stop, lambda number, _: sys.exit(128 + number))
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # A label may not be in the terminal's encoding.
     try:
         for argument in sys.argv[1:]:
             require_utf8(argument)

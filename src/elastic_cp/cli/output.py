@@ -31,7 +31,9 @@ def say(text: str) -> None:
 
 
 def answer_json(value: object) -> None:
-    print(msgspec.json.format(msgspec.json.encode(value)).decode())
+    """Always in UTF-8."""
+    sys.stdout.buffer.write(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+    sys.stdout.flush()
 
 
 def answer_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
