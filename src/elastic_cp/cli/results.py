@@ -8,7 +8,7 @@ from typer import Option
 import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer, answer_json, progress_line
-from elastic_cp.cli.watching import announce
+from elastic_cp.cli.watching import announce, status_line
 from elastic_cp.errors import ElasticError
 
 
@@ -25,9 +25,14 @@ def export(
     as_json: p.Json = False,
 ) -> None:
     """Write a saved version of a job as a result folder."""
-    with elastic_cp.Cluster(cluster) as connected:
+    with elastic_cp.Cluster(cluster) as connected, progress_line() as show:
         result = connected.job(job).export(
-            out, version=version, omit=omit_mode or (), overwrite=overwrite, stall_timeout=stall_timeout
+            out,
+            version=version,
+            omit=omit_mode or (),
+            overwrite=overwrite,
+            stall_timeout=stall_timeout,
+            on_status=lambda status: show("export", status_line(status)),
         )
     announce(result.summary, out, as_json)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 import msgspec
@@ -26,6 +26,7 @@ async def export_into(
     staging: Path,
     stall_timeout_s: float,
     began: float | None,
+    progress: Callable[[int, int], None],
 ) -> None:
     """The result is `<staging>/result`. `began` is when the whole job did, if this process ran all of it."""
     export_began = time.monotonic()
@@ -40,7 +41,7 @@ async def export_into(
         await asyncio.to_thread(rendering.write_staged, staging, path, data)
 
     try:
-        destination = Destination(write, prepare, str(staging), omit)
+        destination = Destination(write, prepare, str(staging), omit, progress)
         exported = await export(control, job, version, destination, stall_timeout_s)
     except ExportStalled as error:
         raise Stalled(str(error)) from None

@@ -75,6 +75,8 @@ def fit(
             cluster.wait_for_nodes()
         job = cluster.submit(data, rank, warm_start=warm_start, upload=upload, **options)
         job.wait(stall_timeout=stall_timeout, on_status=on_status)
-        result = job.export(folder, overwrite=overwrite, stall_timeout=stall_timeout, began=began)
+        result = job.export(
+            folder, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
+        )
         weakref.finalize(result, unless_returned.pop_all().close)
         return result

@@ -97,14 +97,24 @@ class Job:
         overwrite: bool = False,
         stall_timeout: float = STALL_TIMEOUT_S,
         began: float | None = None,
+        on_status: OnStatus | None = None,
     ) -> Result:
         """Writes the latest saved version, or the given one, without the modes in `omit`.
 
-        With `began`, a reading of `time.monotonic`, the result's total time counts from then.
+        With `began`, a reading of `time.monotonic`, the result's total time counts from then. `on_status`
+        is called, from another thread, as each shard is written.
         """
         omit = [omit] if isinstance(omit, str) else omit
+        status = self.status() if on_status else None
+
+        def progress(done: int, total: int) -> None:
+            if on_status and status:
+                on_status(replace(status, phase="export", phase_done=done / total))
+
         with staged(Path(out), overwrite) as staging:
-            self._run(export_into(self._control, self.id, version, omit, staging, stall_timeout, began))
+            self._run(
+                export_into(self._control, self.id, version, omit, staging, stall_timeout, began, progress)
+            )
         return Result(out)
 
     def cancel(self) -> Status:

@@ -2,12 +2,15 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
 
 import numpy as np
 
 from elastic_cp.client.pages import fit_curve, render
 from elastic_cp.client.profiles import DAYS, Profile, describe_week, private_mode, profiles
-from elastic_cp.client.result import Result
+
+if TYPE_CHECKING:
+    from elastic_cp.client.result import Result
 
 _PANEL_ORDER = ("top", "week", "series", "mix")
 
@@ -33,7 +36,7 @@ class Component:
         return [f"{mode} {label}" if label.isdigit() else label for mode, label in largest.items()]
 
 
-def report_page(result: Result, show: Sequence[str] = (), hide: Sequence[str] = ()) -> str:
+def report_page(result: "Result", show: Sequence[str] = (), hide: Sequence[str] = ()) -> str:
     for mode in show:
         result.files(mode)
     for mode in hide:

@@ -17,14 +17,13 @@ from elastic_cp.client.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
-from elastic_cp.protocol.exporting import mode_folder
 from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.factor_files import LABEL, mode_folder
 
 if TYPE_CHECKING:
     import pyttb
     import tensorly.cp_tensor
 
-LABEL = "label"
 _PART_NUMBERS = 1 << 23
 
 

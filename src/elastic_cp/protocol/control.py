@@ -29,7 +29,7 @@ from elastic_cp.protocol.records import (
     Upload,
     WarmStart,
 )
-from elastic_cp.protocol.store import replicate
+from elastic_cp.protocol.store import SAVED_AT_COPIES, replicate
 from elastic_cp.protocol.tasks import Scope, every, now
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
@@ -141,7 +141,7 @@ class Control:
         if (listed := await self._ask_leader(m.ListNodes())) is not None:
             return listed
         roster = await self.book.roster()
-        members = list(roster.members.values())
+        members = [roster.members[node] for node in sorted(roster.members)]
         answers = await every(
             ask(self.network, member.address, m.Probe(), ASK_TIMEOUT_S) for member in members
         )
@@ -224,7 +224,7 @@ class Control:
 
             try:
                 holders = await replicate(
-                    put, list(map(m.Keeper.of, [member, *keepers[member.id]])), 2, scope
+                    put, list(map(m.Keeper.of, [member, *keepers[member.id]])), SAVED_AT_COPIES, scope
                 )
             except Refused as refusal:
                 raise ElasticError(f"the cluster could not keep a file on two machines ({refusal})") from None

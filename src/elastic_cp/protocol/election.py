@@ -65,9 +65,8 @@ class Election:
         """Sends heartbeats while they are answered. Returns the lease that the leader then deserves."""
         if seat is None:
             return 0.0
-        if (
-            seat.leader.id == self._me.id
-        ):  # Others go first, or a node that keeps crashing would keep leading.
+        if seat.leader.id == self._me.id:
+            # Others go first, or a node that keeps crashing would keep leading.
             return 2 * LEASE_IF_GONE_S
         try:
             while (await self._beat(seat.leader)).fit_to_lead:

@@ -6,7 +6,6 @@ import secrets
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
-from urllib.parse import quote
 
 import numpy as np
 from msgspec.structs import replace
@@ -21,6 +20,7 @@ from elastic_cp.protocol.inventory import Inventory
 from elastic_cp.protocol.ports import LedgerUnavailable, Member, Refused, Unreachable
 from elastic_cp.protocol.records import SUCCEEDED, Hold, JobRecord, Layout, Manifest
 from elastic_cp.protocol.tasks import Signal, every, first, now
+from elastic_cp.tensor.factor_files import mode_folder
 
 HOLD_S = 600.0
 RENEW_HOLD_S = 60.0
@@ -53,12 +53,6 @@ class Exported:
     manifest: Manifest
     weights: Array
     converged: bool
-
-
-def mode_folder(name: str) -> str:
-    """A mode's folder within a result. Only characters that a file system would misread are escaped."""
-    escaped = "".join(quote(char, safe="") if char in "/\\%\0" else char for char in name)
-    return f"factors/{escaped.replace('.', '%2E') if escaped in ('.', '..') else escaped}"
 
 
 async def export(

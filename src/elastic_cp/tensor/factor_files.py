@@ -1,5 +1,7 @@
 """Factor rows with their labels, as a result folder holds them and as a warm start reads them."""
 
+from urllib.parse import quote
+
 import msgspec
 import numpy as np
 import pyarrow as pa
@@ -8,6 +10,7 @@ import pyarrow.parquet as pq
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labels import Labels
 
+LABEL = "label"
 GROUP_ROWS = 1 << 17
 TILE_ROWS = 1 << 10
 """Rows that are turned into columns at once, so that they stay in the cache."""
@@ -25,11 +28,17 @@ class EarlierRows(msgspec.Struct, frozen=True):
         rows[positions >= 0] = self.rows[positions[positions >= 0]]
 
 
+def mode_folder(name: str) -> str:
+    """A mode's folder within a result. Only characters that a file system would misread are escaped."""
+    escaped = "".join(quote(char, safe="") if char in "/\\%\0" else char for char in name)
+    return f"factors/{escaped.replace('.', '%2E') if escaped in ('.', '..') else escaped}"
+
+
 def render(labels: Labels, label_type: str, rows: Array, scales: Array, order: tuple[int, ...]) -> bytes:
     """A Parquet file whose column `c<i>` is component `order[i]` of the rows, times its scale."""
     names = [f"c{i}" for i in range(len(order))]
     schema = pa.schema(
-        [pa.field("label", pa.type_for_alias(label_type), nullable=False)]
+        [pa.field(LABEL, pa.type_for_alias(label_type), nullable=False)]
         + [pa.field(name, pa.float32(), nullable=False) for name in names]
     )
     sink = pa.BufferOutputStream()
@@ -39,7 +48,7 @@ def render(labels: Labels, label_type: str, rows: Array, scales: Array, order: t
         for start in range(0, len(rows), GROUP_ROWS):
             stop = min(start + GROUP_ROWS, len(rows))
             columns = _scaled_columns(rows[start:stop], scales)
-            arrays = [labels.slice(start, stop).to_arrow().cast(schema.field("label").type)]
+            arrays = [labels.slice(start, stop).to_arrow().cast(schema.field(LABEL).type)]
             for component in order:
                 buffer = pa.py_buffer(columns[component])
                 arrays.append(pa.Array.from_buffers(pa.float32(), stop - start, [None, buffer]))

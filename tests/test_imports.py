@@ -1,0 +1,78 @@
+"""Imports go one way, as docs/design.md says."""
+
+import ast
+import graphlib
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).parents[1] / "src"
+LAYERS = ["errors", "libraries", "model", "tensor", "protocol", "cluster", "client", "cli"]
+MODULES = {
+    ".".join(path.relative_to(ROOT).with_suffix("").parts).removesuffix(".__init__"): path
+    for path in (ROOT / "elastic_cp").rglob("*.py")
+}
+
+
+def imports_in(node):
+    """Also those inside functions, but not those that only a type checker follows."""
+    if isinstance(node, ast.If) and ast.unparse(node.test) == "TYPE_CHECKING":
+        return
+    if isinstance(node, ast.Import):
+        yield from (alias.name for alias in node.names)
+    elif isinstance(node, ast.ImportFrom):
+        assert node.level == 0, "imports are absolute"
+        for alias in node.names:
+            yield name if (name := f"{node.module}.{alias.name}") in MODULES else node.module
+    for child in ast.iter_child_nodes(node):
+        yield from imports_in(child)
+
+
+IMPORTS = {module: set(imports_in(ast.parse(path.read_text()))) for module, path in MODULES.items()}
+
+
+def layer(module):
+    return LAYERS.index(module.split(".")[1])
+
+
+def test_a_package_imports_only_from_those_before_it():
+    inner = MODULES.keys() - {"elastic_cp", "elastic_cp.__main__"}
+    pairs = [(module, used) for module in inner for used in IMPORTS[module] & inner]
+    assert len(pairs) > 100
+    assert [(module, used) for module, used in pairs if layer(used) > layer(module)] == []
+
+
+def test_modules_import_each_other_in_no_circle():
+    assert set(graphlib.TopologicalSorter(IMPORTS).static_order()) >= MODULES.keys()
+
+
+def test_the_protocol_has_no_sockets_threads_or_database_of_its_own():
+    forbidden = {
+        "socket",
+        "ssl",
+        "threading",
+        "concurrent.futures",
+        "sqlite3",
+        "aiohttp",
+        "subprocess",
+        "uvloop",
+    }
+    used = {
+        name for module in MODULES if module.startswith("elastic_cp.protocol") for name in IMPORTS[module]
+    }
+    assert "asyncio" in used and not used & forbidden
+
+
+def test_a_node_imports_nothing_that_only_a_client_needs():
+    program = "import sys, elastic_cp.cluster.parent, elastic_cp.protocol.node; print(*sys.modules)"
+    loaded = set(subprocess.check_output([sys.executable, "-c", program], text=True).split())
+    assert "elastic_cp.protocol.node" in loaded
+    assert not loaded & {
+        "elastic_cp.client",
+        "elastic_cp.cli",
+        "cryptography",
+        "jinja2",
+        "pandas",
+        "rich",
+        "typer",
+    }
