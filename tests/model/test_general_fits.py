@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from elastic_cp.model.controller import Stage
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.general import steps
 from elastic_cp.model.losses import NAMES, loss_named
@@ -125,3 +126,20 @@ def test_a_ridge_fit_is_stationary_in_each_components_scale(name, grid):
     for r in range(2):
         component = full([rows[:, [r]] for rows in factors])
         assert -(slopes * component).sum() == pytest.approx(2 * ridge * (component**2).sum(), rel=0.05)
+
+
+@pytest.mark.parametrize("stage", [Stage.EXPLORE, Stage.SEARCH, Stage.CONVERT, Stage.TRAIN])
+@pytest.mark.parametrize("stop", [False, True])
+def test_binary_data_survives_a_restart_or_a_stop_on_its_way_from_poisson(stage, stop):
+    truth, data = planted("bernoulli-odds", SHAPE, 3)
+    job = Job(partitioned(data, (2, 1, 1)), Settings(rank=3, loss="bernoulli-odds"), entry_s=1e-5)
+    job.step()
+    while job.controller.stage is not stage:
+        assert job.verdict is Verdict.CONTINUE
+        job.step()
+    job.restore()
+    job.run(most_exchanges=0 if stop else 400)
+    if stop:
+        assert job.verdict is Verdict.STOPPED and job.fit() > 0
+    else:
+        assert_as_good_as_the_truth(job, "bernoulli-odds", data, truth)

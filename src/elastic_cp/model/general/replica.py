@@ -27,6 +27,8 @@ CHUNK_NUMBERS = 1 << 18
 ENTRIES_PER_ROW = 40
 """A full local step rests on at least this many entries for each row that it moves."""
 MOST_STEPS_PER_PASS = 8
+LEAST_BATCH = 1 << 15
+"""The end of a mini-batch costs about as much as this many entries. A small tensor can afford that."""
 RAMP_PERIODS = 5
 MARKED_LOSS = 0.02
 """A probe that loses this part of what had been gained on the null model is no noise."""
@@ -79,6 +81,7 @@ class GeneralReplica:
     ) -> tuple[list[Proposal | None], Report]:
         entries = len(self._block.values)
         batch = entries if self._steps_per_pass < 2 else math.ceil(entries / (2 * self._steps_per_pass))
+        batch = max(batch, min(LEAST_BATCH, self._problem.totals.nnz // 64))
         budget = Budget(self._problem.settings, plan, entries, batch, stopped)
         proposals: list[Proposal | None] = [None] * len(factors)
         probe, finite = Probe(0.0, 0.0) if plan.probe else None, True

@@ -1,0 +1,55 @@
+"""Fits a tensor in one process with one of the general replica's choices turned off.
+
+    PYTHONPATH=. python experiments/general_losses.py TENSOR.npz LOSS GRID VARIANT [SEED]
+
+journal/general-losses.md has the results.
+"""
+
+import sys
+
+import numpy as np
+
+from elastic_cp.model import controller, replica
+from elastic_cp.model.general import multiplicative, squares, steps
+from elastic_cp.model.problem import Settings
+from tests.model.inprocess import Job, Partitioned
+
+
+def without_momentum():
+    steps.Steps.momentum = squares.GaussianSteps.momentum = 0.0
+
+
+def without_poisson_start():
+    controller.starts_as_poisson = replica.starts_as_poisson = lambda problem: False
+
+
+def with_nonzeros_in_the_sample():
+    begin = multiplicative.MultiplicativeSteps.begin
+
+    def begin_unstratified(self, others):
+        begin(self, others)
+        self._absent_only = False
+
+    multiplicative.MultiplicativeSteps.begin = begin_unstratified
+
+
+VARIANTS = {
+    "default": lambda: None,
+    "no-momentum": without_momentum,
+    "no-poisson-start": without_poisson_start,
+    "nonzeros-in-sample": with_nonzeros_in_the_sample,
+}
+
+
+def main(path, loss, grid, variant, seed="0"):
+    VARIANTS[variant]()
+    data = np.load(path)
+    tensor = Partitioned(data["coords"], data["vals"], data["shape"], [int(n) for n in grid.split("x")])
+    job = Job(tensor, Settings(rank=32, loss=loss, seed=int(seed)), exchange_s=0.002).run(100)
+    print(
+        f"{loss} {variant}: fit {job.fit():.4f}, {job.verdict.name.lower()} after {job.exchanges:.0f} exchanges"
+    )
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
