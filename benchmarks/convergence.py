@@ -25,9 +25,11 @@ SHORTFALL = 0.01
 REFERENCE_PASSES = 200
 NODES = 16
 STANDIN = "standin-30m"
+SMALL_STANDIN = "standin-3m"
+"""For grids that replicate the riders' rows, where a round of exchanges moves 160 MB even at this size."""
 SAME_BATCH = 11_000
 """About what `elastic` chooses on the stand-in with 16 workers."""
-LONGEST_S = 60
+LONGEST_S = 90
 
 
 def references() -> dict[str, dict]:
@@ -106,7 +108,7 @@ class Referee:
             self.show("defaults", tensor, runs)
 
     def grid(self) -> None:
-        self.compare("grid 64x8x1x1", Rig(NODES), [{}], grid=[64, 8, 1, 1])
+        self.compare("grid 64x8x1x1", Rig(NODES), [{}], SMALL_STANDIN, grid=[64, 8, 1, 1])
 
     def drift(self) -> None:
         self.compare("drift", Rig(512), [{}], period=1000, batch=256)
@@ -118,7 +120,8 @@ class Referee:
     def skew(self) -> None:
         """Each worker gets a sixth of a core, so that a heavy block cannot use the cores of idle ones."""
         contenders = [{"method": method} for method in ("elastic", "average", "sync")]
-        self.compare("skew", Rig(128, slowdown=6), contenders, grid=[8, 16, 1, 1], partition="ranges")
+        options = {"grid": [8, 16, 1, 1], "partition": "ranges"}
+        self.compare("skew", Rig(128, slowdown=6), contenders, SMALL_STANDIN, **options)
 
     def stragglers(self) -> None:
         contenders = [{"method": method} for method in ("elastic", "average", "sync")]

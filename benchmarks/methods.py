@@ -42,7 +42,7 @@ def sweep(args: argparse.Namespace, save) -> None:
                         cluster,
                         args.input,
                         grid=[workers, 1, 1, 1] if args.cluster else None,
-                        time_limit=args.time_limit or 10 + workers / 16,
+                        time_limit=args.time_limit or 9 + workers / 24,
                         seed=args.seed,
                         **options,
                     )
@@ -88,7 +88,7 @@ def main() -> None:
         "--cluster", type=Path, help="a running cluster; the input needs 4 modes, the long one first"
     )
     parser.add_argument(
-        "--time-limit", type=float, help="for a job, with loading; default: 10 + workers / 16"
+        "--time-limit", type=float, help="for a job, with loading; default: 9 + workers / 24"
     )
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--scratch", type=Path, help="where local clusters go")

@@ -200,7 +200,13 @@ def _serve(rig: Rig) -> None:
             run(config, msgspec.structs.replace(plan, listen=address, advertise=address), *args, **options)
 
         node_process.run = run_behind_link
-    parent.main(lambda host: Node(host, numerics))
+
+    def make_node(host):
+        if rig.mbit_s:  # As on real machines: more owners, and blocks are copied in the background.
+            host = dataclasses.replace(host, me=msgspec.structs.replace(host.me, host=host.me.machine))
+        return Node(host, numerics)
+
+    parent.main(make_node)
 
 
 if __name__ == "__main__":
