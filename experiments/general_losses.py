@@ -46,9 +46,7 @@ def main(path, loss, grid, variant, seed="0"):
     data = np.load(path)
     tensor = Partitioned(data["coords"], data["vals"], data["shape"], [int(n) for n in grid.split("x")])
     job = Job(tensor, Settings(rank=32, loss=loss, seed=int(seed)), exchange_s=0.002).run(100)
-    print(
-        f"{loss} {variant}: fit {job.fit():.4f}, {job.verdict.name.lower()} after {job.exchanges:.0f} exchanges"
-    )
+    print(f"{variant}: fit {job.fit():.4f}, {job.verdict.name.lower()} after {job.exchanges:.0f} exchanges")
 
 
 if __name__ == "__main__":
