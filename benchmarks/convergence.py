@@ -70,6 +70,7 @@ class Referee:
             costs = np.median([cost_to_reach(run, (1 - SHORTFALL) * best) for run in runs], axis=0).round(2)
             reached = dict(zip(("seconds", "exchanges", "bytes"), costs.tolist(), strict=True))
             line["to_1_percent"] = reached if np.isfinite(costs).all() else None
+            line["exchange_share"] = round(median(runs, "exchange_share"), 2)
         print(json.dumps(line), flush=True)
 
     def compare(self, case: str, rig: Rig, contenders: list[dict], tensor: str = STANDIN, **shared) -> None:
@@ -77,7 +78,7 @@ class Referee:
             return
         with rig.cluster(self.scratch) as cluster:
             for options in contenders:
-                runs = self.fits(cluster, tensor, time_limit=LONGEST_S, **shared | options)
+                runs = self.fits(cluster, tensor, **{"time_limit": LONGEST_S} | shared | options)
                 self.show(case, tensor, runs, **options)
 
     def references(self) -> None:
@@ -130,12 +131,12 @@ class Referee:
     def exchanges(self) -> None:
         contenders = [{"method": method} for method in ("elastic", "average", "sync")]
         self.compare("fast links", Rig(NODES), contenders)
-        self.compare("100 Mbit/s", Rig(NODES, mbit_s=100), contenders)
+        self.compare("100 Mbit/s", Rig(NODES, mbit_s=100), contenders, time_limit=14)
 
     def batches(self) -> None:
         """Whether `sync` would do better with a mini-batch of less than its default, a whole block."""
         contenders = [{"method": "sync", "batch": batch} for batch in (470_000, 120_000, SAME_BATCH)]
-        self.compare("sync's batch", Rig(NODES), contenders)
+        self.compare("sync's batch", Rig(NODES), contenders, time_limit=8)
 
     def probes(self) -> None:
         """Checks the curves' estimates against the exact fits of runs that are cut short."""

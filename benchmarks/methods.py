@@ -25,6 +25,8 @@ CONTENDERS = {
     f"sync, batch {SMALL_BATCH:,}": {"method": "sync", "batch": SMALL_BATCH},
     "tied": {"method": "tied"},
 }
+SLOW = list(CONTENDERS)[-2:]
+"""These are stopped after as long as the quickest of the others took to converge."""
 COLOURS = ("#0072b2", "#e69f00", "#009e73", "#cc79a7", "#777777")
 AXES = (("seconds of fitting", 1), ("exchanges a worker", 1), ("MB exchanged, all workers", 1e-6))
 
@@ -37,15 +39,17 @@ def sweep(args: argparse.Namespace, save) -> None:
                 cluster = stack.enter_context(
                     Cluster(args.cluster) if args.cluster else rig.cluster(args.scratch)
                 )
+                limit_s = args.time_limit
                 for name, options in CONTENDERS.items():
                     run = traced_fit(
                         cluster,
                         args.input,
                         grid=[workers, 1, 1, 1] if args.cluster else None,
-                        time_limit=args.time_limit or 9 + workers / 24,
+                        time_limit=limit_s if name in SLOW else args.time_limit,
                         seed=args.seed,
                         **options,
                     )
+                    limit_s = min(limit_s, run["load_seconds"] + run["seconds"])
                     save({"name": name, "workers": workers, "mbit_s": mbit_s, **run})
 
 
@@ -87,9 +91,7 @@ def main() -> None:
     parser.add_argument(
         "--cluster", type=Path, help="a running cluster; the input needs 4 modes, the long one first"
     )
-    parser.add_argument(
-        "--time-limit", type=float, help="for a job, with loading; default: 9 + workers / 24"
-    )
+    parser.add_argument("--time-limit", type=float, default=45, help="seconds for a job, with loading")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--scratch", type=Path, help="where local clusters go")
     parser.add_argument("--redraw", action="store_true", help="only draw OUT/methods.json again")

@@ -12,6 +12,7 @@ import ipaddress
 import json
 import math
 import os
+import statistics
 import subprocess
 import sys
 import time
@@ -63,13 +64,16 @@ def traced_fit(cluster, data: Path, out: Path | None = None, **options) -> dict:
     fixed sample of slices, shifted so that the last probe agrees with the final version.
     """
     job = cluster.submit(data, RANK, **options)
-    began, probes = None, []
+    began, probes, shares = None, [], []
     while not (status := job.status()).ended:
-        if began is None and status.phase == "train":
+        if began is None and status.phase in ("train", "save"):
             began = time.monotonic()
         loss = status.controller.get("probe_loss")
         if loss is not None and not (probes and probes[-1][-1] == loss):
             probes.append((time.monotonic() - began, status.exchanges, status.bytes_exchanged, loss))
+        if "pass_seconds" in (measured := status.controller):
+            period_s = measured["period_passes"] * measured["pass_seconds"]
+            shares.append(measured["exchange_seconds"] / (measured["exchange_seconds"] + period_s))
         time.sleep(POLL_S)
     job.wait()
     versions = job.versions()
@@ -77,8 +81,8 @@ def traced_fit(cluster, data: Path, out: Path | None = None, **options) -> dict:
     failures = [event.text for event in job.logs() if event.kind == "failure" or "diverged" in event.text]
     if out is not None:
         job.export(out, overwrite=True)
-    baseline = job._record().layout.baseline
-    deviance = baseline.null - baseline.saturated
+    record = job._record()
+    deviance = record.layout.baseline.null - record.layout.baseline.saturated
     job.delete()
     curve = [[*spent, final.fit - (loss - probes[-1][-1]) / deviance] for *spent, loss in probes]
     curve.append([final.seconds, final.exchanges, final.bytes_exchanged, final.fit])
@@ -86,9 +90,11 @@ def traced_fit(cluster, data: Path, out: Path | None = None, **options) -> dict:
         "converged": status.state == "converged",
         "fit": final.fit,
         "loss": final.loss,
+        "load_seconds": round(sum(record.seconds.values()) - record.fit_seconds, 2),
         "seconds": round(final.seconds, 2),
         "exchanges": round(final.exchanges, 1),
         "bytes": final.bytes_exchanged,
+        "exchange_share": round(statistics.median(shares or [0]), 3),  # Of a round, as the job measures it.
         "failures": failures,
         "curve": [[round(number, 5) for number in row] for row in curve],
     }
