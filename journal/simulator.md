@@ -48,10 +48,11 @@ node.
 | A file that was listed but unreadable raised ten epochs a second | Reading | The second such refusal is a stall |
 | A version that an export held when its job ended was kept for ever | Reading | The export lets go of it |
 | The wrong end of a cut was set aside, and then the right one, so the job ran only when their terms ended apart | Lasting cut, 1 of 8,000 | When all are back in use, those with fewer cuts than the worst are pardoned |
+| An upload, or a warm start, waited 10 minutes for a node that had just been paused | Reading: the check of progress passed over jobs that were uploading, and no longer does | Ask the leader meanwhile |
 
 Two checks were themselves wrong, and were corrected in the first minutes. A job refused because every disk was full when it
-began counted as a lack of progress; that refusal is promised, so it is now accepted if the disks did report no room. A finished
-job's warm start counted as litter, though it is kept for the report.
+began counted as a lack of progress; that refusal is promised, so it is now accepted if every machine of its crew did report no room.
+A finished job's warm start counted as litter, though it is kept for the report.
 
 ## Are the random seeds sharp enough?
 
@@ -78,8 +79,7 @@ every copy of a file gone, and in 4 an export did; 42 jobs were refused because 
 
 ## Known and left
 
-- An upload to a node that has just been paused waits up to 10 minutes. A client that dies while uploading leaves a `queued`
-  job, which blocks nothing and has to be deleted.
+- A client that dies while uploading leaves a `queued` job, which blocks nothing and has to be deleted.
 - In an even split where both sides reach the ledger and neither hears half of the nodes, the seat keeps changing hands.
 - Listing cannot wait for a machine that has never joined the roster, and takes files that are identical, times included, on all
   machines that answer for a shared folder.

@@ -226,3 +226,10 @@ async def test_a_node_that_was_wrongly_blamed_for_a_cut_is_taken_back(world):
     await users.until(world, lambda: world.records[job].state == "running", within_s=15)
     for mend in mends:
         mend()
+
+
+@scenario(machines=3)
+async def test_an_upload_goes_round_a_node_that_has_just_been_paused(world):
+    resume = followers(world)[0].pause()
+    await finished(world, await asyncio.wait_for(users.submit(world, upload=True), 60))
+    resume()

@@ -286,6 +286,16 @@ async def test_a_holders_restart_voids_its_uncommitted_acknowledgements(world):
     await lose_a_holder_before_the_commit(world)
 
 
+@scenario(machines=2)
+async def test_one_of_two_holders_restarts_empty_during_a_save(world):
+    job, holder = await training(world), followers(world)[0]
+    world.leader.platter.latency_s = 0.3
+    await world.when(lambda seen: seen.what == "write" and "-version/" in seen.name and seen.place is holder)
+    await asyncio.sleep(0.1)
+    restart(holder, {})
+    await finished(world, job)
+
+
 @scenario()
 async def test_saving_does_not_wait_for_a_slow_holder(world):
     job, slow = await training(world), followers(world)[0]

@@ -35,9 +35,13 @@ async def submit(
     spec = Spec(
         inputs=(inputs.folder(),), options=InputOptions(modes=inputs.MODES), settings=settings, **spec
     )
-    return await world.control.submit(
-        spec, inputs.all_files() if upload else (), _earlier() if warm else None
-    )
+    world.submitting += 1
+    try:
+        return await world.control.submit(
+            spec, inputs.all_files() if upload else (), _earlier() if warm else None
+        )
+    finally:
+        world.submitting -= 1
 
 
 async def export(world, job, version=None):

@@ -1,36 +1,29 @@
 """What a client does to a cluster. State comes from the ledger and goes to it; the leader is only nudged."""
 
 import asyncio
-import itertools
 import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
-from pathlib import Path
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
-from elastic_cp.model.block import Array
 from elastic_cp.protocol import messages as m
-from elastic_cp.protocol import packing, placement
+from elastic_cp.protocol import placement
 from elastic_cp.protocol.book import Book
 from elastic_cp.protocol.peers import ask
-from elastic_cp.protocol.ports import Ledger, Member, Network, Refused, Request
+from elastic_cp.protocol.ports import Ledger, Member, Network, Request
 from elastic_cp.protocol.records import (
     SUCCEEDED,
     Event,
-    Folder,
     Inputs,
     JobRecord,
     Roster,
     Spec,
-    Stored,
-    Upload,
-    WarmStart,
 )
-from elastic_cp.protocol.store import SAVED_AT_COPIES, replicate
-from elastic_cp.protocol.tasks import Scope, every, now
+from elastic_cp.protocol.tasks import every, now
+from elastic_cp.protocol.uploading import Uploader
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
 
@@ -39,7 +32,6 @@ T = TypeVar("T")
 LEDGER_PATIENCE_S = 30.0
 ASK_TIMEOUT_S = 2.0
 LISTING_TIMEOUT_S = 60.0
-PUT_TIMEOUT_S = 600.0
 LARGEST_UPLOAD_BYTES = 1 << 30
 
 
@@ -208,45 +200,10 @@ class Control:
         warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
     ) -> None:
         members = [node.member for node in await self.nodes() if node.alive and not node.drained]
-        if not members:
-            raise ElasticError("no node of the cluster is running")
-        keepers, rota = placement.keepers(members), itertools.cycle(placement.spread(members))
-
-        async def send(name: str, data: Array) -> Stored:
-            checksum, member, scope = packing.checksum(data), next(rota), Scope()
-
-            async def put(keeper: m.Keeper) -> None:
-                request = m.Put(keeper.incarnation, name, checksum, data)
-                try:
-                    await asyncio.wait_for(self.network.call(keeper.address, request), PUT_TIMEOUT_S)
-                except TimeoutError:
-                    raise Refused("disk", "no answer") from None
-
-            try:
-                holders = await replicate(
-                    put, list(map(m.Keeper.of, [member, *keepers[member.id]])), SAVED_AT_COPIES, scope
-                )
-            except Refused as refusal:
-                raise ElasticError(f"the cluster could not keep a file on two machines ({refusal})") from None
-            finally:
-                scope.close()
-            return Stored(checksum, len(data), holders)
-
-        uploads = []
-        for index, file in enumerate(files):
-            name = f"{packing.upload_path(job)}/{index}-{Path(file.path).name}"
-            data = Path(file.path).read_bytes()
-            if (len(data), Path(file.path).stat().st_mtime_ns) != (file.size, file.mtime_ns):
-                raise InputError(f"{file.path}: the file changed while it was being sent")
-            uploads.append(Upload(file, name, await send(name, packing.as_array(data))))
-        warm = None
-        if warm_start:
-            path = f"{job}/warm"
-            stored = await send(f"{path}/0", packing.pack(dict(warm_start[1])))
-            warm = WarmStart(tuple(warm_start[0]), Folder(path, (stored,)))
-        await self.update(
-            job, lambda old: replace(old, uploading=False, uploads=tuple(uploads), warm_start=warm)
-        )
+        uploader = Uploader(self.network, members, self.alive)
+        uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
+        warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
+        await self.update(job, lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm))
 
     async def _ask_leader(self, request: Request[T]) -> T | None:
         seat, _ = await self.book.seat()

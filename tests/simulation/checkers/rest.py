@@ -40,14 +40,17 @@ def is_stalled_for_good(world, record, without):
 def was_refused_for_room(world, record):
     """A job that finds every disk full is refused before it is loaded."""
     full = {place.machine for place in world.places if place.platter.seen_full}
-    enough = len(full) >= (1 if world.one_host else 2)
+    crew = world.crews[record.id, record.epoch]
+    enough = bool(crew & full) if world.one_host else len(crew) >= 2 and crew <= full
     return record.state == "failed" and "of disk" in record.reason and not record.layout and enough
 
 
 def unfinished(world, without=None):
     """`without` is a machine that is still faulty. The jobs must end all the same."""
+    if world.submitting:
+        return "progress: a user is still submitting a job"
     for record in world.records.values():
-        if record.uploading:
+        if record.uploading:  # Its client has given up.
             continue
         excused = is_stalled_for_good(world, record, without) or was_refused_for_room(world, record)
         if record.state not in (*FINISHED, "cancelled") and not excused:
