@@ -1,6 +1,7 @@
 """Runs the command as a user would, and makes small inputs for it."""
 
 import json
+import signal
 import subprocess
 import sys
 import time
@@ -23,7 +24,13 @@ def run_json(*arguments, status=0):
 
 
 def start(*arguments):
-    return subprocess.Popen([*COMMAND, *map(str, arguments)], stderr=subprocess.PIPE, text=True)
+    def as_on_a_terminal():
+        """Tests that run in the background, or under nohup, inherit these signals as ignored."""
+        for stop in (signal.SIGINT, signal.SIGHUP):
+            signal.signal(stop, signal.SIG_DFL)
+
+    command = [*COMMAND, *map(str, arguments)]
+    return subprocess.Popen(command, stderr=subprocess.PIPE, text=True, preexec_fn=as_on_a_terminal)
 
 
 def read_until(process, text):
