@@ -77,8 +77,10 @@ class Referee:
         if not self.wanted([f"{case} {tensor}"]):
             return
         with rig.cluster(self.scratch) as cluster:
+            first = None
             for options in contenders:
-                runs = self.fits(cluster, tensor, **{"time_limit": LONGEST_S} | shared | options)
+                runs = self.fits(cluster, tensor, like=first, **{"time_limit": LONGEST_S} | shared | options)
+                first = first or runs[0]
                 self.show(case, tensor, runs, **options)
 
     def references(self) -> None:
@@ -135,7 +137,7 @@ class Referee:
 
     def batches(self) -> None:
         """Whether `sync` would do better with a mini-batch of less than its default, a whole block."""
-        contenders = [{"method": "sync", "batch": batch} for batch in (470_000, 120_000, SAME_BATCH)]
+        contenders = [{"method": "sync", "batch": batch} for batch in (None, 470_000, 120_000, SAME_BATCH)]
         self.compare("sync's batch", Rig(NODES), contenders, time_limit=8)
 
     def probes(self) -> None:

@@ -39,7 +39,7 @@ def sweep(args: argparse.Namespace, save) -> None:
                 cluster = stack.enter_context(
                     Cluster(args.cluster) if args.cluster else rig.cluster(args.scratch)
                 )
-                limit_s = args.time_limit
+                limit_s, first = args.time_limit, None
                 for name, options in CONTENDERS.items():
                     run = traced_fit(
                         cluster,
@@ -47,8 +47,10 @@ def sweep(args: argparse.Namespace, save) -> None:
                         grid=[workers, 1, 1, 1] if args.cluster else None,
                         time_limit=limit_s if name in SLOW else args.time_limit,
                         seed=args.seed,
+                        like=first,
                         **options,
                     )
+                    first = first or run
                     limit_s = min(limit_s, run["load_seconds"] + run["seconds"])
                     save({"name": name, "workers": workers, "mbit_s": mbit_s, **run})
 

@@ -57,11 +57,12 @@ class Rig:
             yield cluster
 
 
-def traced_fit(cluster, data: Path, out: Path | None = None, **options) -> dict:
+def traced_fit(cluster, data: Path, out: Path | None = None, *, like: dict | None = None, **options) -> dict:
     """Runs one job. Its `curve` has rows of seconds, exchanges, bytes and fit; seconds leave loading out.
 
     The last row is the final version, whose fit is exact. The others are the job's live probes: the loss on a
-    fixed sample of slices, shifted so that the last probe agrees with the final version.
+    fixed sample of slices, shifted so that the last probe agrees with the final version. A run that is cut
+    short may have moved since its last probe, so it takes the shift of `like`, a run on the same blocks.
     """
     job = cluster.submit(data, RANK, **options)
     began, probes, shares = None, [], []
@@ -84,10 +85,14 @@ def traced_fit(cluster, data: Path, out: Path | None = None, **options) -> dict:
     record = job._record()
     deviance = record.layout.baseline.null - record.layout.baseline.saturated
     job.delete()
-    curve = [[*spent, final.fit - (loss - probes[-1][-1]) / deviance] for *spent, loss in probes]
+    converged = status.state == "converged"
+    shift = final.fit + probes[-1][-1] / deviance if probes else 0.0
+    if like is not None and not converged:
+        shift = like["shift"]
+    curve = [[*spent, shift - loss / deviance] for *spent, loss in probes]
     curve.append([final.seconds, final.exchanges, final.bytes_exchanged, final.fit])
     return {
-        "converged": status.state == "converged",
+        "converged": converged,
         "fit": final.fit,
         "loss": final.loss,
         "load_seconds": round(sum(record.seconds.values()) - record.fit_seconds, 2),
@@ -96,6 +101,7 @@ def traced_fit(cluster, data: Path, out: Path | None = None, **options) -> dict:
         "bytes": final.bytes_exchanged,
         "exchange_share": round(statistics.median(shares or [0]), 3),  # Of a round, as the job measures it.
         "failures": failures,
+        "shift": shift,
         "curve": [[round(number, 5) for number in row] for row in curve],
     }
 
