@@ -4,9 +4,12 @@ import asyncio
 import contextlib
 
 from elastic_cp.errors import ElasticError
+from elastic_cp.protocol import messages
 from elastic_cp.protocol.ports import Request
 from tests.simulation.network import Weather
 
+REQUESTS = sorted(name for name, kind in Request.kinds.items() if kind.__module__ == messages.__name__)
+"""Not those that other tests define, or a seed would depend on what else has been imported."""
 SHORT_S, MEDIUM_S, LONG_S = 0.3, 5.0, 15.0
 
 
@@ -168,7 +171,7 @@ class Faults:
     def _strike_at_a_point(self, kind):
         draw = self._draw
         what = draw.choice(("request", "request", "reply", "reply", "write", "swap"))
-        name = {"write": "", "swap": "jobs/"}.get(what, draw.choice(sorted(Request.kinds)))
+        name = {"write": "", "swap": "jobs/"}.get(what, draw.choice(REQUESTS))
         skipped = iter(range(draw.choice((0, 0, 1, 3, 8))))
 
         def is_due(happening):
