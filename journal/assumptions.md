@@ -68,6 +68,11 @@ Source: `fsync(2)`, Linux man-pages 6.03.
 | A failed sync can be tried again | Never assumed: the file is deleted, and written afresh from memory | |
 | An error reaches a descriptor that was opened later | Not promised. Factor files are synced by the descriptor that wrote them; `result.json` and `previous/` only later. | Left |
 
+## asyncio
+
+The simulator failed on Python 3.14, where `asyncio.shield` logs an error if the work fails after its caller was cancelled. At
+the end of an epoch that is routine, so nodes would have logged false errors. `Scope` now uses `asyncio.wait`.
+
 ## PyArrow, and the oldest libraries allowed
 
 Sources: the docstrings of PyArrow 27, and a run of the reader, client, transport and command tests on the lowest release of every

@@ -105,10 +105,9 @@ class Scope:
             task.cancel()
 
     async def _outcome(self, task: "asyncio.Task[T]") -> T:
-        try:
-            return await asyncio.shield(task)
-        except asyncio.CancelledError:
-            caller = asyncio.current_task()
-            if caller is not None and caller.cancelling():
-                raise
-            raise Refused("stale", "the epoch has ended") from None
+        # Not `shield`, which since Python 3.14 logs the failure of work whose caller has given up.
+        if not task.done():
+            await asyncio.wait([task])
+        if task.cancelled():
+            raise Refused("stale", "the epoch has ended")
+        return task.result()
