@@ -92,7 +92,9 @@ def main() -> None:
     widest = most_lanes()
     for rank in map(int, options.ranks.split(",")):
         for lanes in (lanes for lanes in NAMES if lanes <= widest):
-            passes[f"rank {rank}, {NAMES[lanes]}, 3 inner steps"] = our_pass(block, rank, lanes, Inner(3, -1.0))
+            passes[f"rank {rank}, {NAMES[lanes]}, 3 inner steps"] = our_pass(
+                block, rank, lanes, Inner(3, -1.0)
+            )
     passes[f"rank 32, {NAMES[widest]}, 1 inner step"] = our_pass(block, 32, widest, Inner(1))
     passes[f"rank 32, {NAMES[widest]}, as the fit runs it"] = our_pass(block, 32, widest, poisson.INNER)
 
