@@ -28,6 +28,11 @@ class Ledger:
     def at(self, job, t):
         return next((event for event in reversed(self.histories.get(job, ())) if event["t"] <= t), None)
 
+    def running_since(self, job, t):
+        """For a job that is running at `t`, when it last began to."""
+        earlier = (event for event in reversed(self.histories[job]) if event["t"] <= t)
+        return min(event["t"] for event in itertools.takewhile(lambda e: e["state"] == "running", earlier))
+
 
 def _check_order(history, findings):
     for before, after in itertools.pairwise(history):

@@ -30,14 +30,16 @@ def check(record, ledger, findings, clock_error_s, limit_s):
         for job in ledger.histories:
             then = ledger.at(job, fault["t"])
             if then and then["state"] == "running" and silent & owners[job, then["epoch"]]:
-                _check_shown(fault, then, statuses[job], findings, limit_s)
+                # A call that was under way can show the stall too, unless it may be showing an earlier one.
+                since = ledger.running_since(job, fault["t"])
+                later = [each for each in statuses[job] if each["began"] > since and each["t"] > fault["t"]]
+                _check_shown(fault, then, later, findings, limit_s)
         if "lost" in fault:
             _check_total_loss(fault, statuses[fault["lost"]], record["export"], findings)
 
 
-def _check_shown(fault, then, statuses, findings, limit_s):
+def _check_shown(fault, then, later, findings, limit_s):
     """Measures until a client is told anything but that the broken epoch is running."""
-    later = [event for event in statuses if event["began"] > fault["t"]]
     shown = next(
         (
             event

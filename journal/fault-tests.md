@@ -1,0 +1,71 @@
+# Fault tests on real processes
+
+The simulator replaces the transport, the disks, etcd and the mathematics. These tests keep all four. Their rules were written from the
+promises, separately from the protocol; only the recorder knows its messages.
+
+## How to check exactly-once on the real numbers
+
+Sequence numbers prove nothing: an owner can count an exchange and merge it twice. There were two ways.
+
+- A model that counts. It is simple and exact, and the simulator has one. But its exports mean nothing, so P2 and P3 would need
+  separate runs, and the real merges would never meet a fault.
+- Record every staged part and every step, and replay each epoch from its first rows. This was built. One run checks P1 to P5 with
+  any loss and method. It costs about 13 MB of record a minute on 8 nodes, and it borrows the product's `merge`.
+
+Rows that are read or saved are recorded as a randomly weighted sum of rows, and must match the replay to 1e-6. The replay takes a
+step to be the union of what all owners were told, so a part that one owner never hears of shows up too. A doubled merge and a dropped
+part, both with correct sequence numbers, were each caught.
+
+Jobs on such small tensors end in under a second. Sleeping until a fault was due would make the tests depend on the machine's speed. So
+a *brake* holds the workers after 8 exchanges, and a *trap* kills the first node that gets a chosen request.
+
+## What was found
+
+| | Finding | Fix |
+|---|---|---|
+| 1 | `poisson-log` by `sync` on a 2x2x1x1 grid saved a first version with a fit of −0.30. Each return to it was at once judged a divergence against the earlier probes, and after 8 the job failed. | The controller forgets the probes' history after a setback. |
+| 2 | With the coordinator paused, `status` waited out three timeouts of 2 s and then said `running`. A client saw the stall after 6.2–6.5 s on 8 nodes, and up to 10.7 s on 256. | `status` says `stalled` when the coordinator does not answer: 2.6 s. The first fix could wait twice (5.2 s). |
+| 3 | When the silent machine also led etcd, a read waited 2 s and then 3 s. On separate machines the stall showed after 5.9 and 6.2 s. | Reads also ask the next member after 0.8 s. On loopback, 8 trials each: 2.8–6.2 s before, three of them over 5 s; 2.6–4.6 s after. |
+| 4 | Damage to a finished job's file was never found, and counted as a copy. With two copies, corrupting one disk and wiping another lost versions. | Ended jobs' files are now read every 12 hours. Within that time the risk remains. |
+
+Seen, and open when this was written:
+
+- A job that crashes every worker is restarted for ever, and blocks the queue. A native library that was older than the Python code
+  did that: nothing checks that they match.
+- A job that is stalled for good raises its epoch every 5 s.
+- On 256 nodes of an overloaded host, a paused coordinator was replaced after about 11 s.
+- A ledger host whose disk is full tries to replace its etcd member, since etcd keeps failing. It succeeded once there was room.
+
+## Where the tests were wrong
+
+| Mistake | Replaced by |
+|---|---|
+| One node claimed two traps and died at the first. | A trapped node claims no other. |
+| Partly staged exchanges were counted only if no step named them, but behind a barrier a step does. | All are counted. |
+| The planted "one copy" left some shards with none, so the export hung. | The owner keeps its own. |
+| Random corruption was left in place, and added up to every copy (finding 4). | The corrupted disk is then wiped, and disks are damaged at least 15 s apart. |
+| On separate machines, 19 reads of one shard missed the replay by up to 2e-6. With `OPENBLAS_CORETYPE=Haswell`, that job's replay was exact to the last bit. | The same BLAS kernels on both sides. The tolerance is unchanged. |
+| The time until a stall shows counted only calls begun after the fault. It gave 5.2 and 5.3 s where clients had been told at 2.4 and 2.5 s. | The first answer received after the fault. The limit is unchanged, and finding 3's record still fails. |
+| Filling two machines' disks once left 76 KB free, and the nodes never noticed. | Small file systems on one host, filled continuously. |
+
+## Runs
+
+One host is a 32-vCPU AMD EPYC (Zen 4), of which these runs shared 10 to 12, with load averages of 30 to 150. Each row is one run.
+
+| Cluster | Commit | Seconds of faults | Jobs | Reads replayed | Versions recomputed | Broken |
+|---|---|---|---|---|---|---|
+| 8 nodes, etcd | before any fix | 240 | 26 | 41,167 | 107 | Findings 2 and 4 |
+| 256 nodes, etcd | before fix 2 | 240 | 8 | 301,042 | 27 | Finding 2 |
+| 16 nodes, local | after fix 2 | 200 | 18 | 59,434 | 91 | None |
+| 256 nodes, etcd | after fix 2 | 420 | 14 | 440,311 | 36 | The 5.2 s; two jobs never ended, on the stale library |
+| 10 separate one-core machines | `69572e3` | 400 | 37 | 71,739 | 167 | Finding 3 |
+| 256 nodes, etcd | `2b5f646` | 400 | 8 | 777,593 | 74 | None, once the stall's measure was mended (above). Stalls showed in 0.5–3.3 s. |
+
+Exact losses agreed with the float64 recomputation to 4e-9 or better. Converged Poisson fits were 1.07 to 1.08 times the planted
+model's, at twice its rank.
+
+The separate machines met power loss (of the coordinator, and three times of all), one machine cut off, three cut off with a ledger
+host among them, a one-way cut, a cut between two nodes alone, a pause of 30 s, disks capped at 20 operations a second, clocks a day
+ahead and an hour behind, and a ledger host that was destroyed and replaced. Then seven of the ten disks were wiped. The job named the
+shards' last holders and stayed stalled, every export failed and left nothing, and `restart` gave a result. That run was not repeated
+after fix 3.
