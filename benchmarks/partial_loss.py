@@ -3,7 +3,7 @@
     python benchmarks/partial_loss.py RESULT PART_FOLDER
 
 Run it on each machine, with that machine's part from `elastic-cp generate --part`, which repeats no cell. The
-loss is `mass` less the sum of all machines' `log_terms`. It uses NumPy and PyArrow, and nothing of elastic-cp.
+loss is `mass` less the sum of all machines' `log_terms`. It shares no code with elastic-cp.
 """
 
 import json
