@@ -60,7 +60,8 @@ class Memory(msgspec.Struct):
     warm_rounds: int = 0
     search_s: float = 0.0
     """What is left of the search's time."""
-    out_of_time: bool = False
+    unconverged: bool = False
+    """Whether the fit finishes because the time ran out, or because it came to rest at a useless model."""
     setbacks: int = 0
 
 
@@ -101,7 +102,7 @@ class Controller:
         if not all(map(_is_finite, reports.values())):
             return diverged
         if self.plan.final:
-            verdict = Verdict.STOPPED if state.out_of_time else Verdict.CONVERGED
+            verdict = Verdict.STOPPED if state.unconverged else Verdict.CONVERGED
             return Decision(rule=rule, plan=self.plan, verdict=verdict)
         self._pacing.record(reports, now, self.plan)
         if self._began_at is None:
@@ -123,7 +124,7 @@ class Controller:
                     return diverged
                 self._end_round(now - self._began_at)
         if self._stopping and state.stage is not Stage.FINISH:
-            state.stage, state.out_of_time = Stage.FINISH, True
+            state.stage, state.unconverged = Stage.FINISH, True
 
         if state.stage in (Stage.SEARCH, Stage.FINISH) and not full:
             # Late blocks would still move the shared rows, so gather them first.
@@ -201,7 +202,7 @@ class Controller:
         elif state.stalls and progress.settled(state.steady_since):
             state.stage = Stage.FINISH
             # A log link can come to rest far above the null model's loss, where its steps are tiny.
-            state.out_of_time = (
+            state.unconverged = (
                 self._settings.loss != "poisson" and not self._settings.ridge and progress.lost()
             )
 
@@ -250,7 +251,7 @@ class Controller:
         masses = [report.mass for report in reports.values() if report.mass is not None]
         if not masses:
             return Rule(rate=rate, full=full)
-        replaced, proposed = np.array(masses, np.float64).sum(axis=0, keepdims=True)[0]
+        replaced, proposed = np.array(masses, np.float64).sum(axis=0)
         if full or self._mass is None:
             before = after = proposed
         else:
