@@ -155,3 +155,15 @@ def test_labels_that_the_terminal_cannot_show_are_escaped(tmp_path, monkeypatch)
     monkeypatch.setenv("PYTHONIOENCODING", "ascii")
     assert r"Caf\xe9" in run("inspect", tmp_path / "in.csv").stdout
     assert run_json("inspect", tmp_path / "in.csv")["modes"][1]["busiest"] == ["Café"]
+
+
+def test_the_null_loss_is_by_the_same_formula_as_the_loss(cluster):
+    """With 1e24 cells the null model is far below the formula's 1e-10, which then sets its loss."""
+    diagonal = np.tile(np.arange(1000)[:, None], 8)
+    result = fit((diagonal, np.ones(1000)), 1, cluster=cluster)
+    assert result.summary.null_loss == pytest.approx(1000 * (1 - np.log(1e-10)))
+    assert result.fit == pytest.approx(0, abs=1e-6) and verify(result, (diagonal, np.ones(1000))).agrees
+
+
+def test_one_entry_has_no_deviance_to_explain(cluster):
+    assert fit(([[0, 0, 0]], [1]), 3, cluster=cluster).fit == 0

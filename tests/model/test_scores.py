@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from elastic_cp.model import baseline as baselines
 from elastic_cp.model import zeros
 from elastic_cp.model.baseline import baseline
 from elastic_cp.model.losses import NAMES, loss_named
@@ -39,6 +40,7 @@ def by_recomputation(tensor, settings, factors, data):
         tensor.grid,
         tensor.slice_mode,
         [[len(layer) for layer in layers] for layers in tensor.rows],
+        np.count_nonzero(data),
     )
     data = data[np.ix_(*orders)]
     batches = np.array_split(np.random.default_rng(0).permutation(np.argwhere(data)), 7)
@@ -72,6 +74,18 @@ def test_small_tensors_are_summed_exactly(name, grid, slice_mode):
     expected = by_brute_force(name, data, factors)
     np.testing.assert_allclose(by_workers(tensor, settings, factors), expected, rtol=1e-6)
     np.testing.assert_allclose(by_recomputation(tensor, settings, factors, data), expected, rtol=1e-6)
+
+
+@pytest.mark.parametrize("name", ["poisson", "poisson-log"])
+def test_the_null_loss_from_the_margins_alone(name, monkeypatch):
+    monkeypatch.setattr(baselines, "ALWAYS_VISITED_ENTRIES", 0)
+    monkeypatch.setattr(baselines, "null_loss", None)
+    test_small_tensors_are_summed_exactly(name, (2, 3, 1), 1)
+
+
+def test_extremely_sparse_tensors_have_their_entries_visited_at_any_size():
+    assert baselines.null_needs_only_margins(loss_named("poisson"), (40_000_000, 12_000, 168, 9), 3 * 10**9)
+    assert not baselines.null_needs_only_margins(loss_named("poisson"), (1000,) * 8, 3 * 10**9)
 
 
 @pytest.mark.parametrize(

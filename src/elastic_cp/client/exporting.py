@@ -87,7 +87,7 @@ def _summary(
         standard_error=manifest.score.variance**0.5,
         null_loss=layout.baseline.null,
         saturated_loss=layout.baseline.saturated,
-        fit=layout.fit(manifest.score.loss),
+        fit=layout.baseline.fit(manifest.score.loss),
         rank=spec.settings.rank,
         weights=exported.weights.tolist(),
         modes=modes,

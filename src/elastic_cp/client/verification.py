@@ -65,7 +65,13 @@ def verify(
         matrices = pool.map(result.matrix, result.modes)
         entries = _Entries(result, local_files(paths), pool)
         recomputation = Recomputation(
-            settings, list(matrices), result.weights, summary.grid, summary.slice_mode, summary.layer_sizes
+            settings,
+            list(matrices),
+            result.weights,
+            summary.grid,
+            summary.slice_mode,
+            summary.layer_sizes,
+            summary.nnz,
         )
         budget_bytes = memory_bytes or int(resources.memory_bytes() * _SHARE_OF_MEMORY)
         nnz = sum(entries.add_to(recomputation, wanted, tell) for wanted in entries.passes(budget_bytes))
@@ -74,7 +80,7 @@ def verify(
     score, baseline = recomputation.result()
 
     deviance = baseline.null - baseline.saturated
-    fit = (baseline.null - score.loss) / deviance if deviance > 1e-12 * abs(baseline.null) else 0.0
+    fit = baseline.fit(score.loss)
     # A near-perfect fit has a loss near zero, which is only known to a share of the null loss.
     scale = max(abs(score.loss), 1e-6 * abs(baseline.null), math.ulp(0.0))
     checks = {

@@ -7,12 +7,23 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Baseline
-from elastic_cp.model.losses import Loss, loss_named
+from elastic_cp.model.losses import EPSILON, Loss, loss_named
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.zeros import ZERO, AllCells, beyond_absent
 
 CHUNK = 1 << 15
 """Entries handled at a time, so that the temporary arrays stay in the cache."""
+ALWAYS_VISITED_ENTRIES = 10_000_000
+NEGLIGIBLE_AN_ENTRY = 1e-4
+
+
+def null_needs_only_margins(loss: Loss, shape: Sequence[int], nnz: int) -> bool:
+    """Whether the null loss may be had without visiting the entries, which leaves out EPSILON.
+
+    That adds about EPSILON for each cell of the tensor: nothing, unless it is extremely sparse.
+    """
+    negligible = EPSILON * math.prod(shape) < NEGLIGIBLE_AN_ENTRY * nnz
+    return loss.log_linear and negligible and nnz > ALWAYS_VISITED_ENTRIES
 
 
 def baseline(problem: Problem, index: int, block: Block, margins: Sequence[Array]) -> Baseline:
@@ -21,7 +32,7 @@ def baseline(problem: Problem, index: int, block: Block, margins: Sequence[Array
     total = problem.totals.absolute
     all_cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
     saturated = 0.0 if loss.binary or loss.signed else _saturated(loss, block.values)
-    if not loss.log_linear:
+    if not null_needs_only_margins(loss, problem.shape, problem.totals.nnz):
         return Baseline(null_loss(loss, block, all_cells, margins, total), saturated)
 
     # The sum of x * log(mean) needs only the margins. Blocks that share a layer split its term.

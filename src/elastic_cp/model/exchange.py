@@ -140,3 +140,8 @@ class Baseline(msgspec.Struct, frozen=True):
 
     null: float
     saturated: float
+
+    def fit(self, loss: float) -> float:
+        """The share of deviance explained. A tensor that the null model fits exactly has none to explain."""
+        deviance = self.null - self.saturated
+        return (self.null - loss) / deviance if deviance > 1e-12 * abs(self.null) else 0.0

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from elastic_cp.model.baseline import null_needs_only_margins
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.losses import loss_named
@@ -33,6 +34,7 @@ class Recomputation:
         grid: Sequence[int],
         slice_mode: int,
         layer_sizes: Sequence[Sequence[int]],
+        expected_nnz: int = 0,
     ) -> None:
         self._loss = loss_named(settings.loss)
         self._seed = settings.seed
@@ -50,8 +52,11 @@ class Recomputation:
         self._nnz = 0
         self._terms: list[tuple[float, float, float]] = []
         """For each batch: its own cells' loss, what they cost beyond absent cells, and its baseline term."""
-        # Unless it splits by mode, the null loss needs the entries again once the margins are known.
-        needs_second_pass = not (self._loss.signed or self._loss.log_linear)
+        # The null loss may need the entries again once the margins are known.
+        shape = [len(rows) for rows in factors]
+        needs_second_pass = not (
+            self._loss.signed or null_needs_only_margins(self._loss, shape, expected_nnz)
+        )
         self._kept = tempfile.TemporaryFile() if needs_second_pass else None  # noqa: SIM115
         self._kept_batches = 0
 
@@ -109,7 +114,7 @@ class Recomputation:
         return Score(value, variance), Baseline(null + self._null_at_nonzeros(total), reference)
 
     def _null_at_nonzeros(self, total: float) -> float:
-        if self._loss.log_linear:
+        if self._kept is None:
             used = np.concatenate([margin[margin > 0] for margin in self._margins])
             return -total * math.log(total) - float(used @ np.log(used / total))
         shares = [margin / total for margin in self._margins]

@@ -99,11 +99,6 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     blocks: Folder | None = None
     """Absent until the copies are made, and always where the nodes share one host."""
 
-    def fit(self, loss: float) -> float:
-        """The share of deviance explained. A tensor that the null model fits exactly has none to explain."""
-        deviance = self.baseline.null - self.baseline.saturated
-        return (self.baseline.null - loss) / deviance if deviance > 1e-12 * abs(self.baseline.null) else 0.0
-
 
 class Norms(msgspec.Struct, frozen=True):
     """The sums and the sums of squares of a factor's columns."""

@@ -160,13 +160,13 @@ class Versions:
         if not math.isfinite(score.loss) or not np.isfinite([each.squares for each in norms]).all():
             raise Diverged
         if latest := self._crew.pen.record.latest:
-            before = self._layout.fit(latest.score.loss)
-            if self._layout.fit(score.loss) < before - max(0.01, DIVERGED_FIT_DROP * abs(before)):
+            before = self._layout.baseline.fit(latest.score.loss)
+            if self._layout.baseline.fit(score.loss) < before - max(0.01, DIVERGED_FIT_DROP * abs(before)):
                 raise Diverged
 
     def _commit(self, record: JobRecord, manifest: Manifest, pin: Pin) -> JobRecord:
         crew, loss = self._crew, manifest.score.loss
-        fit = self._layout.fit(loss)
+        fit = self._layout.baseline.fit(loss)
         line = Version(
             manifest.version, loss, fit, record.fit_seconds, manifest.exchanges, manifest.bytes_exchanged
         )
