@@ -233,3 +233,22 @@ async def test_an_upload_goes_round_a_node_that_has_just_been_paused(world):
     resume = followers(world)[0].pause()
     await finished(world, await asyncio.wait_for(users.submit(world, upload=True), 60))
     resume()
+
+
+@scenario()
+async def test_a_job_that_crashes_its_workers_lets_the_next_one_run(world):
+    poison, poisonous = await users.submit(world), True
+
+    def crash(seen):
+        if poisonous:
+            seen.place.kill()
+            seen.place.start()
+            world.when(starts_work, crash)
+
+    def starts_work(seen):
+        return request("Work")(seen) and seen.detail.request.epoch.job == poison
+
+    world.when(starts_work, crash)
+    assert (await finished(world, await users.submit(world), within_s=120)).state == "converged"
+    assert world.records[poison].version is None
+    poisonous = False

@@ -26,6 +26,7 @@ from elastic_cp.protocol.versions import Versions
 
 MOST_SETBACKS = 8
 MOST_INTERNAL_ERRORS = 3
+MOST_FRUITLESS_EPOCHS = 10
 CUT_SHOWN_AFTER_S = 0.5
 RETRY_STALL_S = 5.0
 BATCH_FAILURES_S = 0.1
@@ -44,6 +45,7 @@ class Coordinator:
         self._crew: Crew | None = None
         self._fit: tuple[Controller, Steps, Versions] | None = None
         self._errors = 0
+        self._stalled_in: int | None = None
         self._last_missing: str | None = None
 
     def learn(self, record: JobRecord) -> None:
@@ -101,6 +103,8 @@ class Coordinator:
             self._cluster.turns.join(pen.record)
             try:
                 await self._raise_epoch(reason)
+                if reason is not None:
+                    await self._rest_if_fruitless()
                 await members.changed.until(members.settled)
                 self._crew = crew = Crew(self._cluster, pen)
                 generation = members.generation
@@ -185,6 +189,17 @@ class Coordinator:
         self._cluster.turns.leave(self._pen.record.id)
         if generation == members.generation:
             await members.changed.wait(RETRY_STALL_S)
+        self._stalled_in = self._pen.record.epoch
+
+    async def _rest_if_fruitless(self) -> None:
+        """A job whose epochs keep failing before a version may be what crashes the nodes. Let others by."""
+        record, turns = self._pen.record, self._cluster.turns
+        fruitless = record.epoch - (record.latest.epoch if record.latest else 0)
+        if fruitless >= MOST_FRUITLESS_EPOCHS and self._stalled_in != record.epoch - 1:
+            self._crew = None
+            turns.leave(record.id)
+            await asyncio.sleep(RETRY_STALL_S)
+            turns.join(record)
 
     async def _train(self, crew: Crew, layout: Layout) -> None:
         record = self._pen.record
