@@ -1,5 +1,6 @@
 """P4: what a job says and does while a shard is out of reach."""
 
+import math
 from collections import defaultdict
 
 
@@ -40,14 +41,11 @@ def check(record, ledger, findings, clock_error_s, limit_s):
 
 def _check_shown(fault, then, later, findings, limit_s):
     """Measures until a client is told anything but that the broken epoch is running."""
-    shown = next(
-        (
-            event
-            for event in later
-            if event["reply"]["state"] != "running" or event["reply"]["epoch"] > then["epoch"]
-        ),
-        None,
-    )
+
+    def misleads(event):
+        return event["reply"]["state"] == "running" and event["reply"]["epoch"] <= then["epoch"]
+
+    shown = next((event for event in later if not misleads(event)), None)
     # A pause that ends before it is noticed needs no stall.
     ended_first = "until" in fault and (shown is None or fault["until"] < shown["t"])
     if shown and not ended_first:
@@ -56,6 +54,11 @@ def _check_shown(fault, then, later, findings, limit_s):
         end = fault["until"] if ended_first else (shown or later[-1])["t"]
         detail = f"job {then['job']}: {end - fault['t']:.1f} s after {fault['what']} at {fault['t']:.3f}"
         findings.require(end - fault["t"] <= limit_s, f"P4 a stall shows within {limit_s:g} s", detail)
+        # One early answer must not excuse the rest.
+        for event in later:
+            if fault["t"] + limit_s < event["began"] and event["t"] < fault.get("until", math.inf):
+                detail = f"job {then['job']} at {event['t']:.3f}, after {fault['what']} at {fault['t']:.3f}"
+                findings.require(not misleads(event), "P4 a stall stays shown", detail)
 
 
 def _check_total_loss(fault, statuses, exports, findings):
