@@ -9,7 +9,7 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.losses import EPSILON, Loss, loss_named
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.zeros import ZERO, AllCells, beyond_absent
+from elastic_cp.model.zeros import ZERO, AllCells, beyond_absent, in_float64
 
 CHUNK = 1 << 15
 """Entries handled at a time, so that the temporary arrays stay in the cache."""
@@ -46,7 +46,7 @@ def baseline(problem: Problem, index: int, block: Block, margins: Sequence[Array
 def null_loss(loss: Loss, block: Block, all_cells: AllCells, margins: Sequence[Array], total: float) -> float:
     """The null model's loss on exactly the block's cells."""
     if loss.signed:
-        return math.fsum(loss.value(x, ZERO).sum() for x in _in_float64(block.values))
+        return math.fsum(loss.value(x, ZERO).sum() for x in in_float64(block.values, CHUNK))
     null = 0.0 if loss.positive else all_cells.null_cost(loss, total)
     for x, mean in _entries_with_means(block, margins, total):
         null += beyond_absent(loss, x, loss.model_for(mean))
@@ -71,13 +71,8 @@ def _entries_with_means(
 
 def _saturated(loss: Loss, values: Array) -> float:
     if values.dtype != np.uint8:
-        return math.fsum(loss.saturated(x).sum() for x in _in_float64(values))
+        return math.fsum(loss.saturated(x).sum() for x in in_float64(values, CHUNK))
     counts = np.zeros(256)
     for start in range(0, len(values), CHUNK):
         counts += np.bincount(values[start : start + CHUNK], minlength=256)
     return float(counts[1:] @ loss.saturated(np.arange(1.0, 256.0)))
-
-
-def _in_float64(values: Array) -> Iterator[Array]:
-    for start in range(0, len(values), CHUNK):
-        yield values[start : start + CHUNK].astype(np.float64)

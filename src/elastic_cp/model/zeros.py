@@ -121,7 +121,7 @@ def sum_of_powers(factors: Sequence[Array], weights: Array, power: int) -> float
     """The sum over all cells of the model (power 1) or of its square (power 2)."""
     if power == 1:
         return float(weights @ math.prod(rows.sum(axis=0, dtype=np.float64) for rows in factors))
-    grams = math.prod(sum(part.T @ part for part in _in_float64(rows)) for rows in factors)
+    grams = math.prod(sum(part.T @ part for part in in_float64(rows)) for rows in factors)
     return float(weights @ grams @ weights)
 
 
@@ -131,7 +131,7 @@ def typical_size(factors: Sequence[Array], weights: Array, power: int) -> float:
     size = mass.copy()
     for rows in factors:
         first, second = np.zeros((2, len(weights)))
-        for part in _in_float64(rows):
+        for part in in_float64(rows):
             powers = np.abs(part) ** power
             first += powers.sum(axis=0)
             second += (powers * powers).sum(axis=0)
@@ -140,6 +140,6 @@ def typical_size(factors: Sequence[Array], weights: Array, power: int) -> float:
     return float(size @ (mass / mass.sum())) ** (1 / power) if mass.any() else 0.0
 
 
-def _in_float64(rows: Array) -> Iterator[Array]:
-    for start in range(0, len(rows), 4096):
-        yield rows[start : start + 4096].astype(np.float64)
+def in_float64(rows: Array, at_once: int = 4096) -> Iterator[Array]:
+    for start in range(0, len(rows), at_once):
+        yield rows[start : start + at_once].astype(np.float64)
