@@ -32,6 +32,9 @@ def measure(payloads: list[int], rounds: int) -> None:
     from mpi4py import MPI
 
     world = MPI.COMM_WORLD
+    cores = sorted(os.sched_getaffinity(0))
+    # Left to the scheduler, two spinning processes can share a core, and a round then takes whole time slices.
+    os.sched_setaffinity(0, {cores[world.rank % len(cores)]})
     for payload in payloads:
         mine = np.full(payload // 4, world.rank, np.float32)
         total = np.empty_like(mine)
@@ -49,7 +52,7 @@ def measure(payloads: list[int], rounds: int) -> None:
             report = {
                 "library": MPI.Get_library_version().split(",")[0],
                 "processes": world.size,
-                "cores": len(os.sched_getaffinity(0)),
+                "cores": len(cores),
                 "payload_bytes": payload,
             }
             print(json.dumps(report | {"median_ms": median, "p10_ms": low, "p90_ms": high}), flush=True)
