@@ -33,7 +33,7 @@ def measure(payloads: list[int], rounds: int) -> None:
 
     world = MPI.COMM_WORLD
     cores = sorted(os.sched_getaffinity(0))
-    # Left to the scheduler, two spinning processes can share a core, and a round then takes whole time slices.
+    # Left to the scheduler, two spinning processes can share a core, and a round takes whole time slices.
     os.sched_setaffinity(0, {cores[world.rank % len(cores)]})
     for payload in payloads:
         mine = np.full(payload // 4, world.rank, np.float32)

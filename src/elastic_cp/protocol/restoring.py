@@ -13,6 +13,8 @@ from elastic_cp.protocol.listing import fixed_inputs
 from elastic_cp.protocol.ports import Member, Refused
 from elastic_cp.protocol.records import Folder, JobRecord, Layout
 
+COPY_BLOCKS_AFTER_S = 3.0
+"""The first exchanges gain most, so they get the links to themselves if the input outlives any machine."""
 COPY_BLOCKS_AGAIN_S = 10.0
 
 
@@ -84,6 +86,8 @@ async def copy_blocks(crew: Crew, layout: Layout) -> None:
     """Stores the blocks in the background, so that a lost one need not be rebuilt from the input."""
     if placement.share_a_host(crew.members) or (layout.blocks and not crew.inventory.missing(layout.blocks)):
         return
+    if all(source.machines is None for source in (await fixed_inputs(crew)).sources):
+        await asyncio.sleep(COPY_BLOCKS_AFTER_S - crew.pen.record.fit_seconds)
     path = packing.folder_path(crew.epoch, packing.LAST_STEP, "blocks")
     for attempt in itertools.count():
         request = m.SaveBlocks(crew.epoch, path, attempt)
