@@ -2,7 +2,8 @@
 
 import asyncio
 
-from elastic_cp.protocol import leader
+from elastic_cp.protocol import leader, packing
+from elastic_cp.protocol.messages import Epoch
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults
@@ -252,3 +253,9 @@ async def test_a_job_that_crashes_its_workers_lets_the_next_one_run(world):
     assert (await finished(world, await users.submit(world), within_s=120)).state == "converged"
     assert world.records[poison].version is None
     poisonous = False
+
+
+def test_folders_still_sort_by_epoch_after_a_stall_of_years():
+    """A stalled job raises its epoch every few seconds, and cleanup compares the paths."""
+    paths = [packing.folder_path(Epoch("job", number), 0, "version") for number in (999_999, 10**6, 10**8)]
+    assert paths == sorted(paths)

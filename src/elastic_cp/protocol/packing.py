@@ -56,7 +56,7 @@ def folder_path(epoch: Epoch, step: int, kind: str) -> str:
 
     Files that may be committed at any time in their epoch take LAST_STEP.
     """
-    return f"{epoch.job}/{epoch.number:06d}-{step:010d}-{kind}"
+    return f"{epoch.job}/{epoch.number:010d}-{step:010d}-{kind}"
 
 
 def upload_path(job: str) -> str:
