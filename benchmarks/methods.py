@@ -26,7 +26,7 @@ CONTENDERS = {
     "tied": {"method": "tied"},
 }
 SLOW = list(CONTENDERS)[-2:]
-"""These are stopped after as long as the quickest of the others took to converge."""
+"""These are stopped after as long as the quickest of the others took to converge, or 6 s."""
 COLOURS = ("#0072b2", "#e69f00", "#009e73", "#cc79a7", "#777777")
 AXES = (("seconds of fitting", 1), ("exchanges a worker", 1), ("MB exchanged, all workers", 1e-6))
 
@@ -51,7 +51,7 @@ def sweep(args: argparse.Namespace, save) -> None:
                         **options,
                     )
                     first = first or run
-                    limit_s = min(limit_s, run["load_seconds"] + run["seconds"])
+                    limit_s = min(limit_s, run["load_seconds"] + max(run["seconds"], 6))
                     save({"name": name, "workers": workers, "mbit_s": mbit_s, **run})
 
 
