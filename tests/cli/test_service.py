@@ -51,7 +51,8 @@ def test_a_job_from_submit_to_a_shared_export(at, taps_csv, tmp_path):
 def test_jobs_queue_and_one_ending_badly_does_not_touch_the_next(cluster, at, taps_csv):
     first = running_job(cluster, taps_csv)
     bad, good = cluster.submit(taps_csv, 3), cluster.submit(taps_csv, 3, modes=TAP_MODES)
-    assert [status.state for status in cluster.jobs()] == ["running", "queued", "queued"]
+    eventually(lambda: bad.status().ended)  # Its columns are checked before its turn comes.
+    assert [status.state for status in cluster.jobs()] == ["running", "failed", "queued"]
     assert run("status", good.id, *at).stdout.startswith(f"job {good.id}: queued\n")
     nodes = run_json("status", *at)["nodes"]
     assert {role for node in nodes for role in node["roles"]} == {"coordinator", "owner", "worker"}
