@@ -33,7 +33,7 @@ class Platter:
     def __init__(self, world, place):
         self.files = {}
         self.latency_s = 0.005
-        self.full = self.seen_full = self.broken = False
+        self.full = self.broken = False
         self._world, self._place = world, place
         self._random = world.random(f"disk {place.id}")
 
@@ -41,7 +41,6 @@ class Platter:
         return self.latency_s * (0.1 + self._random.expovariate(1.0))
 
     def free_bytes(self):
-        self.seen_full |= self.full or self.broken
         if self.broken:
             raise _error(errno.EIO)
         return 0 if self.full else 10**12

@@ -259,3 +259,14 @@ def test_folders_still_sort_by_epoch_after_a_stall_of_years():
     """A stalled job raises its epoch every few seconds, and cleanup compares the paths."""
     paths = [packing.folder_path(Epoch("job", number), 0, "version") for number in (999_999, 10**6, 10**8)]
     assert paths == sorted(paths)
+
+
+@scenario(machines=3, nodes_a_machine=2)
+async def test_a_full_disk_beside_one_with_room_refuses_no_job(world):
+    for place in world.places[1::2]:
+        place.platter.full = True
+    job = await users.submit(world)
+    await asyncio.sleep(3)
+    for place in world.places:
+        place.platter.full = False
+    assert (await finished(world, job)).state == "converged"

@@ -141,9 +141,7 @@ class World:
         """For each input file, the machines that have a copy of their own. None: they share a folder."""
         self.submitting = 0
         """Users whose `submit` has not returned."""
-        self.crews = defaultdict(set)
-        """The machines that were asked to open each (job, epoch)."""
-        self.watchers = [self._note_crew]
+        self.watchers = []
         self.limits = []
         """(module, name, value): size limits to lower, so that a tiny job takes the paths of a large one."""
         self.stalls = StallChecker(self)
@@ -162,11 +160,6 @@ class World:
     @property
     def now(self):
         return self.scheduler.now
-
-    def _note_crew(self, happening):
-        if (happening.what, happening.name) == ("request", "Open"):
-            epoch = happening.detail.request.epoch
-            self.crews[epoch.job, epoch.number].add(happening.place.machine)
 
     @property
     def seat(self):

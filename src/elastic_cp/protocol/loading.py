@@ -98,16 +98,17 @@ def shortage(crew: Crew, sizes: Sequence[int], rows: int, grid: Grid) -> str | N
     memory: Counter[str] = Counter()
     for node in crew.members:
         memory[node.host] += node.memory_bytes
-    free = {node.host: opened.free_bytes for node, opened in crew.opened.items()}
+    # A full disk is a fault, and no fault of the job's: copies go elsewhere, or the job stalls for room.
+    free = max(opened.free_bytes for opened in crew.opened.values())
     for host, blocks in Counter(node.host for node in crew.blocks).items():
         if (wanted := blocks * needs.memory_bytes_per_block) > memory[host]:
             return (
                 f"it needs {wanted / 1e9:.1f} GB of memory on {host}, which has {memory[host] / 1e9:.1f} GB"
             )
         wanted = needs.disk_bytes * placement.copy_count(crew.members) * blocks // grid.blocks
-        if crew.pen.record.layout is None and wanted > max(free.values()):
+        if crew.pen.record.layout is None and 0 < free < wanted:
             return (
-                f"it needs about {wanted / 1e9:.1f} GB of disk on {host}, which has {free[host] / 1e9:.1f} GB"
+                f"it needs about {wanted / 1e9:.1f} GB of disk a host, and none has over {free / 1e9:.1f} GB"
             )
     return None
 

@@ -37,14 +37,6 @@ def is_stalled_for_good(world, record, without):
     return record.state == "stalled" and bool(record.reason) and bool(lost(world, needed, without))
 
 
-def was_refused_for_room(world, record):
-    """A job that finds every disk full is refused before it is loaded."""
-    full = {place.machine for place in world.places if place.platter.seen_full}
-    crew = world.crews[record.id, record.epoch]
-    enough = bool(crew & full) if world.one_host else len(crew) >= 2 and crew <= full
-    return record.state == "failed" and "of disk" in record.reason and not record.layout and enough
-
-
 def unfinished(world, without=None):
     """`without` is a machine that is still faulty. The jobs must end all the same."""
     if world.submitting:
@@ -52,7 +44,7 @@ def unfinished(world, without=None):
     for record in world.records.values():
         if record.uploading:  # Its client has given up.
             continue
-        excused = is_stalled_for_good(world, record, without) or was_refused_for_room(world, record)
+        excused = is_stalled_for_good(world, record, without)
         if record.state not in (*FINISHED, "cancelled") and not excused:
             return f"progress: job {record.id} is {record.state} ({record.reason})"
     return None
