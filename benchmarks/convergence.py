@@ -139,6 +139,7 @@ class Referee:
         """Whether `sync` would do better with a mini-batch of less than its default, a whole block."""
         contenders = [{"method": "sync", "batch": batch} for batch in (None, 470_000, 120_000, SAME_BATCH)]
         self.compare("sync's batch", Rig(NODES), contenders, time_limit=8)
+        self.compare("sync's batch, 100 Mbit/s", Rig(NODES, mbit_s=100), contenders[2:3], time_limit=14)
 
     def probes(self) -> None:
         """Checks the curves' estimates against the exact fits of runs that are cut short."""
