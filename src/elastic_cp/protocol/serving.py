@@ -1,6 +1,7 @@
 """A node's shards in one epoch: restoring them, applying steps to them, and saving them."""
 
 import asyncio
+import functools
 
 import msgspec
 import numpy as np
@@ -16,6 +17,9 @@ from elastic_cp.protocol.session import Session
 from elastic_cp.protocol.tasks import every
 from elastic_cp.tensor.dictionary import Dictionary
 from elastic_cp.tensor.factor_files import EarlierRows
+
+INLINE_MERGE_BYTES = 4 << 20
+"""Merging this much holds up the event loop for under a millisecond, which a thread would cost too."""
 
 
 class _Restored(msgspec.Struct):
@@ -58,8 +62,9 @@ class Serving:
         async def apply_to(owner: Owner) -> None:
             if exchanges := owner.own(request.exchanges):
                 parts = await owner.parts(exchanges)
-                rows = await self._session.threads.quick(lambda: self._merge(request.rule, owner.rows, parts))
-                owner.advance(exchanges, rows)
+                merge = functools.partial(self._merge, request.rule, owner.rows, parts)
+                small = len(parts) * sum(rows.nbytes for rows in owner.rows.values()) <= INLINE_MERGE_BYTES
+                owner.advance(exchanges, merge() if small else await self._session.threads.quick(merge))
             if request.pin:
                 owner.pin(request.step)
             elif request.unpin:
@@ -67,7 +72,8 @@ class Serving:
 
         async with self._applying:
             if request.step > self._step:
-                await every(map(apply_to, self._state().owners.values()))
+                for owner in self._state().owners.values():
+                    await apply_to(owner)
                 self._step = request.step
 
     async def save(self, request: m.SaveShards) -> dict[int, m.SavedShard]:
