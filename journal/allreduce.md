@@ -1,7 +1,7 @@
 # How slow is the exchange of `sync`?
 
 `elastic` is judged against `sync`, so a slow allreduce would flatter it. The aim was at most twice the time of
-MPI's over TCP. **It is missed**, by a little for large payloads and by a factor of 4.5 for small ones. The current
+MPI's over TCP. **It is missed**, by a little for large payloads and by up to five times for small ones. The current
 figures are in [convergence](../docs/convergence.md#the-exchange-against-mpi).
 
 ## Measuring
@@ -26,12 +26,15 @@ code gave 5.4 and 10.0 in another run, so differences of 10% mean nothing.
 | Change | 176 kB | 1.56 MB | Kept |
 |---|---|---|---|
 | None | 7.0 | 12.1 | |
-| Merge small steps on the event loop, not in a thread | 8.2 | 12.9 | No: it gained nothing |
+| Merge small steps on the event loop, not in a thread | 8.2 | 12.9 | Yes: see below |
 | Behind a barrier, stage and read in one request | 6.0 | 10.4 | Yes |
 | A worker's private step rides on the coordinator's reply | 5.4 | 10.3 | No: `experiments/step_carried_by_the_reply.patch` |
 | Instead of the last: 8 owners, whatever the payload | 5.9 | 11.0 | No |
 
-The guess that thread hops were the cost was wrong. Carrying the step relieves only the coordinator, while the owners
+On that one run, merging on the loop looked useless and was taken out. Three alternating runs then gave 6.5 to 7.0 ms without
+it and 5.4 to 5.9 with it (11.5 and 10.3 for 1.56 MB), and it went back in.
+
+Carrying the step relieves only the coordinator, while the owners
 set the pace, and it adds a second route by which steps arrive, whose order needs its own argument. More owners do not
 help, because each of them still hears from every worker.
 
@@ -53,15 +56,15 @@ compared with. It was not built.
 
 ## What the gap is worth
 
-On the stand-in with 16 workers, the gap is 4.8 ms a round. By extrapolation, MPI's allreduce would shorten the time to a
+On the stand-in with 16 workers, the gap is 5.1 ms a round. By extrapolation, MPI's allreduce would shorten the time to a
 shortfall of 1% like this:
 
 | Method | Exchanges | Measured | With MPI's time |
 |---|---|---|---|
-| `sync` | 13 | 0.49 s | 0.43 s |
-| `sync --batch 120000` | 16 | 0.24 s | 0.16 s |
-| `sync --batch 11000` | 73 | 0.77 s | 0.42 s |
-| `elastic` | 3 | 0.18 s | 0.17 s |
+| `sync` | 14 | 0.62 s | 0.55 s |
+| `sync --batch 120000` | 17 | 0.27 s | 0.18 s |
+| `sync --batch 11000` | 73 | 0.82 s | 0.45 s |
+| `elastic` | 3 | 0.18 s | 0.16 s |
 
 So the default `sync` is no straw man, and counts of exchanges and bytes do not depend on the gap at all. But on fast
 links, a `sync` with the right mini-batch and MPI's allreduce would tie with `elastic`.
