@@ -84,7 +84,7 @@ def main() -> None:
     measuring.add_argument("folder", type=Path)
     measuring.add_argument("--cores", type=int, nargs="+", default=[1, 2, 4, 8, 16, 32])
     measuring.add_argument("--riders", type=int, default=400_000, help="for strong scaling")
-    measuring.add_argument("--riders-a-core", type=int, default=100_000, help="for weak scaling")
+    measuring.add_argument("--riders-a-core", type=int, default=50_000, help="for weak scaling")
     measuring.add_argument("--seed", type=int, default=0)
     measuring.set_defaults(action=measure)
     plotting = actions.add_parser("plot")

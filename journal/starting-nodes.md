@@ -8,7 +8,7 @@ the nodes. From `benchmarks/packed_nodes.py`, on 12 busy cores of an AMD EPYC (Z
 
 | Node | 8 listening after | 1,000 listening after | Private memory |
 |---|---|---|---|
-| One that only echoes (`--entry tests/cluster/echo.py`) | 0.2–0.3 s | 3.1 s | 4 MB |
+| One that only echoes (`tests/cluster/echo.py`) | 0.2–0.3 s | 3.1 s | 4 MB |
 | The real one | 0.6–0.7 s | 6.2 s | 8 MB |
 
 Almost all of a small cluster's start is the parent's imports, so `local.starting` returns at once and the client does its own imports
