@@ -48,11 +48,11 @@ node.
 | A file that was listed but unreadable raised ten epochs a second | Reading | The second such refusal is a stall |
 | A version that an export held when its job ended was kept for ever | Reading | The export lets go of it |
 | The wrong end of a cut was set aside, and then the right one, so the job ran only when their terms ended apart | Lasting cut, 1 of 8,000 | When all are back in use, those with fewer cuts than the worst are pardoned |
-| One full disk refused a job as too large, if it was the last node of its host; so did disks that were all full for a moment | A stricter check, 12 of 17,000 | Full disks stall a job and never refuse it, so the check excuses no refusal at all |
+| One full disk refused a job as too large, if it was the last node of its host; so did disks that were all full for a moment | A stricter check, 12 of 17,000 | Disks with no room at all stall a job, so the check excuses no refusal |
 | An upload, or a warm start, waited 10 minutes for a node that had just been paused | Reading: the check of progress passed over jobs that were uploading, and no longer does | Ask the leader meanwhile |
 
 Two checks were themselves wrong, and were corrected in the first minutes. A job refused because every disk was full when it
-began counted as a lack of progress; that refusal is promised, so it is now accepted if every machine of its crew did report no room.
+began counted as a lack of progress; it was accepted for a time, until the refusal itself was removed (above).
 A finished job's warm start counted as litter, though it is kept for the report.
 
 ## Are the random seeds sharp enough?

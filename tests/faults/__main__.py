@@ -21,7 +21,7 @@ from tests.faults.clients import Clients
 from tests.faults.local_testbed import LocalTestbed
 from tests.faults.record import Recorder
 from tests.faults.scenario import audit
-from tests.faults.testbed import Testbed, until
+from tests.faults.testbed import SCRUBBING, Testbed, until
 from tests.faults.workload import Workload
 
 
@@ -73,7 +73,8 @@ def main():
             time.sleep(options.seconds)
     elif not options.check:
         kind = LocalTestbed if options.local else Testbed
-        with kind(options.out, options.machines, nodes=options.nodes // options.machines) as bed:
+        nodes = options.nodes // options.machines
+        with kind(options.out, options.machines, nodes=nodes, environment=SCRUBBING) as bed:
             with loaded(options, bed.path, bed.recorder, bed.data, options.nodes) as clients:
                 Chaos(bed, clients, options.seed, options.gap).run(options.seconds)
             audit(bed)

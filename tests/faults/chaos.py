@@ -96,11 +96,11 @@ class Chaos:
         self._hold(self._bed.restored(machine, backup), 0)
 
     def do_corrupt_files(self):
-        """Damage is found only by reading, so the disk is then replaced: left alone, it would add up."""
+        """The damage stays for the scrub to find. The restart spares a wait of two minutes for the repair."""
         self._bed.corrupt(machine := self._machine_to_damage())
         self.do_kill_owner()
         time.sleep(FAULT_S)
-        self._hold(self._bed.emptied(machine), 0)
+        self._hold(self._bed.down([machine]), 0)
 
     def do_full_disk(self):
         self._hold(self._bed.full_disks([self._machine()]))

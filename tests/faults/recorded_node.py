@@ -2,7 +2,7 @@
 
 FAULTS_RECORD names the record's folder. FAULTS_PACE_S delays each exchange, so that a tensor small enough to
 be checked cell by cell takes long enough to meet faults. With FAULTS_OWN_HOSTS each machine claims a host of
-its own, so that blocks are copied as on a real cluster.
+its own, so that blocks are copied as on a real cluster. FAULTS_SCRUB_S replaces the 12 hours between scrubs.
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster import parent
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol import book, packing
+from elastic_cp.protocol import book, leader, packing
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.owner import Shard
@@ -244,4 +244,5 @@ def _exchange(request):
 
 
 if __name__ == "__main__":
+    leader.SCRUB_EVERY_S = float(os.environ.get("FAULTS_SCRUB_S", leader.SCRUB_EVERY_S))
     parent.main(RecordedNode)

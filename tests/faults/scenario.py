@@ -77,11 +77,13 @@ def audit(bed):
         disks = bed.files().values()
         if any(name.split("/")[0] in deleted for files in disks for name in files):
             return False
+        if bed.scrubs and any(files.get(name, sound) != sound for name, sound in wanted for files in disks):
+            return False
         return all(sum(files.get(name) == checksum for files in disks) >= 2 for name, checksum in wanted)
 
     until(is_settled, SETTLE_S)
     for machine, files in bed.files().items():
-        bed.recorder.write("audit", machine=machine, files=files)
+        bed.recorder.write("audit", machine=machine, files=files, scrubbed=bed.scrubs)
 
 
 @contextlib.contextmanager

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.faults.scenario import scenario
-from tests.faults.testbed import until
+from tests.faults.testbed import SCRUBBING, until
 
 
 @pytest.mark.parametrize("number", [0, 4], ids=["ledger host", "plain machine"])
@@ -32,6 +32,14 @@ def test_corrupt_files_are_passed_over(tmp_path):
         s.bed.kill_nodes([member.id for member in s.bed.members()])
         s.running(job, epoch)
         s.finish(job)
+
+
+def test_damage_that_no_job_reads_is_found_by_the_scrub(tmp_path):
+    with scenario(tmp_path, 3, environment=SCRUBBING) as s:
+        s.finish(s.held_job())
+        s.clients.live.clear()
+        assert s.bed.corrupt(s.bed.machines[0])
+    assert s.findings.checked["P1 no damaged copy is left"]
 
 
 def test_full_disks_stall_a_job_until_two_have_room(tmp_path):

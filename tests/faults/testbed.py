@@ -17,6 +17,8 @@ from tests.faults.switches import Switches
 
 LEDGER_HOSTS = 3
 PACE_S = 0.15
+SCRUBBING = {"FAULTS_SCRUB_S": "4"}
+"""The environment of a cluster that must find damage by itself."""
 
 
 def until(condition, timeout_s=300):
@@ -51,6 +53,7 @@ class Testbed:
         self.switches = Switches(self.record / "switches")
         self._environment = {"FAULTS_RECORD": str(self.record), "FAULTS_PACE_S": str(PACE_S)}
         self._environment |= environment or {}
+        self.scrubs = SCRUBBING.items() <= self._environment.items()
         self.machines = self._make_machines(count, nodes, entry)
 
     def _make_machines(self, count, nodes, entry):

@@ -200,6 +200,27 @@ async def test_a_version_that_an_export_held_past_the_jobs_end_is_let_go(world):
     assert (world.records[job].state, len(world.records[job].manifests)) == ("converged", 1)
 
 
+def test_a_copy_that_rots_while_its_job_is_stalled_is_found(monkeypatch):
+    monkeypatch.setattr(leader, "SCRUB_EVERY_S", 30.0)
+
+    async def story(world):
+        job = await users.submit(world)
+        while not world.records[job].layout:
+            await asyncio.sleep(0.01)
+        for place in world.places:
+            place.platter.full = True
+        await asyncio.sleep(10)
+        name = world.records[job].layout.dictionaries.name(0)
+        files = holders(world, name)[0].platter.files
+        files[name].damaged = True
+        await asyncio.sleep(leader.SCRUB_EVERY_S)
+        assert world.records[job].state == "stalled" and name not in files
+        for place in world.places:
+            place.platter.full = False
+
+    play(story, World(0, 4, 1))
+
+
 def test_a_copy_that_rots_unread_is_replaced(monkeypatch):
     monkeypatch.setattr(leader, "SCRUB_EVERY_S", 30.0)
 
@@ -270,3 +291,14 @@ async def test_a_full_disk_beside_one_with_room_refuses_no_job(world):
     for place in world.places:
         place.platter.full = False
     assert (await finished(world, job)).state == "converged"
+
+
+@scenario()
+async def test_a_job_that_no_disk_has_room_for_is_refused_with_the_estimate(world):
+    for place in world.places:
+        place.platter.free_bytes = lambda: 1
+    job = await users.submit(world)
+    await asyncio.sleep(10)
+    record = world.records[job]
+    assert record.state == "failed" and "GB of disk" in record.reason and not record.layout
+    await world.control.delete(job)

@@ -229,12 +229,11 @@ class Leader:
                 await members.changed.wait(REPAIR_AGAIN_S)
 
     async def _scrub(self) -> None:
-        """A finished job's files may lie unread for months, while damage to their copies adds up."""
+        """Files of finished or waiting jobs may lie unread for months, while damage to them adds up."""
         while True:
             await asyncio.sleep(SCRUB_EVERY_S)
             for record in list(self._records.values()):
-                if record.ended:
-                    await inventory.scrub(self._cluster.peers, record.files(), self._members.alive())
+                await inventory.scrub(self._cluster.peers, record.files(), self._members.alive())
 
     async def _repair_job(self, record: JobRecord) -> bool:
         members = self._members

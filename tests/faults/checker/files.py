@@ -60,3 +60,8 @@ def _check_audits(record, ledger, audits, findings):
         for name, checksum in (last["latest"]["files"] | last["labels"]).items():
             holders = [machine for machine, files in audits.items() if files.get(name) == checksum]
             findings.require(len(holders) >= 2, "P1 lost copies are replaced", f"{name} is on {holders}")
+            if record["audit"][0].get("scrubbed"):
+                rotten = [
+                    machine for machine, files in audits.items() if files.get(name, checksum) != checksum
+                ]
+                findings.require(not rotten, "P1 no damaged copy is left", f"{name} is damaged on {rotten}")
