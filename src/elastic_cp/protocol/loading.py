@@ -1,5 +1,6 @@
 """The coordinator's side of loading: from a list of files to a committed layout and blocks in memory."""
 
+import asyncio
 import itertools
 import math
 from collections import Counter, defaultdict, deque
@@ -26,6 +27,9 @@ SURVEYED_PIECES = 32
 BUNDLE_ROWS = 4_000_000
 BUNDLES_IN_FLIGHT = 2
 """A node reads one bundle while it sends another."""
+BUNDLE_MEMORY_BYTES = 300e6
+SHARE_FOR_BUNDLES = 0.15
+"""Of a host's memory. It matters where a host runs many more nodes than it has cores."""
 
 
 async def load(crew: Crew, inputs: Inputs) -> None:
@@ -95,9 +99,7 @@ async def rebuild(crew: Crew, inputs: Inputs, layout: Layout, blocks: Sequence[i
 def shortage(crew: Crew, sizes: Sequence[int], rows: int, grid: Grid) -> str | None:
     """Why the placed blocks do not fit on their nodes' hosts, if they do not."""
     needs = estimate_needs(sizes, rows, crew.spec.settings.rank, grid)
-    memory: Counter[str] = Counter()
-    for node in crew.members:
-        memory[node.host] += node.memory_bytes
+    memory = _host_memory(crew)
     # A full disk is a fault, and no fault of the job's: copies go elsewhere, or the job stalls for room.
     free = max(opened.free_bytes for opened in crew.opened.values())
     for host, blocks in Counter(node.host for node in crew.blocks).items():
@@ -174,7 +176,16 @@ async def _shuffle(crew: Crew, inputs: Inputs, grid: Grid, blocks: Sequence[int]
     bundles = itertools.count()
     read = dropped = 0
 
+    room = {
+        host: asyncio.Semaphore(max(BUNDLES_IN_FLIGHT, int(SHARE_FOR_BUNDLES * memory / BUNDLE_MEMORY_BYTES)))
+        for host, memory in _host_memory(crew).items()
+    }
+
     async def feed(node: Member) -> None:
+        async with room[node.host]:
+            await drain(node)
+
+    async def drain(node: Member) -> None:
         nonlocal read, dropped
         for queue in queues_of[node]:
             while queue:
@@ -216,6 +227,13 @@ async def _build(
         )
 
     return list(itertools.chain(*(await crew.each(placed, request)).values()))
+
+
+def _host_memory(crew: Crew) -> Counter[str]:
+    memory: Counter[str] = Counter()
+    for node in crew.members:
+        memory[node.host] += node.memory_bytes
+    return memory
 
 
 def _pieces(inputs: Inputs) -> list[tuple[Source, int]]:
