@@ -30,3 +30,8 @@ def test_a_seed_gives_the_same_run_in_any_process(hash_seed):
     )
     assert there.stdout.splitlines()[:8] == here
     assert len({line.split()[-1] for line in here}) == 8
+
+
+def test_a_stall_is_written_after_a_cancelled_write_that_lands():
+    """It takes a rare meeting of faults, which this seed has."""
+    assert not run_seed(15571)[3]

@@ -62,6 +62,8 @@ class Pen:
         self.done: float | None = None
         self._cluster = cluster
         self._writing = asyncio.Lock()
+        self._undecided = False
+        """A write was cancelled on its way, so the ledger may be ahead of `record`."""
         self._unbooked: dict[str, float] = defaultdict(float)
         self._booked_at = now()
 
@@ -85,12 +87,13 @@ class Pen:
                     raise Superseded
                 return change(self._with_time(record, seconds))
 
+            self._undecided = True
             written = await self._cluster.book.update_job(mine.id, fenced)
             # A write that landed unanswered is read back later, by when another may have followed it.
             taken_over = (written.term, written.run) != (self._cluster.term, mine.run)
             if written.deleted or (taken_over and written.epoch != mine.epoch):
                 raise Superseded
-            self.record = written
+            self.record, self._undecided = written, False
         self._cluster.learn(written)
 
     async def set_state(self, state: State, reason: str | None = None) -> None:
@@ -98,7 +101,9 @@ class Pen:
             record = replace(record, state=state, reason=reason)
             return self.noted(record, f"{state}: {reason}" if reason else state, failure=reason is not None)
 
-        if (self.record.state, self.record.reason) != (state, reason):
+        async with self._writing:
+            needed = self._undecided or (self.record.state, self.record.reason) != (state, reason)
+        if needed:
             await self.write(change)
 
     def noted(self, record: JobRecord, text: str, *, failure: bool = False) -> JobRecord:
