@@ -30,7 +30,7 @@ docs/performance.md has the figures.
 - **Training sets a small fit's time,** and it varies with the seed: 0.8 to 1.4 s on 3 million nonzeros, in 27 to 41 exchanges.
 - **The check is slower than the job.** A full-size fit with `verify` ran past a 7-minute limit twice, and looked like a missed target.
   Timed alone, the fit took 75 s. `verify` kept few of the 32 cores busy; it is threads in one interpreter.
-- **Listing takes 8 s at full size,** a ninth of the job, for about 950 files out of the page cache. `list_files` describes them one after
+- **Listing takes 8 s at full size,** a ninth of the job, for about 840 files out of the page cache. `list_files` describes them one after
   another on one node. It was not profiled, and is the first thing to try.
 - **More nodes can be slower.** 30 million nonzeros are fastest on 8 cores, yet `sizing.ROWS_A_NODE` gives them all 32, at a cost of about 1.2 s.
   The constant was left: 3 million nonzeros were not timed on fewer than 8 cores, so the better rule is not known.
