@@ -50,6 +50,7 @@ node.
 | The wrong end of a cut was set aside, and then the right one, so the job ran only when their terms ended apart | Lasting cut, 1 of 8,000 | When all are back in use, those with fewer cuts than the worst are pardoned |
 | One full disk refused a job as too large, if it was the last node of its host; so did disks that were all full for a moment | A stricter check, 12 of 17,000 | Disks with no room at all stall a job, so the check excuses no refusal |
 | A write of `loading` was cancelled and landed anyway, so the `stalled` that followed was skipped as no change | 1 of about 15,000 | After a cancelled write, the next state is always written |
+| A leader could not reach the only holder of a job's files, which reached the leader and so never took its seat | Lasting cut, in the long run | While every job is stalled, a node that is set aside may take the seat |
 | An upload, or a warm start, waited 10 minutes for a node that had just been paused | Reading: the check of progress passed over jobs that were uploading, and no longer does | Ask the leader meanwhile |
 
 Two checks were themselves wrong, and were corrected in the first minutes. A job refused because every disk was full when it

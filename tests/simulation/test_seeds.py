@@ -32,6 +32,12 @@ def test_a_seed_gives_the_same_run_in_any_process(hash_seed):
     assert len({line.split()[-1] for line in here}) == 8
 
 
-def test_a_stall_is_written_after_a_cancelled_write_that_lands():
-    """It takes a rare meeting of faults, which this seed has."""
-    assert not run_seed(15571)[3]
+RARE = {
+    "a stall is written after a cancelled write that lands": 15571,
+    "a leader that cannot reach the only holder gives way to it": 12367,
+}
+
+
+@pytest.mark.parametrize("seed", RARE.values(), ids=RARE)
+def test_a_seed_with_a_rare_meeting_of_faults(seed):
+    assert not run_seed(seed)[3]

@@ -66,8 +66,8 @@ class Leader:
 
     def defends_seat(self) -> bool:
         """If not, the seat is open to the nodes that cannot reach this one: they may be better placed."""
-        members, all_stalled = self._members, self._coordinators and self._cluster.turns.is_empty()
-        return members.hears_most() and not members.is_aside(self._cluster.host.me) and not all_stalled
+        members, me = self._members, self._cluster.host.me
+        return members.hears_most() and not members.is_aside(me) and not self._all_stalled()
 
     async def run(self) -> None:
         try:
@@ -99,14 +99,19 @@ class Leader:
                 coordinator = self._coordinators.get(request.job)
                 return coordinator.progress() if coordinator else None
 
+    def _all_stalled(self) -> bool:
+        return bool(self._coordinators) and self._cluster.turns.is_empty()
+
     def _pulse(self, heartbeat: m.Heartbeat) -> m.Pulse:
         members, me = self._members, self._cluster.host.me
         members.hear(heartbeat.member, heartbeat.unreachable)
+        # A node that was set aside for a cut may hold what the stalled jobs need, and lead better.
+        may_do_better = members.is_aside(me) or (self._all_stalled() and members.is_aside(heartbeat.member))
         return m.Pulse(
             interval_s=members.interval_s,
             patience_s=members.patience_s,
             successor=len(members.nodes) <= 32 or heartbeat.member.id in self._successors,
-            fit_to_lead=now() - self.seated_at < members.patience_s and not members.is_aside(me),
+            fit_to_lead=now() - self.seated_at < members.patience_s and not may_do_better,
             catalog=f"{self._cluster.term}.{self._catalog}",
         )
 

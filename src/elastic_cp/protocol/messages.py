@@ -54,7 +54,7 @@ class Pulse(msgspec.Struct, frozen=True):
     successor: bool
     """Whether this node is among the first to take over."""
     fit_to_lead: bool
-    """Whether the leader reaches the ledger, and is not to blame for a cut."""
+    """Whether the leader reaches the ledger, and the receiver should not take its seat over a cut."""
     catalog: str
     """Changes whenever a node should `Sweep` again."""
 
