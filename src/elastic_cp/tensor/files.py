@@ -4,6 +4,7 @@ import glob
 import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from fnmatch import fnmatchcase
 
@@ -19,12 +20,17 @@ _SAMPLE_BYTES = 1 << 12
 _END_BYTES = 1 << 16
 """The first and last bytes count in full: they hold the header, or Parquet's statistics."""
 _PASSED_OVER = (".", "_")
+_FILES_AT_ONCE = 16
+"""Describing a file is a few small reads, so a cold listing mostly waits for the disk."""
 
 
 def list_files(patterns: Sequence[str], allowed: Sequence[str] | None) -> list[InputFile]:
     """The files that the patterns name on this machine. `allowed` holds the folders that may be read."""
     paths = {path for pattern in patterns for path in _expand(os.path.abspath(pattern), allowed)}
-    return [_describe(path, allowed) for path in sorted(paths)]
+    if len(paths) < _FILES_AT_ONCE:
+        return [_describe(path, allowed) for path in sorted(paths)]
+    with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
+        return list(pool.map(lambda path: _describe(path, allowed), sorted(paths)))
 
 
 def matches(pattern: str, path: str) -> bool:
