@@ -27,11 +27,14 @@ a *brake* holds the workers after 8 exchanges, and a *trap* kills the first node
 | 2 | With the coordinator paused, `status` waited out three timeouts of 2 s and then said `running`. A client saw the stall after 6.2–6.5 s on 8 nodes, and up to 10.7 s on 256. | `status` says `stalled` when the coordinator does not answer: 2.6 s. The first fix could wait twice (5.2 s). |
 | 3 | When the silent machine also led etcd, a read waited 2 s and then 3 s. On separate machines the stall showed after 5.9 and 6.2 s. | Reads also ask the next member after 0.8 s. On loopback, 8 trials each: 2.8–6.2 s before, three of them over 5 s; 2.6–4.6 s after. |
 | 4 | Damage to a finished job's file was never found, and counted as a copy. With two copies, corrupting one disk and wiping another lost versions. | Ended jobs' files are now read every 12 hours. Within that time the risk remains. |
+| 5 | By reading: that scrub passed over queued and stalled jobs, whose files can lie as long. | It reads every job's files. |
 
 Seen, and open when this was written:
 
-- A job that crashes every worker is restarted for ever, and blocks the queue. A native library that was older than the Python code
-  did that: nothing checks that they match.
+- A native library that was older than the Python code crashed every worker: nothing checks that they match. Such a job blocked the
+  queue then, and now lets it pass.
+- Each new coordinator starts the scrub's 12 hours again, so a cluster that changes it more often never scrubs.
+- Full disks stall a new job only if they report no room at all. With a few KB left on the emptiest, it is refused as too large.
 - A job that is stalled for good raises its epoch every 5 s.
 - On 256 nodes of an overloaded host, a paused coordinator was replaced after about 11 s.
 - A ledger host whose disk is full tries to replace its etcd member, since etcd keeps failing. It succeeded once there was room.
@@ -43,7 +46,8 @@ Seen, and open when this was written:
 | One node claimed two traps and died at the first. | A trapped node claims no other. |
 | Partly staged exchanges were counted only if no step named them, but behind a barrier a step does. | All are counted. |
 | The planted "one copy" left some shards with none, so the export hung. | The owner keeps its own. |
-| Random corruption was left in place, and added up to every copy (finding 4). | The corrupted disk is then wiped, and disks are damaged at least 15 s apart. |
+| Random corruption was left in place, and added up to every copy (finding 4). | Disks are damaged at least 15 s apart. The corrupted disk was also wiped, which was a weaker check (next row). |
+| With the wipe, the long form passed whether or not damage was ever found. The scrub alone could not replace it, since no run lasts 12 hours. | The damage stays, the scrub runs every 4 s, and a new rule allows no damaged copy of a latest version or its labels at the end. With the scrub switched off, the named scenario breaks that rule and fails. The machine is restarted, so that the repair need not wait two minutes. |
 | On separate machines, 19 reads of one shard missed the replay by up to 2e-6. With `OPENBLAS_CORETYPE=Haswell`, that job's replay was exact to the last bit. | The same BLAS kernels on both sides. The tolerance is unchanged. |
 | The time until a stall shows counted only calls begun after the fault. It gave 5.2 and 5.3 s where clients had been told at 2.4 and 2.5 s. | The first answer received after the fault. The limit is unchanged, and finding 3's record still fails. |
 | Filling two machines' disks once left 76 KB free, and the nodes never noticed. | Small file systems on one host, filled continuously. |
@@ -60,6 +64,11 @@ One host is a 32-vCPU AMD EPYC (Zen 4), of which these runs shared 10 to 12, wit
 | 256 nodes, etcd | after fix 2 | 420 | 14 | 440,311 | 36 | The 5.2 s; two jobs never ended, on the stale library |
 | 10 separate one-core machines | `69572e3` | 400 | 37 | 71,739 | 167 | Finding 3 |
 | 256 nodes, etcd | `2b5f646` | 400 | 8 | 777,593 | 74 | None, once the stall's measure was mended (above). Stalls showed in 0.5–3.3 s. |
+| 256 nodes, etcd | `d34388c` | 400 | 13 | 642,933 | 75 | None. Stalls showed in 0.3–2.7 s, and once in 4.4 s, after the coordinator was killed at a step. |
+
+The last run shared 16 vCPUs, with load averages of 150 and more. Its first 19 faults met one Poisson job, which converged; the
+other losses met the last seven or none, and the trap for loading never fired. Nine jobs were deleted by the workload. The second corruption damaged 386 files
+of ended jobs, and all were found within 5.6 s.
 
 Exact losses agreed with the float64 recomputation to 4e-9 or better. Converged Poisson fits were 1.07 to 1.08 times the planted
 model's, at twice its rank.
@@ -68,4 +77,4 @@ The separate machines met power loss (of the coordinator, and three times of all
 host among them, a one-way cut, a cut between two nodes alone, a pause of 30 s, disks capped at 20 operations a second, clocks a day
 ahead and an hour behind, and a ledger host that was destroyed and replaced. Then seven of the ten disks were wiped. The job named the
 shards' last holders and stayed stalled, every export failed and left nothing, and `restart` gave a result. That run was not repeated
-after fix 3.
+after fix 3: no machines could be had for `d34388c`.
