@@ -44,6 +44,10 @@ def new_cluster(nodes: int) -> Iterator[Path]:
 def victims(cluster: Path, role: str) -> list[int]:
     """Waits out a recovery, during which no node has a role."""
     while True:
+        if any(
+            job["state"] == "converged" for job in json.loads(run("jobs", "--cluster", cluster, "--json"))
+        ):
+            raise SystemExit("the job ended before all four failures; give it a larger input or rank")
         nodes = json.loads(run("status", "--cluster", cluster, "--json"))["nodes"]
         able = [node for node in nodes if node["alive"] and role in node["roles"]]
         able = [node for node in able if role == "coordinator" or "coordinator" not in node["roles"]]

@@ -35,6 +35,8 @@ def test_a_seed_gives_the_same_run_in_any_process(hash_seed):
 RARE = {
     "a stall is written after a cancelled write that lands": 15571,
     "a leader that cannot reach the only holder gives way to it": 12367,
+    "two nodes of a machine that is cut off do not keep the seat between them": 81016,
+    "nor do the two ends of a one-way cut": 82565,
 }
 
 

@@ -7,6 +7,7 @@ believe that they lead; the epoch in each job's record keeps that harmless.
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 
 from elastic_cp.protocol.book import Book
@@ -21,6 +22,7 @@ RENEW_EVERY_S = 0.5
 LEASE_IF_GONE_S = 1.25
 """When the leader's process is known to be gone, the lease only has to rule out a misleading refusal."""
 LOOK_EVERY_S = 0.25
+DEPOSED_S = 60.0
 FIRST_PULSE = Pulse(interval_s=0.5, patience_s=4.0, successor=True, fit_to_lead=True, catalog="")
 
 log = logging.getLogger(__name__)
@@ -47,15 +49,20 @@ class Election:
         self._prompted.notify()
 
     async def run(self) -> None:
-        watched, watched_since = -1, now()
+        watched, watched_since, led_until = -1, now(), -math.inf
         while True:
             self.seat, revision = await self._book.seat()
             if revision != watched:
                 watched, watched_since = revision, now()
             if self.seat is not None and self.seat.leader == self._me:
                 await self._lead(self.seat, revision)
+                led_until = now()
                 continue
-            if now() - watched_since >= await self._follow(self.seat):
+            lease_s = await self._follow(self.seat)
+            if now() - led_until < DEPOSED_S:
+                # Others go first, or two nodes that are cut off would pass the seat between them for ever.
+                lease_s += self._pulse.patience_s
+            if now() - watched_since >= lease_s:
                 await self._book.claim_seat(Seat(self._me, self.seat.term + 1 if self.seat else 1), revision)
             else:
                 # Every read is a write to etcd's log, so most nodes wait for a new leader to call them.
