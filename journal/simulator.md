@@ -50,6 +50,7 @@ node.
 | The wrong end of a cut was set aside, and then the right one, so the job ran only when their terms ended apart | Lasting cut, 1 of 8,000 | When all are back in use, those with fewer cuts than the worst are pardoned |
 | One full disk refused a job as too large, if it was the last node of its host; so did disks that were all full for a moment | A stricter check, 12 of 17,000 | Disks with no room at all stall a job, so the check excuses no refusal |
 | A write of `loading` was cancelled and landed anyway, so the `stalled` that followed was skipped as no change | 1 of about 15,000 | After a cancelled write, the next state is always written |
+| Two nodes that were cut off passed the seat between them, since each was the first to look | Lasting cut, 4 of 100,000 | A deposed leader waits longer than the others for a minute |
 | A leader could not reach the only holder of a job's files, which reached the leader and so never took its seat | Lasting cut, in the long run | While every job is stalled, a node that is set aside may take the seat |
 | An upload, or a warm start, waited 10 minutes for a node that had just been paused | Reading: the check of progress passed over jobs that were uploading, and no longer does | Ask the leader meanwhile |
 
@@ -82,6 +83,9 @@ every copy of a file gone, and in 4 an export did; 42 jobs were refused because 
 
 ## Known and left
 
+- Seed 48455: a node reaches a new leader but none of the holders of the block that it is given. Fetches are single attempts, so
+  they are not reported as cuts, and each epoch gives it the same block. The job says `stalled` and names the addresses; draining
+  the node should end that.
 - A client that dies while uploading leaves a `queued` job, which blocks nothing and has to be deleted.
 - In an even split where both sides reach the ledger and neither hears half of the nodes, the seat keeps changing hands.
 - Listing cannot wait for a machine that has never joined the roster, and takes files that are identical, times included, on all

@@ -1,0 +1,41 @@
+# Full size: from one bottleneck to the next
+
+3.01 billion nonzeros, rank 32, 32 nodes on one 32-core machine. The first two rows ran while the machine did other work, from the page
+cache; the others ran on a quiet one, from the disk.
+
+| Step | Seconds | Peak memory | What stood out |
+|---|---|---|---|
+| First run | 111 | About 80 GB, with the other work | Shuffle 32 s; 10 of 34 CPU minutes in the kernel of the OS |
+| One heap, and fewer copies | 102 | 1.7 GB a node | Shuffle 19 s; 5 CPU minutes in the OS |
+| Changes to the controller, among them a shorter search | 75 (`first-complete`: 94) | 57 GB (93) | Listing 8 s |
+| 16 files described at once | 71 | 57 GB | Training 34 s, shuffle 18 s |
+
+## The design avoided the expected bottlenecks
+
+Saving 5.1 GB twice a version, and exporting it, were expected to decide the time. The final refit makes negligible entries exactly
+zero and files are compressed, so the export is 1.6 GB, and saving and exporting take 6 s together. Exploring and reseeding run on a
+sample, so only a few passes see all the data.
+
+## Memory was the first real one
+
+A node needed 0.85 GB for its block and held over 2 GB. The first guess was that received chunks were being kept. But two nodes with
+blocks of the same size held 1.3 GB each, so the excess grew with the peers, not the data: each sender's chunk waited for the builder's
+lock in a thread of its own, and each thread kept its own heap. Chunks now wait on the event loop, and a node has one heap for Python,
+NumPy and Arrow. That also reuses warm pages, which is where the shuffle's time went. Pinned rows are let go after a save, and shards are
+compressed where they lie. These went in together, so their shares are not known.
+
+## Listing
+
+Describing 837 files one after another took 0.8 s from the page cache and 8 s from the disk, which only the cold benchmark showed.
+Sixteen at once take 2.7 s. The whole command's gain is within its spread.
+
+## 512 nodes on one machine
+
+The first try ran out of 125 GB at 3% of the shuffle, and the swamped cluster then lost its coordinator. Every node was reading two
+bundles at once, which is right for a machine and wrong for a sixteenth of a core. Bundles in flight are now bounded by each host's memory.
+
+## What is left
+
+Training is half of the time, and the shuffle a quarter: 190 core-nanoseconds a row, against about 90 for reading and building alone. The
+rest is sockets and page faults. `elastic-cp verify` at this size takes several times as long as the fit. Nothing here says what bounds
+512 separate machines, which could not be had; the export through one link and the owners' fan-in are the suspects.
