@@ -78,3 +78,6 @@ host among them, a one-way cut, a cut between two nodes alone, a pause of 30 s, 
 ahead and an hour behind, and a ledger host that was destroyed and replaced. Then seven of the ten disks were wiped. The job named the
 shards' last holders and stayed stalled, every export failed and left nothing, and `restart` gave a result. That run was not repeated
 after fix 3: no machines could be had for `d34388c`.
+
+After the last fixes to the election and the shuffle, the 256-node run was made once more, on `3668dc2` with seed 1630 and 300 s of faults. It broke
+no rule, and the slowest stall showed after 4.1 s.
