@@ -13,7 +13,6 @@ import math
 import os
 import signal
 import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -21,7 +20,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from job import COMMAND, timed_fit
+from job import COMMAND, parse_arguments, timed_fit
 
 PAUSE_S = 30
 FAULTS = (("owner", "kill"), ("owner", "pause"), ("coordinator", "kill"), ("worker", "kill"))
@@ -66,15 +65,13 @@ def inject(cluster: Path, clean_s: float) -> None:
 
 
 def main() -> None:
-    words = sys.argv[1:]
-    cut = words.index("--") if "--" in words else len(words)
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("input", type=Path)
     parser.add_argument("--nodes", type=int, default=100)
     parser.add_argument("--pairs", type=int, default=3)
-    args = parser.parse_args(words[:cut])
+    args, fit_options = parse_arguments(parser)
     for seed in range(args.pairs):
-        options = ["--seed", str(seed), *words[cut + 1 :]]
+        options = ["--seed", str(seed), *fit_options]
         with new_cluster(args.nodes) as cluster:
             clean = timed_fit(args.input, ["--cluster", str(cluster), *options])
         with new_cluster(args.nodes) as cluster, ThreadPoolExecutor() as pool:

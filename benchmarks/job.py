@@ -72,9 +72,14 @@ def timed_fit(data: Path, options: list[str], *, command=COMMAND, verify=True, s
     }
 
 
-def main() -> None:
+def parse_arguments(parser: argparse.ArgumentParser) -> tuple[argparse.Namespace, list[str]]:
+    """The benchmark's own arguments, and the options of `fit` that follow `--`."""
     words = sys.argv[1:]
     cut = words.index("--") if "--" in words else len(words)
+    return parser.parse_args(words[:cut]), words[cut + 1 :]
+
+
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("input", type=Path)
     parser.add_argument("--seeds", type=int, default=1)
@@ -82,12 +87,12 @@ def main() -> None:
     parser.add_argument("--verify", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--command", type=shlex.split, default=COMMAND, help="another elastic-cp to time")
     parser.add_argument("--scratch", help="where the cluster and the result go; it should be a real disk")
-    args = parser.parse_args(words[:cut])
+    args, fit_options = parse_arguments(parser)
     runs = []
     for seed in range(args.seeds):
         if args.cold:
             evict(args.input)
-        options = ["--seed", str(seed), *words[cut + 1 :]]
+        options = ["--seed", str(seed), *fit_options]
         runs.append(
             timed_fit(args.input, options, command=args.command, verify=args.verify, scratch=args.scratch)
         )
