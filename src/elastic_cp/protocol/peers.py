@@ -1,6 +1,7 @@
 """Calls to other nodes, repeated until they are answered."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from typing import Any, Protocol, TypeVar
 
@@ -59,15 +60,20 @@ class Peers:
             raise Refused("input", str(error)) from None
         return reply
 
-    async def insist(self, address: str, request: Request[T]) -> T:
-        """Repeats until there is an answer or a refusal. Giving up on a peer is the coordinator's call."""
-        delay_s = FIRST_RETRY_S
+    async def insist(self, address: str, request: Request[T], for_s: float = math.inf) -> T:
+        """Repeats until there is an answer or a refusal. Giving up on a peer is the coordinator's call.
+
+        `for_s` is for peers that may be outside the crew, whose loss would not end the epoch.
+        """
+        delay_s, until = FIRST_RETRY_S, now() + for_s
         key = object()
         try:
             while True:
                 try:
                     return await self.call(address, request)
                 except Unreachable:
+                    if now() > until:
+                        raise
                     self._failing[key] = (address, now())
                 await asyncio.sleep(delay_s)
                 delay_s = min(2 * delay_s, LONGEST_RETRY_S)

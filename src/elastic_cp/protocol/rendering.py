@@ -19,8 +19,8 @@ RESULT = "result"
 
 
 async def render(host: Host, store: Store, request: Render) -> dict[str, Array]:
-    shard = await store.load(request.rows, Shard)
-    dictionary = await store.load(request.dictionary, Dictionary)
+    shard = await store.load(request.rows, Shard, insist=False)
+    dictionary = await store.load(request.dictionary, Dictionary, insist=False)
 
     def make_files() -> dict[str, Array]:
         unwritten = {}

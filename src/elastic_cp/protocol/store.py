@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -11,7 +12,7 @@ from elastic_cp.protocol.messages import Copy, Get, Keeper, ListFolders, Located
 from elastic_cp.protocol.peers import Peers
 from elastic_cp.protocol.ports import Host, Refused, Unreachable
 from elastic_cp.protocol.records import Stored
-from elastic_cp.protocol.tasks import Scope, Signal
+from elastic_cp.protocol.tasks import Scope, Signal, first_found
 
 T = TypeVar("T")
 
@@ -19,6 +20,8 @@ SAVED_AT_COPIES = 2
 MOST_WAITING_BYTES = 1 << 30
 """Spare copies that a slow disk may fall behind by."""
 FETCH_TIMEOUT_S = 120.0
+INSIST_SILENCES = 4
+"""For how many of the network's silences a fetch is repeated: enough for the leader to judge the cut."""
 
 
 async def replicate(
@@ -76,8 +79,9 @@ class Store:
         holders = await replicate(put, [Keeper.of(self._host.me), *keepers], copies, scope)
         return Stored(checksum, len(data), holders)
 
-    async def load(self, file: Located, kind: type[T]) -> T:
-        data = await self._fetch(file)
+    async def load(self, file: Located, kind: type[T], *, insist: bool = True) -> T:
+        """Insisting has unreachable holders reported as cuts, so that the next epoch gets another crew."""
+        data = await self._fetch(file, insist=insist)
         return await self._host.threads.quick(lambda: packing.unpack(data, kind))
 
     async def put(self, request: Put) -> None:
@@ -104,7 +108,7 @@ class Store:
                 await self.get(Get(name, checksum))
 
     async def copy(self, request: Copy) -> None:
-        await self._write(request.file.name, await self._fetch(request.file))
+        await self._write(request.file.name, await self._fetch(request.file, insist=False))
 
     async def list_folders(self, request: ListFolders) -> dict[str, list[str]]:
         try:
@@ -127,19 +131,33 @@ class Store:
             if (path := f"{job}/{name}") < retention.before and path not in retention.keep:
                 await self._host.disk.delete(path)
 
-    async def _fetch(self, file: Located) -> Array:
-        failures = []
-        for address in sorted(file.addresses, key=lambda address: address != self._host.me.address):
+    async def _fetch(self, file: Located, *, insist: bool) -> Array:
+        request, peers = Get(file.name, file.checksum), self._peers
+        failures: dict[str, str] = {}
+        silent: list[str] = []
+
+        async def checked(address: str, call: Callable[[str, Get], Awaitable[Array]]) -> Array | None:
             try:
                 async with asyncio.timeout(FETCH_TIMEOUT_S):
-                    data = await self._peers.call(address, Get(file.name, file.checksum))
+                    data = await call(address, request)
             except (Refused, Unreachable, TimeoutError) as error:
-                failures.append(str(error) or f"{address} did not answer")
-                continue
+                failures[address] = str(error) or f"{address} did not answer"
+                if isinstance(error, Unreachable) and not error.gone:
+                    silent.append(address)
+                return None
             if await self._checksum(data) == file.checksum:
                 return data
-            failures.append(f"the copy from {address} was damaged on its way")
-        raise Refused("missing", f"no copy of {file.name} could be read ({'; '.join(failures)})")
+            failures[address] = f"the copy from {address} was damaged on its way"
+            return None
+
+        for address in sorted(file.addresses, key=lambda address: address != self._host.me.address):
+            if (data := await checked(address, peers.call)) is not None:
+                return data
+        if insist:  # On all at once, since the end that is cut off from more machines gets the blame.
+            repeat = functools.partial(peers.insist, for_s=INSIST_SILENCES * peers.silence_s)
+            if (data := await first_found(checked(address, repeat) for address in silent)) is not None:
+                return data
+        raise Refused("missing", f"no copy of {file.name} could be read ({'; '.join(failures.values())})")
 
     async def _write(self, name: str, data: Array) -> None:
         if self._waiting_bytes > MOST_WAITING_BYTES:

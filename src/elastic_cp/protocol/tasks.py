@@ -35,6 +35,21 @@ async def first(*work: Awaitable[T]) -> T:
             abandon(task)
 
 
+async def first_found(work: Iterable[Awaitable[T | None]]) -> T | None:
+    """The earliest result that is not None. The rest are cancelled."""
+    tasks = [asyncio.ensure_future(item) for item in work]
+    try:
+        while tasks:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            tasks.remove(done := next(task for task in tasks if task.done()))
+            if (found := done.result()) is not None:
+                return found
+        return None
+    finally:
+        for task in tasks:
+            abandon(task)
+
+
 def abandon(task: "asyncio.Future[Any]") -> None:
     """Cancels a task whose outcome nobody will ask for."""
     task.cancel()
