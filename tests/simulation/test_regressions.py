@@ -235,6 +235,26 @@ def test_a_copy_that_rots_unread_is_replaced(monkeypatch):
     play(story, World(0, 4, 1))
 
 
+def test_a_copy_that_rots_is_found_although_no_leader_lasts(monkeypatch):
+    monkeypatch.setattr(leader, "SCRUB_EVERY_S", 200.0)
+
+    async def story(world):
+        record = await finished(world, await users.submit(world))
+        await asyncio.sleep(10)
+        name = record.latest.shards.name(0)
+        holders(world, name)[0].platter.files[name].damaged = True
+        for _ in range(5):
+            await asyncio.sleep(50)
+            (deposed := world.leader).kill()
+            deposed.start()
+        assert not any(place.platter.files[name].damaged for place in holders(world, name))
+        assert len(scrubs) <= len(world.places)
+
+    world, scrubs = World(0, 4, 1), []
+    world.watchers.append(lambda seen: request("Scrub")(seen) and scrubs.append(seen))
+    play(story, world)
+
+
 @scenario(machines=3)
 async def test_a_node_that_was_wrongly_blamed_for_a_cut_is_taken_back(world):
     def set_aside(place):
@@ -277,7 +297,7 @@ async def test_a_job_that_crashes_its_workers_lets_the_next_one_run(world):
 
 
 def test_folders_still_sort_by_epoch_after_a_stall_of_years():
-    """A stalled job raises its epoch every few seconds, and cleanup compares the paths."""
+    """A job that keeps failing raises its epoch every few seconds, and cleanup compares the paths."""
     paths = [packing.folder_path(Epoch("job", number), 0, "version") for number in (999_999, 10**6, 10**8)]
     assert paths == sorted(paths)
 

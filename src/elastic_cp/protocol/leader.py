@@ -234,11 +234,24 @@ class Leader:
                 await members.changed.wait(REPAIR_AGAIN_S)
 
     async def _scrub(self) -> None:
-        """Files of finished or waiting jobs may lie unread for months, while damage to them adds up."""
+        """Files of finished or waiting jobs may lie unread for months, while damage to them adds up.
+
+        Each job's record says when it was last scrubbed, so a new leader goes on where the last one stopped.
+        """
+        cluster = self._cluster
+
+        def mark(record: JobRecord) -> JobRecord:
+            return record if record.deleted else replace(record, scrubbed_at=cluster.host.wall_clock())
+
         while True:
-            await asyncio.sleep(SCRUB_EVERY_S)
-            for record in list(self._records.values()):
-                await inventory.scrub(self._cluster.peers, record.files(), self._members.alive())
+            await asyncio.sleep(REPAIR_AFTER_S)
+            for job in list(self._records):
+                record = self._records[job]
+                # A date in the future comes from a wrong clock, and must not put the scrub off until then.
+                age_s = abs(cluster.host.wall_clock() - (record.scrubbed_at or record.submitted_at))
+                if age_s >= SCRUB_EVERY_S and self._members.settled() and (files := record.files()):
+                    await inventory.scrub(cluster.peers, files, self._members.alive())
+                    self._learn(await cluster.book.update_job(job, mark))
 
     async def _repair_job(self, record: JobRecord) -> bool:
         members = self._members

@@ -184,6 +184,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """By phase: those of LOAD_PHASES, then `train`, `save` (the final version) and `recover`."""
     one_host: bool = False
     """Whether all copies are on one host."""
+    scrubbed_at: float | None = None
+    """When the holders last read all of the job's files, by the leader's wall clock."""
     serial: int = 0
     """Counts the writes."""
     writes: tuple[str, ...] = ()
