@@ -16,10 +16,21 @@ from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Plan
 from elastic_cp.protocol import listing, loading, restoring
 from elastic_cp.protocol import messages as m
-from elastic_cp.protocol.crew import QUEUE_PHASE, Cluster, Crew, Pen, Recover, Stall, Superseded, some
+from elastic_cp.protocol.crew import (
+    QUEUE_PHASE,
+    Cluster,
+    Crew,
+    Hindrance,
+    Pen,
+    Recover,
+    Stall,
+    Superseded,
+    some,
+)
 from elastic_cp.protocol.membership import SUSPECT_AFTER_S, TICK_S
 from elastic_cp.protocol.ports import Member, Refused
 from elastic_cp.protocol.records import JobRecord, Layout
+from elastic_cp.protocol.stalls import Stalls
 from elastic_cp.protocol.steps import Diverged, Steps
 from elastic_cp.protocol.tasks import Signal, every, first
 from elastic_cp.protocol.versions import Versions
@@ -28,7 +39,7 @@ MOST_SETBACKS = 8
 MOST_INTERNAL_ERRORS = 3
 MOST_FRUITLESS_EPOCHS = 10
 CUT_SHOWN_AFTER_S = 0.5
-RETRY_STALL_S = 5.0
+FRUITLESS_REST_S = 5.0
 BATCH_FAILURES_S = 0.1
 """Failures come in groups, and one epoch can mend them all."""
 LONGEST_BATCH_S = 2.0
@@ -46,7 +57,9 @@ class Coordinator:
         self._fit: tuple[Controller, Steps, Versions] | None = None
         self._errors = 0
         self._stalled_in: int | None = None
-        self._last_missing: str | None = None
+        self._stalls = Stalls()
+        self._missed: set[str] = set()
+        """Refusals for want of a readable file, since training last began."""
 
     def learn(self, record: JobRecord) -> None:
         self._newest = record
@@ -107,11 +120,10 @@ class Coordinator:
                     await self._rest_if_fruitless()
                 await members.changed.until(members.settled)
                 self._crew = crew = Crew(self._cluster, pen)
-                generation = members.generation
                 await first(self._run_epoch(crew), self._watch(crew))
                 return
             except Stall as stall:
-                await self._stall(reason := str(stall), generation)
+                reason = await self._stall(stall)
             except Recover as recover:
                 reason = str(recover) or None
             except Diverged:
@@ -172,6 +184,8 @@ class Coordinator:
         await restoring.serve(crew, layout)
         crew.go_on("running")
         pen.enter("train")
+        self._stalls.reset()
+        self._missed.clear()
         await self._train(crew, layout)
 
     async def _take_turn(self, crew: Crew) -> None:
@@ -182,14 +196,15 @@ class Coordinator:
             await turns.wait(job)
             raise Recover  # The wait may have been long, so the crew is chosen afresh.
 
-    async def _stall(self, reason: str, generation: int) -> None:
-        """Lets other jobs have the cluster until it is worth trying again."""
-        members, self._crew = self._cluster.members, None
-        await self._pen.set_state("stalled", reason)
+    async def _stall(self, stall: Stall) -> str:
+        """Lets other jobs have the cluster until it is worth trying again. Returns the reason."""
+        crew, self._crew = self._crew, None
+        assert crew is not None
+        await self._pen.set_state("stalled", str(stall))
         self._cluster.turns.leave(self._pen.record.id)
-        if generation == members.generation:
-            await members.changed.wait(RETRY_STALL_S)
+        await self._stalls.wait_out(stall, crew)
         self._stalled_in = self._pen.record.epoch
+        return str(stall)
 
     async def _rest_if_fruitless(self) -> None:
         """A job whose epochs keep failing before a version may be what crashes the nodes. Let others by."""
@@ -198,7 +213,7 @@ class Coordinator:
         if fruitless >= MOST_FRUITLESS_EPOCHS and self._stalled_in != record.epoch - 1:
             self._crew = None
             turns.leave(record.id)
-            await asyncio.sleep(RETRY_STALL_S)
+            await asyncio.sleep(FRUITLESS_REST_S)
             turns.join(record)
 
     async def _train(self, crew: Crew, layout: Layout) -> None:
@@ -289,13 +304,11 @@ class Coordinator:
             if self._errors >= MOST_INTERNAL_ERRORS:
                 await self._fail(f"internal error: {refusal}", bad_input=False)
         elif refusal.code == "disk":
-            reason = f"files cannot be saved on two machines ({refusal})"
-            await self._stall(reason, self._cluster.members.generation)
-            return reason
+            return await self._stall(Hindrance(f"files cannot be saved on two machines ({refusal})"))
         elif refusal.code == "missing":
-            if str(refusal) == self._last_missing:  # A new epoch did not help, so the next is in no hurry.
-                await self._stall(str(refusal), self._cluster.members.generation)
-            self._last_missing = str(refusal)
+            if str(refusal) in self._missed:  # A new epoch did not help, so the next is in no hurry.
+                return await self._stall(Hindrance(str(refusal)))
+            self._missed.add(str(refusal))
         return str(refusal)
 
     async def _set_back(self) -> None:

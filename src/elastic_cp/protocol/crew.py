@@ -28,7 +28,11 @@ QUEUE_PHASE = "queue"
 
 
 class Stall(Exception):
-    """The job cannot go on with the nodes that are alive. The message says why."""
+    """The job cannot go on with the nodes that are alive and the files they hold. The message says why."""
+
+
+class Hindrance(Stall):
+    """A stall that may end unseen, as when a disk is emptied. Only trying again will show."""
 
 
 class Recover(Exception):
@@ -131,6 +135,7 @@ class Crew:
         self.pen = pen
         self.spec: Spec = pen.record.spec
         self.epoch = m.Epoch(pen.record.id, pen.record.epoch)
+        self.generation = cluster.members.generation
         self.members = cluster.members.usable()
         self.workers = [member for member in self.members if member.works]
         self.by_id = {member.id: member for member in self.members}
@@ -159,10 +164,11 @@ class Crew:
             return m.Open(self.epoch, member.incarnation, me.address, layout_epoch, its_keepers, copies)
 
         self.opened = await self.each(self.members, request)
-        members, paths = self.cluster.members, folders_of(record.files())
-        self.inventory = await Inventory.take(
-            self.cluster.peers, members.alive(), paths, 2 * members.patience_s
-        )
+        self.inventory = await self.take_inventory()
+
+    async def take_inventory(self) -> Inventory:
+        members, paths = self.cluster.members, folders_of(self.pen.record.files())
+        return await Inventory.take(self.cluster.peers, members.alive(), paths, 2 * members.patience_s)
 
     def go_on(self, state: State) -> None:
         """Ends a stall. The coordinator's watch writes it to the ledger."""

@@ -49,6 +49,9 @@ class Inventory:
         name = folder.name(index)
         return Located(name, folder.files[index].checksum, tuple(member.address for member in self.of(name)))
 
+    def adds_to(self, earlier: "Inventory") -> bool:
+        return any(not set(holders) <= set(earlier.of(name)) for name, holders in self.holders.items())
+
     def missing(self, folder: Folder) -> list[int]:
         return [index for index in range(len(folder.files)) if not self.of(folder.name(index))]
 

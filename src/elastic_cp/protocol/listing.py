@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol import placement
-from elastic_cp.protocol.crew import Crew, Stall, some
+from elastic_cp.protocol.crew import Crew, Hindrance, Stall, some
 from elastic_cp.protocol.peers import ask
 from elastic_cp.protocol.ports import Member
 from elastic_cp.protocol.records import Inputs, Source
@@ -84,7 +84,7 @@ async def _list(crew: Crew) -> list[Source]:
     known = {presence.member.machine for presence in members.nodes.values()}
     absent = sorted(known - {node.machine for node in listings})
     if absent and not shared and not placement.share_a_host([p.member for p in members.nodes.values()]):
-        raise Stall(f"waiting for {some(absent)}, which may hold input files")
+        raise Hindrance(f"waiting for {some(absent)}, which may hold input files")
     if unmatched:
         raise InputError(f"{unmatched[0]}: no table file is there, on any machine")
     return sources

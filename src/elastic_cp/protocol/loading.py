@@ -14,7 +14,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol import packing, placement
-from elastic_cp.protocol.crew import Crew, Stall, by_node, some
+from elastic_cp.protocol.crew import Crew, Hindrance, by_node, some
 from elastic_cp.protocol.listing import readers
 from elastic_cp.protocol.ports import Member
 from elastic_cp.protocol.records import Folder, Inputs, JobRecord, Layout, Source
@@ -148,7 +148,7 @@ async def _choose_grid(crew: Crew, inputs: Inputs) -> Grid:
 def _check_room(crew: Crew, sizes: Sequence[int], rows: int, grid: Grid) -> None:
     if reason := shortage(crew, sizes, rows, grid):
         if len(crew.members) < len(crew.cluster.members.nodes):
-            raise Stall(f"the job is too large for the nodes that can be used: {reason}")
+            raise Hindrance(f"the job is too large for the nodes that can be used: {reason}")
         raise InputError(f"the job is too large for the cluster: {reason}")
 
 

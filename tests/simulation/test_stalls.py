@@ -1,0 +1,85 @@
+"""What a job does while it cannot go on, and how it comes out of that."""
+
+import asyncio
+
+from tests.simulation import users
+from tests.simulation.scenarios import finished, followers, holders, scenario, stalled, training
+
+
+async def resumed(world, job, within_s):
+    await users.until(world, lambda: world.records[job].state != "stalled", within_s)
+
+
+async def is_quiet(world, job):
+    """Whether nothing is written to the job's record for five minutes, once it has settled."""
+    await asyncio.sleep(40)
+    serial = world.records[job].serial
+    await asyncio.sleep(300)
+    return world.records[job].serial == serial
+
+
+@scenario(machines=4)
+async def test_a_node_that_reaches_the_leader_and_no_holder_is_set_aside(world):
+    """It is the only node without a block, so each epoch would give it the one that was lost."""
+    leader, others = world.leader, followers(world)
+    leader.platter.full = True
+    job = await training(world, exchanges=60, grid=(2, 2, 1))
+    await users.until(world, lambda: world.records[job].layout.blocks)
+    spare = world.add_place("spare")
+    mend = world.wires.cut([spare], others, replies_pass=True)
+    spare.start()
+    await asyncio.sleep(1)
+    others[0].kill()
+    await stalled(world, job, "spare.0 cannot reach")
+    await finished(world, job, within_s=60)
+    leader.platter.full = False
+    mend()
+
+
+@scenario(machines=6)
+async def test_a_job_that_waits_for_a_holder_writes_nothing_and_resumes_at_once(world):
+    job = await training(world, exchanges=40)
+    await asyncio.sleep(0.2)
+    shards = world.records[job].latest.shards
+    held = (holders(world, shards.name(index)) for index in range(len(shards.files)))
+    absent = next(places for places in held if world.leader not in places)
+    for place in absent:
+        place.kill()
+    await stalled(world, job, "no live node has a copy")
+    assert await is_quiet(world, job)
+    absent[0].start()
+    await resumed(world, job, within_s=3)
+
+
+@scenario(machines=2)
+async def test_a_job_that_waits_for_a_second_machine_writes_nothing(world):
+    job, absent = await training(world), followers(world)[0]
+    absent.kill()
+    await stalled(world, job, "two machines")
+    assert await is_quiet(world, job)
+    absent.start()
+    await resumed(world, job, within_s=3)
+
+
+@scenario(machines=2)
+async def test_a_stall_ends_when_a_disk_comes_back_under_a_running_node(world):
+    job, restarted = await training(world), followers(world)[0]
+    for place in world.places:
+        place.platter.broken = True
+    restarted.kill()
+    restarted.start()
+    await stalled(world, job, "no live node has a copy")
+    assert await is_quiet(world, job)
+    for place in world.places:
+        place.platter.broken = False
+    await resumed(world, job, within_s=7)
+
+
+@scenario(machines=2)
+async def test_a_load_that_finds_the_disks_full_is_repeated_ever_more_rarely(world):
+    world.leader.platter.full = True
+    job = await users.submit(world)
+    await asyncio.sleep(300)
+    assert (await stalled(world, job, "No space left")).epoch < 12
+    world.leader.platter.full = False
+    await finished(world, job, within_s=80)
