@@ -1,8 +1,13 @@
-"""Loads the package's native libraries. Calls through ctypes release the interpreter lock."""
+"""Loads and calls the package's native libraries. Calls through ctypes release the interpreter lock."""
 
 import ctypes
 import functools
 import importlib.util
+from typing import TypeVar
+
+import numpy as np
+
+ArrayT = TypeVar("ArrayT", bound=np.ndarray)
 
 
 @functools.cache
@@ -12,3 +17,29 @@ def load(package: str, name: str) -> ctypes.CDLL:
     if spec is None or spec.origin is None:
         raise ImportError(f"the native library {package}/_{name} is not built; reinstall elastic-cp")
     return ctypes.CDLL(spec.origin)
+
+
+def call(library: ctypes.CDLL, name: str, *arguments: object) -> int:
+    """Arrays go as pointers, integers as int64, None as NULL, and ctypes objects as they are.
+
+    Returns the function's `int`, if it has one.
+    """
+    return int(getattr(library, name)(*map(_convert, arguments)))
+
+
+def plain(array: ArrayT) -> ArrayT:
+    """The array, or a copy if C cannot read it in place, as may happen inside a network frame."""
+    return array if array.flags.c_contiguous and array.flags.aligned else array.copy()
+
+
+def address(array: np.ndarray | None) -> int:
+    """Valid only while the caller keeps the array."""
+    return 0 if array is None else array.ctypes.data
+
+
+def _convert(argument: object) -> object:
+    if isinstance(argument, np.ndarray):
+        return plain(argument).ctypes
+    if isinstance(argument, int):
+        return ctypes.c_int64(argument)
+    return argument

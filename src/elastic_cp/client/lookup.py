@@ -2,62 +2,63 @@
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
+from elastic_cp import libraries
+from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_arrow, as_numpy
+from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.labels import Labels
 
 ABSENT = -1
-_MOST_GAPS_A_LABEL = 4
+_MOST_PLACES_A_LABEL = 3
+"""A table with a place for every integer in the labels' range is then no larger than a hash table."""
+_LEAST_SLOTS = 1 << 16
+"""A short mode's table is nearly empty, so that the first slot tried is almost always the right one."""
 
 
 class RowLookup:
-    """Labels are int64 or text. Several threads may ask at once."""
+    """Labels are integers or text. Several threads may ask at once."""
 
     def __init__(self, labels: pa.Array) -> None:
-        self._labels = labels
-        keys = _keys(labels)
-        self._least, self._most = int(keys.min()), int(keys.max())
-        self._table: Array | None = None
-        if pa.types.is_integer(labels.type) and self._most - self._least < _MOST_GAPS_A_LABEL * len(keys):
-            self._table = np.full(self._most - self._least + 1, ABSENT, np.int64)
-            self._table[keys - self._least] = np.arange(len(keys))
+        self._known = _NativeLabels(labels)
+        integers = self._known.integers
+        self._least = None if integers is None else _least_if_dense(integers)
+        if integers is None or self._least is None:
+            self._table = np.zeros((_LEAST_SLOTS + len(labels) * 3 // 2, 2), np.int64)
+            self._call("fill_slots", self._known.struct)
         else:
-            self._order = np.argsort(keys)
-            self._sorted_keys = keys[self._order]
+            self._table = np.zeros(int(integers.max()) - self._least + 1, np.int64)
+            self._table[integers - self._least] = np.arange(1, len(labels) + 1)
 
     def rows(self, labels: pa.Array) -> Array:
         """The row of each label, or ABSENT."""
         if pa.types.is_dictionary(labels.type):
-            return self._search(labels.dictionary).take(as_numpy(labels.indices))
-        if self._table is None:
-            return self.rows(labels.dictionary_encode())
-        return self._search(labels)
-
-    def _search(self, labels: pa.Array) -> Array:
-        keys = _keys(labels)
-        if self._table is not None:
-            inside = np.clip(keys, self._least, self._most)
-            return np.where(inside == keys, self._table.take(inside - self._least), ABSENT)
-
-        rows = np.full(len(keys), ABSENT, np.int64)
-        # Sorted questions walk through the sorted keys in order, which spares the cache.
-        asked = np.argsort(keys)
-        places = np.searchsorted(self._sorted_keys, keys[asked])
-        while len(asked):
-            hit = (places < len(self._order)) & (self._sorted_keys.take(places, mode="clip") == keys[asked])
-            asked, places = asked[hit], places[hit]
-            candidates = self._order[places]
-            same = pc.equal(self._labels.take(as_arrow(candidates)), labels.take(as_arrow(asked)))
-            found = as_numpy(same)
-            rows[asked[found]] = candidates[found]
-            # Texts that share a hash are neighbours.
-            asked, places = asked[~found], places[~found] + 1
+            return self.rows(labels.dictionary).take(as_numpy(labels.indices))
+        asked, rows = _NativeLabels(labels), np.empty(len(labels), np.int64)
+        if (asked.integers is None) != (self._known.integers is None):
+            raise TypeError("integers and texts cannot be compared")
+        if self._least is None:
+            self._call("find_rows", self._known.struct, asked.struct, rows)
+        else:
+            self._call("find_dense_rows", self._least, asked.struct, rows)
         return rows
 
+    def _call(self, name: str, *arguments: object) -> None:
+        library = libraries.load("client", "matching")
+        libraries.call(library, name, self._table, len(self._table), *arguments)
 
-def _keys(labels: pa.Array) -> Array:
-    if pa.types.is_integer(labels.type):
-        return as_numpy(labels).astype(np.int64, copy=False)
-    return Labels.from_arrow(labels).hashes()
+
+def _least_if_dense(integers: Array) -> int | None:
+    least = int(integers.min())
+    return least if int(integers.max()) - least < _MOST_PLACES_A_LABEL * len(integers) else None
+
+
+class _NativeLabels:
+    """`Labels` of native/matching/lookup.c, with the arrays that it points to."""
+
+    def __init__(self, array: pa.Array) -> None:
+        labels = Labels.from_arrow(array)
+        self.integers = plain(labels.values) if labels.text is None else None
+        texts = (None, None) if labels.text is None else (labels.values, labels.text)
+        self._arrays = (labels.hashes() if self.integers is None else self.integers, *texts)
+        self.struct = np.array([len(labels), *map(address, self._arrays)], np.uint64)

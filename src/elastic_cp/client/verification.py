@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.client.cells import CellBuckets, Packed
+from elastic_cp.client.buckets import Batches, CellBuckets, Packed
 from elastic_cp.client.inputs import local_files
 from elastic_cp.client.lookup import ABSENT, RowLookup
 from elastic_cp.client.options import Location
@@ -53,7 +53,7 @@ def verify(
 ) -> Verification:
     """`data` is what was fitted, in any form that `fit` takes.
 
-    Entries take about 9 bytes each. If they need more than `memory_bytes`, by default a quarter of the
+    Entries take about 8 bytes each. If they need more than `memory_bytes`, by default a quarter of the
     machine's, the input is read several times. The factors are held in memory besides.
     """
     result = result if isinstance(result, Result) else Result(result)
@@ -146,34 +146,34 @@ class _Entries:
 
     def passes(self, budget_bytes: int) -> list[range]:
         """The buckets that each reading of the input keeps."""
-        value_bytes = 8 if self._has_wide_values() else 1
-        needed_bytes = self._rows * (self._buckets.index_bytes + value_bytes)
+        sample = self._read(range(self._buckets.count), self._pieces[0]) if self._rows > 10**7 else []
+        needed_bytes = self._rows * self._buckets.row_bytes(sample)
         count = self._buckets.count
         step = math.ceil(count / max(1, math.ceil(needed_bytes / budget_bytes)))
         return [range(start, min(start + step, count)) for start in range(0, count, step)]
 
     def add_to(self, recomputation: Recomputation, wanted: range, tell: OnStep) -> int:
         """Returns the number of nonzero cells in the wanted buckets."""
-        batches: list[Packed] = []
+        read: list[Packed] = []
         for done, packed in enumerate(self._pool.map(functools.partial(self._read, wanted), self._pieces)):
-            batches += packed
+            read += packed
             tell("reading the input", (done + 1) / len(self._pieces))
+        if not read:
+            return 0
+        batches = Batches(read)
 
         def add(bucket: int) -> int:
-            indices, values = self._buckets.distinct(batches, bucket)
-            if len(values):
+            count = 0
+            for indices, values in self._buckets.cells(batches, bucket):
                 recomputation.add(indices, np.minimum(values, 1) if self._loss.binary else values)
-            return int(np.count_nonzero(values))
+                count += len(values)
+            return count
 
         nnz = 0
-        for bucket, count in zip(wanted, self._pool.map(add, wanted) if batches else (), strict=False):
+        for bucket, count in zip(wanted, self._pool.map(add, wanted), strict=True):
             nnz += count
             tell("recomputing", (bucket + 1) / self._buckets.count)
         return nnz
-
-    def _has_wide_values(self) -> bool:
-        first = self._read(range(self._buckets.count), self._pieces[0]) if self._rows > 10**7 else []
-        return any(batch.values.itemsize > 1 for batch in first)
 
     def _read(self, wanted: range, piece: tuple[InputFile, int]) -> list[Packed]:
         packed = []

@@ -1,4 +1,4 @@
-"""Recomputes a result's loss from its factors and the input, in float64 NumPy, without the native kernels."""
+"""Recomputes a result's loss from its factors and the input, in float64, without the fit's kernels."""
 
 import functools
 import itertools
@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from elastic_cp import libraries
 from elastic_cp.model.baseline import null_needs_only_margins
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Baseline, Score
@@ -16,11 +17,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.zeros import ZERO, AllCells, Cells, beyond_absent
 
-CHUNK_NUMBERS = 1 << 19
-"""Cells times rank in one product. Smaller, and threads queue for the interpreter lock; larger, and it
-leaves the cache."""
-SHORT_MODE = 1 << 16
-"""A mode with fewer rows is converted to float64 once. A longer one is converted as it is read."""
+MOST_MODES = 8
 
 
 class Recomputation:
@@ -38,8 +35,11 @@ class Recomputation:
     ) -> None:
         self._loss = loss_named(settings.loss)
         self._seed = settings.seed
-        self._factors = [rows.astype(np.float64) if len(rows) < SHORT_MODE else rows for rows in factors]
-        self._weights = np.asarray(weights, dtype=np.float64)
+        if len(factors) > MOST_MODES or any(rows.shape[1] != len(weights) for rows in factors):
+            raise ValueError("the factors and the weights do not make a model")
+        number = np.float32 if all(rows.dtype == np.float32 for rows in factors) else np.float64
+        self._factors = [np.ascontiguousarray(rows, number) for rows in factors]
+        self._weights = np.ascontiguousarray(weights, dtype=np.float64)
         self._blocks = math.prod(grid)
         self._layers = [
             [slice(*ends) for ends in itertools.pairwise([0, *itertools.accumulate(sizes)])]
@@ -62,30 +62,27 @@ class Recomputation:
 
     def add(self, indices: Sequence[Array], values: Array) -> None:
         """Adds cells that no other call names. Several threads may call this at once."""
-        cells, x = list(indices), values.astype(np.float64)
+        cells = [np.ascontiguousarray(rows, np.int64) for rows in indices]
+        x = np.ascontiguousarray(values, np.float64)
         if not x.all():
             cells, x = [rows[x != 0] for rows in cells], x[x != 0]
+        if not len(x):
+            return
+        for mode, rows in enumerate(cells):
+            self._add_to_margin(mode, rows, x)
         loss = self._loss
         m = _evaluate(self._factors, self._weights, cells)
         own = float(loss.value(x, m).sum())
         beyond = own if loss.positive else own - float(loss.value(ZERO, m).sum())
         reference = loss.value(x, ZERO) if loss.signed else loss.saturated(x)
 
-        sizes = np.abs(x)
-        for margin, lock, rows in zip(self._margins, self._margin_locks, cells, strict=True):
-            if len(margin) <= len(rows):
-                sums = np.bincount(rows.astype(np.intp, copy=False), sizes, len(margin))
-                with lock:
-                    margin += sums
-            else:
-                with lock:
-                    np.add.at(margin, rows, sizes)
         with self._lock:
             self._nnz += len(x)
             self._terms.append((own, beyond, float(reference.sum())))
             if self._kept is not None:
-                for column in (x, *cells):
-                    np.save(self._kept, column, allow_pickle=False)
+                np.save(self._kept, x, allow_pickle=False)
+                for rows, factor in zip(cells, self._factors, strict=True):
+                    np.save(self._kept, rows.astype(np.min_scalar_type(len(factor))), allow_pickle=False)
                 self._kept_batches += 1
 
     def result(self) -> tuple[Score, Baseline]:
@@ -113,6 +110,19 @@ class Recomputation:
             return Score(value, variance), Baseline(reference, 0.0)
         return Score(value, variance), Baseline(null + self._null_at_nonzeros(total), reference)
 
+    def _add_to_margin(self, mode: int, rows: Array, x: Array) -> None:
+        margin, first, end = self._margins[mode], int(rows.min()), int(rows.max()) + 1
+        if first < 0 or end > len(margin) or len(rows) != len(x):
+            raise IndexError("a cell lies outside the factors")
+        if end - first > len(rows):
+            with self._margin_locks[mode]:
+                _call("add_magnitudes", margin, 0, rows, x, len(x))
+            return
+        sums = np.zeros(end - first)
+        _call("add_magnitudes", sums, first, rows, x, len(x))
+        with self._margin_locks[mode]:
+            margin[first:end] += sums
+
     def _null_at_nonzeros(self, total: float) -> float:
         if self._kept is None:
             used = np.concatenate([margin[margin > 0] for margin in self._margins])
@@ -135,12 +145,16 @@ class Recomputation:
 
 
 def _evaluate(factors: Sequence[Array], weights: Array, cells: Cells) -> Array:
-    m = np.empty(len(cells[0]))
-    chunk = max(CHUNK_NUMBERS // len(weights), 1)
-    for start in range(0, len(m), chunk):
-        part = slice(start, start + chunk)
-        product = factors[0].take(cells[0][part], axis=0).astype(np.float64, copy=False)
-        for rows, indices in zip(factors[1:], cells[1:], strict=True):
-            product *= rows.take(indices[part], axis=0)
-        m[part] = np.einsum("ij,j->i", product, weights)  # BLAS would start threads under the callers'.
+    """The model at cells that lie within the factors, which are contiguous."""
+    indices = [np.ascontiguousarray(rows, np.int64) for rows in cells]
+    structs = [
+        (libraries.address(rows), libraries.address(of_cells))
+        for rows, of_cells in zip(factors, indices, strict=True)
+    ]
+    m, shape = np.empty(len(indices[0])), (len(factors), factors[0].itemsize)
+    _call("evaluate", np.array(structs, np.uint64), *shape, weights, len(weights), len(m), m)
     return m
+
+
+def _call(name: str, *arguments: object) -> None:
+    libraries.call(libraries.load("model", "recompute"), name, *arguments)

@@ -1,6 +1,5 @@
 """Calls into `native/blocks`. Every function there takes pointers and int64s, and returns a status."""
 
-import ctypes
 import mmap
 
 import numpy as np
@@ -13,19 +12,13 @@ _NO_MEMORY, _TOO_MANY_LABELS, _MALFORMED = 1, 2, 3
 
 
 def call(name: str, *arguments: object) -> None:
-    """Arrays go as pointers, None as NULL, and ctypes objects as they are. Releases the interpreter lock."""
-    status = getattr(libraries.load("tensor", "blocks"), name)(*map(_convert, arguments))
+    status = libraries.call(libraries.load("tensor", "blocks"), name, *arguments)
     if status == _NO_MEMORY:
         raise MemoryError("out of memory while loading the tensor")
     if status == _TOO_MANY_LABELS:
         raise InputError("a mode has more than 4 billion labels in one block; use more nodes")
     if status == _MALFORMED:
         raise ValueError("a chunk is malformed")
-
-
-def plain(array: Array) -> Array:
-    """The array, or a copy if C cannot read it in place, as may happen inside a network frame."""
-    return array if array.flags.c_contiguous and array.flags.aligned else array.copy()
 
 
 def fresh_bytes(count: int) -> Array:
@@ -35,16 +28,3 @@ def fresh_bytes(count: int) -> Array:
     virtual machines they took several times longer to get.
     """
     return np.frombuffer(mmap.mmap(-1, count + 1, flags=mmap.MAP_PRIVATE), np.uint8, count)
-
-
-def address(array: Array) -> int:
-    """Valid only while the caller keeps the array."""
-    return array.ctypes.data
-
-
-def _convert(argument: object) -> object:
-    if isinstance(argument, np.ndarray):
-        return plain(argument).ctypes
-    if isinstance(argument, int):
-        return ctypes.c_int64(argument)
-    return argument

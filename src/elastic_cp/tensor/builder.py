@@ -10,9 +10,10 @@ import msgspec
 import numpy as np
 
 from elastic_cp.errors import InputError
+from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.problem import Totals
-from elastic_cp.tensor.bindings import address, call, fresh_bytes, plain
+from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.dictionary import Dictionary, Offer
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.labels import Labels, offsets_of

@@ -8,9 +8,10 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from elastic_cp.libraries import plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
-from elastic_cp.tensor.bindings import call, plain
+from elastic_cp.tensor.bindings import call
 
 
 class _NativeLabels(ctypes.Structure):

@@ -8,9 +8,10 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
-from elastic_cp.tensor.bindings import address, call, fresh_bytes, plain
+from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.labels import Labels, offsets_of
 from elastic_cp.tensor.source import Batch, Schema
