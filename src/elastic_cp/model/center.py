@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from elastic_cp.model import matching
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal, Rule
 from elastic_cp.model.general import center as general
@@ -72,6 +73,8 @@ def _merge_counts(
     problem: Problem, rule: Rule, mode: int, center: Array, proposals: Sequence[Proposal]
 ) -> Array:
     """The proposed counts take the place of those that the center held for their blocks."""
+    if rule.mass is not None and rule.numbers is not None:
+        proposals = [Proposal(matching.pool(problem, rule.numbers, rule.mass[1], proposals), rule.mass[0])]
     is_slice_mode = mode == problem.slice_mode
     if is_slice_mode and problem.is_private(mode):
         return proposals[0].rows

@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.model import matching
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
 from elastic_cp.model.pacing import Pacing
@@ -32,6 +33,8 @@ WARM_ROUNDS = 4
 """Where the slice mode is replicated, an exchange gives its rows just one step."""
 PROBE_EVERY_ENTRIES = 8_000_000
 """Or every half pass, if that is sooner."""
+SCOUTINGS = 2
+"""The first period has a deadline that was set without a measurement, and may be cut short."""
 TRIAL_PERIODS = 2
 REPLICATED_TRIAL_PERIODS = 6
 MOST_TRIAL_PERIODS = 100
@@ -84,6 +87,8 @@ class Controller:
         self._began_at: float | None = None
         self._unprobed = problem.totals.nnz
         self._stopping = False
+        cold = self._state.stage is Stage.EXPLORE and memory is None and not setbacks
+        self._scoutings = SCOUTINGS if cold and self._settings.method == "elastic" else 0
         # An epoch's first step is full, which gives the components' masses.
         self.plan = replace(self._next_plan(), barrier=True)
 
@@ -107,6 +112,8 @@ class Controller:
         self._pacing.record(reports, now, self.plan)
         if self._began_at is None:
             self._began_at = now - max(report.seconds for report in reports.values())
+        if self.plan.scout:
+            rule = self._matched(rule, reports)
         if self._search is not None:
             return self._search_step(self._search, rule, reports, now)
 
@@ -134,6 +141,8 @@ class Controller:
             self.plan = self._search.assessment(self._training_plan())
         else:
             self.plan = self._next_plan(reports)
+        if rule.numbers is not None or self.plan.surveyor is not None:
+            self.plan = self._with_mass(self.plan)
         return Decision(rule=rule, plan=self.plan)
 
     def stop(self) -> None:
@@ -222,6 +231,8 @@ class Controller:
         if self._stopping:
             search.ends_at = now
         self.plan = search.next_plan(reports, now, self._training_plan())
+        if self.plan.surveyor is not None:
+            self.plan = self._with_mass(self.plan)
         self._state.search_s = search.ends_at - now
         if search.done:
             self._search = None
@@ -239,10 +250,25 @@ class Controller:
             final = self._state.stage is Stage.FINISH
             return Plan(barrier=True, refit=True, final=final, probe=False, as_poisson=self._as_poisson)
         plan = self._training_plan()
+        if self._scoutings and self._state.stage is Stage.EXPLORE:
+            plan = self._schedule.scouting(plan)
         due = self._unprobed >= min(PROBE_EVERY_ENTRIES, 0.5 * plan.sample * self._problem.totals.nnz)
         if due:
             self._unprobed = 0
         return replace(plan, probe=due or self._progress.overdue(blocks))
+
+    def _matched(self, rule: Rule, reports: Mapping[int, Report]) -> Rule:
+        """The rule that pools the scouts' components, if enough of them reported."""
+        matched = matching.match(self._problem, reports)
+        if matched is None:
+            self._scoutings -= 1
+            return rule
+        self._scoutings = 0
+        numbers, self._mass = matched
+        return replace(rule, numbers=numbers, mass=np.array([self._mass, self._mass]))
+
+    def _with_mass(self, plan: Plan) -> Plan:
+        return plan if self._mass is None else replace(plan, mass=tuple(self._mass.tolist()))
 
     def _rule(self, reports: Mapping[int, Report], full: bool) -> Rule:
         rate = 1.0

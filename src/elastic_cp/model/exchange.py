@@ -49,6 +49,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     This and the orders below are for the Poisson loss.
     """
+    scout: bool = False
+    """Report a sketch of the components, if the block is fit to be a scout. Only with `barrier`."""
+    mass: tuple[float, ...] = ()
+    """Each component's count in the tensor, where the block's own counts would mislead."""
     undo: bool = False
     """Start from the center that was last marked, and not from the one given."""
     mark: bool = False
@@ -81,6 +85,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     probe: Probe | None = None
     mass: np.ndarray | None = None
     """Poisson: each component's count in the block, by the center (row 0) and by the proposal (row 1)."""
+    sketch: np.ndarray | None = None
+    """A scout's: a few numbers for each component, by which alike ones can be told."""
     merges: tuple[tuple[int, int], ...] = ()
     """Pairs of components that would lose least by being merged, best first."""
     splits: tuple[int, ...] = ()
@@ -96,6 +102,8 @@ class Rule(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the step names every block."""
     mass: np.ndarray | None = None
     """Poisson: each component's count in the tensor before (row 0) and after (row 1) the step."""
+    numbers: dict[int, tuple[int, ...]] | None = None
+    """For each scout, the components to which its own are added."""
 
 
 class Proposal(msgspec.Struct, frozen=True, eq=False):
@@ -104,6 +112,8 @@ class Proposal(msgspec.Struct, frozen=True, eq=False):
     rows: np.ndarray
     share: np.ndarray
     """The weight of the rows: small, and sent whole to every owner."""
+    block: int = 0
+    """Whose it is, for a rule with `numbers`."""
 
 
 class Verdict(enum.Enum):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from elastic_cp.model import reseed
+from elastic_cp.model import matching, reseed
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.budget import Budget
 from elastic_cp.model.exchange import Plan, Probe, Proposal, Report, Score
@@ -77,6 +77,8 @@ class PoissonReplica:
         self._kernel = Kernel(block, self._settings.rank, self._unit)
         self._total = float(block.values.sum(dtype=np.float64))
         self._dominant = self._total > DOMINANT * margins[block.slice_mode].sum()
+        self._may_scout = self._dominant and matching.may_scout(problem, index)
+        self._layer_part = float(margins[block.slice_mode].sum()) / problem.totals.absolute
         self._variety = min(_variety(np.diff(block.starts)), _variety(margins[block.slice_mode]))
         probe_entries = np.clip(PROBE_PART * problem.totals.nnz, *PROBE_ENTRIES)
         self._probe_slices = self._slices_holding(probe_entries / problem.blocks)
@@ -114,7 +116,7 @@ class PoissonReplica:
             return proposals, Report(seconds=budget.seconds, probe=probe, merges=merges, splits=splits)
 
         counts = self._new_counts(start, slices)
-        mass = start.mass
+        mass, sketch = start.mass, None
         if plan.refit:
             self._refit(budget, entries, plan.final, stopped)
             if self._private and not np.allclose(start.exposure, 1, rtol=1e-5):
@@ -122,17 +124,22 @@ class PoissonReplica:
         else:
             shared = self._run_period(plan, budget, start, slices)
             mass = self._mass = column_sums(shared[0])
+            if plan.scout and self._may_scout and self._total and budget.passes >= matching.LEAST_PASSES:
+                sketch = matching.sketch(shared)
             for place, mode in enumerate(self._shared_modes):
                 share = np.prod([start.own_sums, *start.sums[:place], *start.sums[place + 1 :]], axis=0)
-                proposals[mode] = Proposal(shared[place], share)
+                proposals[mode] = Proposal(shared[place], share, self._index)
+        if plan.scout:
+            self._counts = None  # The step may renumber the components.
         if plan.sample == 1:
-            proposals[self._block.slice_mode] = Proposal(counts, start.exposure)
+            proposals[self._block.slice_mode] = Proposal(counts, start.exposure, self._index)
         return proposals, Report(
             seconds=budget.seconds,
             entries=budget.done,
             passes=budget.passes,
             finite=bool(np.isfinite(column_sums(counts) if plan.refit else mass).all()),
             probe=probe,
+            sketch=sketch,
             mass=np.array([start.mass, mass], np.float32),
         )
 
@@ -146,6 +153,8 @@ class PoissonReplica:
     def _choose_start(self, plan: Plan, factors: list[Array]) -> Start:
         own, shared = self._split(factors)
         own_sums = self._mass if self._private and self._mass is not None else column_sums(own)
+        if plan.mass:
+            own_sums = self._layer_part * np.array(plan.mass)
         start = Start(own, shared, [column_sums(rows) for rows in shared], own_sums)
         if plan.mark:
             self._marked = start

@@ -7,6 +7,7 @@ that names it. A worker has one exchange under way at a time, and repeats it und
 from collections.abc import Callable, Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Plan, Proposal, Score
@@ -117,7 +118,7 @@ def _cut(held: HeldBlock, proposals: list[Proposal | None]) -> dict[int, Part]:
         for span in spans:
             part = parts.setdefault(span.shard, {})
             if proposal is not None and span.stop > span.start:
-                part[mode] = Proposal(proposal.rows[span.start : span.stop], proposal.share)
+                part[mode] = replace(proposal, rows=proposal.rows[span.start : span.stop])
     return parts
 
 
