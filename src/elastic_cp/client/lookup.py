@@ -24,7 +24,7 @@ class RowLookup:
         integers = self._known.integers
         self._least = None if integers is None else _least_if_dense(integers)
         if integers is None or self._least is None:
-            self._table = np.zeros((_LEAST_SLOTS + len(labels) * 3 // 2, 2), np.int64)
+            self._table: Array = np.zeros((_LEAST_SLOTS + len(labels) * 3 // 2, 2), np.int64)
             self._call("fill_slots", self._known.struct)
         else:
             self._table = np.zeros(int(integers.max()) - self._least + 1, np.int64)

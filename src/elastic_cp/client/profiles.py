@@ -39,7 +39,7 @@ class Profile:
 
 
 def kind_of(result: "Result", mode: str) -> Kind:
-    size = result.shape[result.modes.index(mode)]
+    size = result.shape[result.mode_index(mode)]
     if size > MOST_IN_A_SERIES:
         return "top"
     labels = result.labels(mode)
@@ -103,7 +103,10 @@ def _largest(result: "Result", mode: str) -> list[tuple[list[str], list[float]]]
     best: list[list[tuple[str, float]]] = [[] for _ in range(result.rank)]
     for labels, matrix in result.parts(mode):
         for leaders, column in zip(best, matrix.T, strict=True):
-            leaders += [(str(labels[row].as_py()), float(column[row])) for row in _peaks(column, TOP_LABELS)]
+            to_beat = abs(leaders[-1][1]) if len(leaders) == TOP_LABELS else -1.0
+            contenders = np.flatnonzero(np.abs(column) > to_beat)
+            rows = contenders[_peaks(column[contenders], TOP_LABELS)]
+            leaders += [(str(labels[row].as_py()), float(column[row])) for row in rows.tolist()]
             leaders.sort(key=lambda leader: -abs(leader[1]))
             del leaders[TOP_LABELS:]
     return [([label for label, _ in leaders], [value for _, value in leaders]) for leaders in best]

@@ -1,6 +1,5 @@
 """A result folder, read lazily."""
 
-import contextlib
 import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -11,20 +10,19 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from elastic_cp.client.lookup import ABSENT, RowLookup
+from elastic_cp.client.factor import Factor, damage_named
+from elastic_cp.client.prediction import RowsByLabel, predict
 from elastic_cp.client.staging import PREVIOUS, REPORT, write_whole
 from elastic_cp.client.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_numpy
-from elastic_cp.tensor.factor_files import LABEL, mode_folder
+from elastic_cp.tensor.factor_files import mode_folder
 
 if TYPE_CHECKING:
     import pyttb
     import tensorly.cp_tensor
-
-_PART_NUMBERS = 1 << 23
 
 
 class Result:
@@ -47,7 +45,7 @@ class Result:
         self.fit = self.summary.fit
         self.components = tuple(f"c{number}" for number in range(self.rank))
         self.exported_modes = tuple(mode for mode in self.modes if mode not in self.summary.omitted_modes)
-        self._loaded: dict[str, tuple[RowLookup, pa.DataType, Array]] = {}
+        self._by_label: dict[str, RowsByLabel] = {}
 
     def __repr__(self) -> str:
         return f"<Result {self.path}: rank {self.rank}, fit {self.fit:.4f}, converged={self.converged}>"
@@ -60,7 +58,7 @@ class Result:
     def previous_factor(self, mode: str) -> pa.Table | None:
         """The factor that the job was warm-started from. A result keeps all but the long mode's."""
         path = previous_file(self.path, mode)
-        with _damage_named(path):
+        with damage_named(path):
             return pq.read_table(path) if path.exists() else None
 
     def mode_index(self, mode: str) -> int:
@@ -77,58 +75,34 @@ class Result:
 
     def factor(self, mode: str) -> pa.Table:
         """The columns `label` and `c0`, `c1`, ... Use `.to_pandas()` or `polars.from_arrow` to convert it."""
-        return pa.Table.from_batches(list(self._batches(mode, [LABEL, *self.components])))
+        return self._open(mode).table()
 
     def labels(self, mode: str) -> pa.Array:
-        parts = [batch.column(LABEL) for batch in self._batches(mode, [LABEL])]
-        if sum(part.nbytes for part in parts) >= 2**31 and parts[0].type == pa.string():
-            parts = [part.cast(pa.large_string()) for part in parts]
-        return pa.concat_arrays(parts)
+        return self._open(mode).labels()
 
     def matrix(self, mode: str) -> Array:
         """The factor as (rows, rank)."""
-        whole, start = np.empty(0), 0
-        for _, part in self.parts(mode):
-            if not start:
-                whole = np.empty((self.shape[self.mode_index(mode)], self.rank), part.dtype)
-            whole[start : start + len(part)] = part
-            start += len(part)
+        factor = self._open(mode)
+        whole = factor.empty_matrix()
+        factor.fill(whole)
         return whole
 
     def parts(self, mode: str) -> Iterator[tuple[pa.Array, Array]]:
         """The labels and rows of a factor, a few tens of megabytes at a time."""
-        for batch in self._batches(mode, [LABEL, *self.components]):
-            yield batch.column(LABEL), np.stack([as_numpy(batch.column(c)) for c in self.components]).T
+        return self._open(mode).parts()
 
     def predict(self, cells: Any) -> Array:
         """The model's value at each cell, or NaN where the result does not know a label.
 
-        `cells` is a table or a dict with a column of labels for each mode. The factors stay in memory.
+        `cells` is a table or a dict with a column of labels for each mode. What is read stays in memory.
         """
         table = pa.table(cells)
-        rows = {}
         for mode in self.modes:
             if mode not in table.column_names:
                 raise InputError(f"the cells have no column {mode!r}; they need {', '.join(self.modes)}")
-            lookup, label_type, _ = self._load(mode)
-            if table[mode].null_count:
-                raise InputError(f"the column {mode!r} has an empty label")
-            try:
-                labels = table[mode].combine_chunks().cast(label_type)
-            except pa.ArrowException as error:
-                raise InputError(f"the labels of {mode!r} are of type {label_type}: {error}") from None
-            rows[mode] = lookup.rows(_comparable(labels))
-
-        values = np.empty(table.num_rows)
-        step = _PART_NUMBERS // self.rank
-        for start in range(0, len(values), step):
-            part = slice(start, start + step)
-            product = self.weights
-            for mode in self.modes:
-                product = product * self._load(mode)[2][rows[mode][part]]
-            values[part] = product.sum(axis=1)
-        values[np.any([found == ABSENT for found in rows.values()], axis=0)] = np.nan
-        return values
+            if mode not in self._by_label:
+                self._by_label[mode] = RowsByLabel(mode, self._open(mode))
+        return predict(table, [self._by_label[mode] for mode in self.modes], self.weights)
 
     def to_ktensor(self) -> "pyttb.ktensor":
         """For pyttb. Each mode's rows are in the order of their labels, so index i is the i-th smallest."""
@@ -161,38 +135,9 @@ class Result:
         orders = {mode: as_numpy(pc.sort_indices(self.labels(mode))) for mode in self.modes}
         return [np.asfortranarray(self.matrix(mode)[order], np.float64) for mode, order in orders.items()]
 
-    def _load(self, mode: str) -> tuple[RowLookup, pa.DataType, Array]:
-        if mode not in self._loaded:
-            labels = self.labels(mode)
-            self._loaded[mode] = RowLookup(_comparable(labels)), labels.type, self.matrix(mode)
-        return self._loaded[mode]
-
-    def _batches(self, mode: str, columns: list[str]) -> Iterator[pa.RecordBatch]:
-        files, rows, size = self.files(mode), 0, self.shape[self.mode_index(mode)]
-        if Summary.read(self.path).identity != self.summary.identity:
-            raise InputError(f"{self.path} was overwritten after it was opened; open it again")
-        for path in files:
-            with _damage_named(path), pq.ParquetFile(path) as file:
-                if missing := set(columns).difference(file.schema_arrow.names):
-                    raise InputError(f"{path} is damaged: it has no column {min(missing)}")
-                rows += file.metadata.num_rows
-                if rows <= size and file.metadata.num_rows:
-                    yield from file.iter_batches(_PART_NUMBERS // self.rank, columns=columns)
-        if rows != size:
-            raise InputError(f"{self.path} is damaged: the mode {mode!r} has {rows:,} rows, not {size:,}")
+    def _open(self, mode: str) -> Factor:
+        return Factor(self.path, self.summary, mode, self.files(mode), self.components)
 
 
 def previous_file(result: Path, mode: str) -> Path:
     return result / PREVIOUS / f"{Path(mode_folder(mode)).name}.parquet"
-
-
-def _comparable(labels: pa.Array) -> pa.Array:
-    return labels.cast(pa.int64() if pa.types.is_signed_integer(labels.type) else pa.large_string())
-
-
-@contextlib.contextmanager
-def _damage_named(path: Path) -> Iterator[None]:
-    try:
-        yield
-    except (OSError, pa.ArrowInvalid) as error:
-        raise InputError(f"{path} cannot be read: {error}") from error

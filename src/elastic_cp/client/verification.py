@@ -5,9 +5,8 @@ It shares the file readers with a fit, and nothing after them: cells are matched
 
 import functools
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from typing import Any
 
 import msgspec
@@ -60,7 +59,7 @@ def verify(
     summary = result.summary
     settings = msgspec.convert(summary.options, Settings)
     tell = on_step or (lambda step, done: None)
-    with as_paths(data) as paths, _threads() as pool:
+    with as_paths(data) as paths, resources.thread_pool() as pool:
         tell("reading the factors", 0.0)
         matrices = pool.map(result.matrix, result.modes)
         entries = _Entries(result, local_files(paths), pool)
@@ -103,15 +102,6 @@ def verify(
         fit=fit,
         nnz=nnz,
     )
-
-
-@contextmanager
-def _threads() -> Iterator[ThreadPoolExecutor]:
-    pool = ThreadPoolExecutor(resources.cores())
-    try:
-        yield pool
-    finally:
-        pool.shutdown(cancel_futures=True)
 
 
 class _Entries:
