@@ -61,17 +61,20 @@ def traced_fit(cluster, data: Path, out: Path | None = None, *, like: dict | Non
     """Runs one job. Its `curve` has rows of seconds, exchanges, bytes and fit; seconds leave loading out.
 
     The last row is the final version, whose fit is exact. The others are the job's live probes: the loss on a
-    fixed sample of slices, shifted so that the last probe agrees with the final version. A run that is cut
+    fixed sample of slices, shifted so that the last probe agrees with the final version. A probe is reported
+    one exchange after the center that it measures was made, and is dated by that center. A run that is cut
     short may have moved since its last probe, so it takes the shift of `like`, a run on the same blocks.
     """
     job = cluster.submit(data, RANK, **options)
-    began, probes, shares = None, [], []
+    began, spent, probes, shares = None, [], [], []
     while not (status := job.status()).ended:
         if began is None and status.phase in ("train", "save"):
             began = time.monotonic()
+        if began is not None and not (spent and spent[-1][1] == status.exchanges):
+            spent.append((time.monotonic() - began, status.exchanges, status.bytes_exchanged))
         loss = status.controller.get("probe_loss")
-        if loss is not None and not (probes and probes[-1][-1] == loss):
-            probes.append((time.monotonic() - began, status.exchanges, status.bytes_exchanged, loss))
+        if loss is not None and status.exchanges > 1 and not (probes and probes[-1][-1] == loss):
+            probes.append((*next(row for row in spent if row[1] >= status.exchanges - 1), loss))
         if "pass_seconds" in (measured := status.controller):
             period_s = measured["period_passes"] * measured["pass_seconds"]
             shares.append(measured["exchange_seconds"] / (measured["exchange_seconds"] + period_s))
@@ -89,7 +92,7 @@ def traced_fit(cluster, data: Path, out: Path | None = None, *, like: dict | Non
     shift = final.fit + probes[-1][-1] / deviance if probes else 0.0
     if like is not None and not converged:
         shift = like["shift"]
-    curve = [[*spent, shift - loss / deviance] for *spent, loss in probes]
+    curve = [[*costs, shift - loss / deviance] for *costs, loss in probes]
     curve.append([final.seconds, final.exchanges, final.bytes_exchanged, final.fit])
     return {
         "converged": converged,

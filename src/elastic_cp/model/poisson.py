@@ -81,7 +81,7 @@ class PoissonReplica:
         self._layer_part = float(margins[block.slice_mode].sum()) / problem.totals.absolute
         self._variety = min(_variety(np.diff(block.starts)), _variety(margins[block.slice_mode]))
         probe_entries = np.clip(PROBE_PART * problem.totals.nnz, *PROBE_ENTRIES)
-        self._probe_slices = self._slices_holding(probe_entries / problem.blocks)
+        self._probe_slices = self._slices_holding(probe_entries * len(block.values) / problem.totals.nnz)
         self._probe_total, self._probe_null = self._null_loss(margins)
         self._mass: Array | None = None
         """Of the latest proposal. Private rows may lag behind it."""
