@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1] / "src"
-LAYERS = ["errors", "libraries", "model", "tensor", "protocol", "cluster", "client", "cli"]
+LAYERS = ["errors", "libraries", "resources", "model", "tensor", "protocol", "cluster", "client", "cli"]
 MODULES = {
     ".".join(path.relative_to(ROOT).with_suffix("").parts).removesuffix(".__init__"): path
     for path in (ROOT / "elastic_cp").rglob("*.py")

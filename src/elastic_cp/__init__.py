@@ -11,7 +11,7 @@ from elastic_cp.errors import ElasticError, InputError
 if TYPE_CHECKING:
     from elastic_cp.client.cluster import Cluster
     from elastic_cp.client.fitting import fit
-    from elastic_cp.client.inputs import inspect
+    from elastic_cp.client.inspecting import inspect
     from elastic_cp.client.job import Job
     from elastic_cp.client.options import Options
     from elastic_cp.client.result import Result
@@ -34,7 +34,7 @@ _HOMES = {
     "Verification": "client.verification",
     "fit": "client.fitting",
     "generate": "tensor.generate",
-    "inspect": "client.inputs",
+    "inspect": "client.inspecting",
     "verify": "client.verification",
 }
 

@@ -8,6 +8,7 @@ import pytest
 import tensorly
 
 from elastic_cp import InputError, Result
+from elastic_cp.client.profiles import TOP_LABELS, profiles
 from elastic_cp.client.summary import Event, Origin
 from tests.client.handmade import dense_model, random_matrices, write_result
 
@@ -131,3 +132,37 @@ def test_report_works_for_signed_factors_without_any_hours(tmp_path):
     signed = random_matrices(labels, 2)
     signed[1][799, 0] = -0.9
     assert "799-0.900" in Page(write_result(tmp_path, labels, signed, WEIGHTS, loss="gaussian").report()).text
+
+
+def test_predict_reads_only_the_row_groups_that_it_needs(result):
+    def predict(rider):
+        return result.predict({"rider": [rider], "station": [MARKUP], "hour-of-week": [8], "fare": ["child"]})
+
+    expected = dense_model(WEIGHTS, matrices())[:, 0, 159, 1]
+    assert predict("secret-1") == pytest.approx(expected[1])
+    later_part = result.files("rider")[1]
+    kept = later_part.rename(later_part.with_suffix(".aside"))
+    assert predict("secret-0") == pytest.approx(expected[0])
+    with pytest.raises(InputError, match="cannot be read"):
+        predict("secret-2")
+    kept.rename(later_part)
+    assert predict("secret-2") == pytest.approx(expected[2])
+
+
+def test_many_row_groups_give_the_same_rows_and_the_same_largest_labels(tmp_path):
+    labels = {"a": list(range(5000)), "b": list(range(3))}
+    factors = random_matrices(labels, 40)
+    result = write_result(tmp_path, labels, factors, [1.0] * 40)
+    for path in result.files("a"):
+        pq.write_table(pq.read_table(path), path, row_group_size=3500)
+    np.testing.assert_array_equal(result.matrix("a"), factors[0])
+    assert result.labels("a").to_pylist() == labels["a"]
+    largest = np.argsort(-factors[0], axis=0)[:TOP_LABELS].T.astype(str).tolist()
+    assert [profile.labels for profile in profiles(result, "a")] == largest
+
+
+def test_a_summary_that_is_not_text_is_named_as_damaged(result):
+    path = result.path / "result.json"
+    path.write_bytes(path.read_bytes().replace(b"handmade", b"\xff"))
+    with pytest.raises(InputError, match="is damaged"):
+        Result(result.path)

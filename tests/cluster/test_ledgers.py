@@ -13,6 +13,7 @@ import uvloop
 
 from elastic_cp.cluster import etcd_ledger, files, local, sqlite_ledger
 from elastic_cp.cluster.config import ClusterConfig, connect
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.ports import Entry, LedgerUnavailable
 from tests.cluster.echo import ENTRY
 from tests.cluster.machines import Machines
@@ -75,6 +76,7 @@ def test_values_of_a_megabyte(config):
 COUNTER = """
 import asyncio, sys
 from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.ports import LedgerUnavailable
 
 async def main():
@@ -145,3 +147,29 @@ def test_only_one_sqlite_writer_at_a_time_may_run_a_checkpoint(tmp_path, monkeyp
     assert asyncio.run(ledger.swap("a", 0, bytes(100_000))) and path.stat().st_size == empty_bytes
     os.close(other_writer)
     assert asyncio.run(ledger.swap("b", 0, b"")) and path.stat().st_size > 100_000
+
+
+def test_sqlite_without_a_write_ahead_log_is_refused(tmp_path, monkeypatch):
+    connect = sqlite3.connect
+    without_shared_memory = f"{(tmp_path / 'ledger').as_uri()}?vfs=unix-dotfile"
+    monkeypatch.setattr(
+        sqlite3, "connect", lambda _, **more: connect(without_shared_memory, uri=True, **more)
+    )
+    with pytest.raises(InputError, match="cannot hold a write-ahead log"):
+        sqlite_ledger.create(tmp_path / "ledger")
+
+
+def test_the_sqlite_log_shrinks_again_after_a_paused_reader(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite_ledger, "CHECKPOINT_PAGES", 10)
+    monkeypatch.setattr(sqlite_ledger, "KEPT_LOG_BYTES", 200_000)
+    sqlite_ledger.create(tmp_path / "ledger")
+    ledger, log = sqlite_ledger.SqliteLedger(tmp_path / "ledger"), tmp_path / "ledger-wal"
+    asyncio.run(ledger.swap("first", 0, b""))
+    with contextlib.closing(sqlite3.connect(tmp_path / "ledger")) as paused:
+        paused.executescript("BEGIN; SELECT * FROM entries")
+        for key in "abcdefghij":
+            asyncio.run(ledger.swap(key, 0, bytes(100_000)))
+        assert log.stat().st_size > 1_000_000
+    for key in "klm":
+        asyncio.run(ledger.swap(key, 0, b""))
+    assert log.stat().st_size <= 200_000

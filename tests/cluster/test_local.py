@@ -8,6 +8,7 @@ import psutil
 import pytest
 import uvloop
 
+from elastic_cp import resources
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.errors import ElasticError, InputError
@@ -102,6 +103,7 @@ def test_a_temporary_cluster_leaves_nothing(tmp_path):
 
 CLIENT = """
 import sys, time
+from elastic_cp import resources
 from elastic_cp.cluster import local
 with local.temporary(2, sys.argv[1], entry=sys.argv[2:]) as folder:
     print(folder, flush=True)
@@ -125,3 +127,10 @@ def test_temporary_nodes_end_with_a_killed_client(tmp_path, parent_too):
 def test_starting_a_cluster_imports_nothing_heavy():
     code = "import sys, elastic_cp.cluster.local; print({'numpy', 'aiohttp'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "set()"
+
+
+def test_a_network_file_system_is_refused(folder, monkeypatch):
+    monkeypatch.setattr(resources, "file_system", lambda _: "nfs4")
+    with pytest.raises(InputError, match=r"network file system \(nfs4\)"):
+        local.up(folder, 1, entry=ENTRY)
+    assert not any(folder.iterdir())

@@ -224,12 +224,6 @@ def test_declared_labels_are_kept_and_widen_the_indices(kind):
     assert built[0].block.indices.dtype == np.uint32
 
 
-def test_an_absurd_declared_size_is_refused():
-    schema = schema_of("integer", "integer", declared={1: (0, 10**15)})
-    with pytest.raises(InputError, match="mode1 is declared with 1,000,000,000,000,000"):
-        load([], schema, Grid((1, 1), 0))
-
-
 def test_labels_that_share_a_hash_stay_apart_in_a_fixed_order():
     texts = colliding_texts()
     schema, grid = schema_of("text", "text"), Grid((1, 1), 0)

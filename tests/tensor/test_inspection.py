@@ -43,7 +43,7 @@ def test_it_raises_what_a_fit_would(tmp_path):
     assert inspect([path], InputOptions(), loss="gaussian").value_range == (-2, -2)
     with pytest.raises(InputError, match="line 2, column 'count'"):
         inspect([path], InputOptions())
-    with pytest.raises(InputError, match="absent: matches no table"):
+    with pytest.raises(InputError, match="absent: no such file"):
         inspect([path, f"{tmp_path}/absent"], InputOptions())
     write(tmp_path / "b.csv.gz", "a,b,count\nx,y,-2\n")
     with pytest.raises(InputError, match="the same file under two names"):

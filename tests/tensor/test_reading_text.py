@@ -97,6 +97,7 @@ def test_a_shape_makes_labels_indices(tmp_path):
         ((4, 0), "line 3.*4 is outside"),
         ((9, 9), "'x' is not a whole"),
         ((9,), "1 sizes"),
+        ((10**15, 0), "size must be from 1 to 2,147,483,647, not 1,000,000,000,000,000"),
     ]:
         with pytest.raises(InputError, match=message):
             read(path, shape=shape)

@@ -6,7 +6,7 @@ import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
-import msgspec
+from elastic_cp.cluster import json_files
 
 FAILED = 1
 BAD_INPUT = 2
@@ -32,7 +32,7 @@ def say(text: str) -> None:
 
 def answer_json(value: object) -> None:
     """Always in UTF-8."""
-    sys.stdout.buffer.write(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+    sys.stdout.buffer.write(json_files.encode(value))
     sys.stdout.flush()
 
 

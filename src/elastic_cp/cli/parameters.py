@@ -29,7 +29,7 @@ Json = Annotated[bool, Option("--json", help="Answer in JSON.")]
 WarmStart = Annotated[Path | None, Option(help="Start from this result, matching rows by label.")]
 Upload = Annotated[
     bool | None,
-    Option(help="Send the files to the cluster. Default: only those that its nodes cannot see."),
+    Option(help="Send the files to the cluster. Default: if its nodes cannot see some of them."),
 ]
 StallTimeout = Annotated[
     float, Option(min=0, metavar="SECONDS", help="Give up, with exit status 4, on a stall this long.")

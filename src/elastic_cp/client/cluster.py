@@ -11,7 +11,6 @@ import msgspec
 
 from elastic_cp.client import warm_start as warm
 from elastic_cp.client.bridge import Bridge
-from elastic_cp.client.inputs import local_files
 from elastic_cp.client.job import Job, status_of
 from elastic_cp.client.options import Location, Options, checked, paths_in
 from elastic_cp.client.result import Result
@@ -24,6 +23,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.control import Control
 from elastic_cp.protocol.records import Spec
+from elastic_cp.tensor.files import local_files
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 _JOIN_TIMEOUT_S = 120.0

@@ -59,9 +59,8 @@ def take_snapshot(cluster: Cluster) -> Snapshot:
     try:
         jobs = cluster.jobs()
         ended = [status for status in jobs if status.ended][-_ENDED_JOBS_SHOWN:]
-        for status in [status for status in jobs if not status.ended and status.state != "queued"] + ended[
-            ::-1
-        ]:
+        active = [status for status in jobs if not status.ended and status.state != "queued"]
+        for status in [*active, *reversed(ended)]:
             job = cluster.job(status.job)
             curve = fit_curve([(saved.version, saved.seconds, saved.fit) for saved in job.versions()])
             failures = [event for event in job.logs() if event.kind == "failure"]
@@ -89,9 +88,8 @@ def application(cluster: Cluster) -> web.Application:
     async def guard(
         request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
     ) -> web.StreamResponse:
-        offered = request.query.get("token") or request.headers.get("Authorization", "").removeprefix(
-            "Bearer "
-        )
+        bearer = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        offered = request.query.get("token") or bearer
         if not hmac.compare_digest(offered.encode(errors="replace"), token):
             raise web.HTTPUnauthorized(headers={"WWW-Authenticate": "Bearer"}, text="the token is needed\n")
         response = await handler(request)

@@ -10,8 +10,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from elastic_cp import resources
 from elastic_cp.client.summary import Summary
-from elastic_cp.cluster import resources
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy

@@ -7,13 +7,13 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from elastic_cp.cluster import resources
+from elastic_cp import resources
 
 ROWS_A_NODE = 300_000
 """With fewer, another node costs more in start-up and exchanges than it saves."""
 _BYTES_A_ROW = {".parquet": 3, ".pq": 3, ".gz": 6}
 _BYTES_A_TEXT_ROW = 20
-_UNFIT_FILE_SYSTEMS = ("tmpfs", "ramfs", "nfs", "cifs", "smb", "fuse", "9p", "lustre", "ceph")
+_UNFIT_FILE_SYSTEMS = ("tmpfs", "ramfs", "fuse", "9p", *resources.NETWORK_FILE_SYSTEMS)
 
 
 def nodes_for(patterns: Sequence[str], grid: Sequence[int] | None) -> int:
@@ -42,10 +42,4 @@ def work_folder(preferred: Path | None = None) -> Path:
 
 
 def _is_local_disk(folder: Path) -> bool:
-    table = Path("/proc/self/mounts")
-    if not table.exists():
-        return True
-    kinds = {Path(line.split()[1]): line.split()[2] for line in os.fsdecode(table.read_bytes()).splitlines()}
-    folder = folder.resolve()
-    kind = next((kinds[path] for path in (folder, *folder.parents) if path in kinds), "")
-    return not kind.startswith(_UNFIT_FILE_SYSTEMS)
+    return not resources.file_system(folder).startswith(_UNFIT_FILE_SYSTEMS)

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from elastic_cp.client.staging import SUMMARY
+from elastic_cp.cluster import json_files
 from elastic_cp.errors import InputError
 
 FORMAT = 1
@@ -86,25 +87,15 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         return self.job, self.version
 
     def write(self, folder: Path) -> None:
-        (folder / SUMMARY).write_bytes(msgspec.json.format(msgspec.json.encode(self)) + b"\n")
+        (folder / SUMMARY).write_bytes(json_files.encode(self))
 
     @staticmethod
     def read(folder: Path) -> "Summary":
         path = folder / SUMMARY
         try:
-            text = path.read_bytes()
-            found = msgspec.json.decode(text, type=_Stamp).format
-            if found != FORMAT:
-                raise InputError(f"{path} has format {found}, and this release reads format {FORMAT}")
-            summary = msgspec.json.decode(text, type=Summary)
+            summary = json_files.read(path, Summary, FORMAT)
         except OSError as error:
             raise InputError(f"{folder} is not a result: {SUMMARY}: {error.strerror}") from error
-        except msgspec.DecodeError as error:
-            raise InputError(f"{path} is damaged: {error}") from error
         if len(summary.weights) != summary.rank or len(summary.shape) != len(summary.modes):
             raise InputError(f"{path} is damaged: its weights, rank, modes and shape disagree")
         return summary
-
-
-class _Stamp(msgspec.Struct):
-    format: int

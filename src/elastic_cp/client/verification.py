@@ -13,18 +13,18 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from elastic_cp import resources
 from elastic_cp.client.buckets import Batches, CellBuckets, Packed
-from elastic_cp.client.inputs import local_files
 from elastic_cp.client.lookup import ABSENT, RowLookup
 from elastic_cp.client.options import Location
 from elastic_cp.client.result import Result
 from elastic_cp.client.tables import as_paths
-from elastic_cp.cluster import resources
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.recompute import Recomputation
-from elastic_cp.tensor.reading import merge_schemas, read_piece, read_schema
+from elastic_cp.tensor.files import local_files
+from elastic_cp.tensor.reading import read_piece, read_schemas
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 TOLERANCE = 1e-6
@@ -112,8 +112,7 @@ class _Entries:
         self._modes = result.modes
         self._loss = loss_named(result.summary.loss_name)
         self._options = msgspec.convert(result.summary.options, InputOptions)
-        schemas = pool.map(lambda file: read_schema(file, self._options), files)
-        schema = merge_schemas([(file, found) for file, found in zip(files, schemas, strict=True) if found])
+        schema = read_schemas(files, self._options, pool)
         by_name = {mode.name: mode for mode in schema.modes}
         if by_name.keys() != set(result.modes):
             raise InputError(

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from elastic_cp.cluster import files
+from elastic_cp.cluster import files, json_files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.ports import Ledger, Network
 
@@ -33,11 +33,7 @@ class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     local_nodes: int = 0
 
     def write(self, path: Path) -> None:
-        files.write_durably(path, msgspec.json.format(msgspec.json.encode(self)) + b"\n")
-
-
-class _AnyFormat(msgspec.Struct):
-    format: int
+        files.write_durably(path, json_files.encode(self))
 
 
 @dataclass(frozen=True)
@@ -84,15 +80,9 @@ class ClusterConfig:
         try:
             if path.is_dir():
                 path /= LOCAL_FILE_NAME
-            text = path.read_bytes()
-            found_format = msgspec.json.decode(text, type=_AnyFormat).format
-            if found_format != FORMAT:
-                raise InputError(f"{path} has format {found_format}; this version reads format {FORMAT}")
-            file = msgspec.json.decode(text, type=ClusterFile)
+            file = json_files.read(path, ClusterFile, FORMAT, "is not a cluster file")
         except OSError as error:
             raise InputError(f"there is no cluster at {path}: {error.strerror}") from error
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise InputError(f"{path} is not a cluster file: {error}") from error
         return cls(path, file, _read_key(Keys.beside(path)))
 
     @property

@@ -20,7 +20,7 @@ from elastic_cp.cluster import files, founding, sockets
 from elastic_cp.cluster.backoff import STEADY_S, Backoff
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.etcd_ledger import EtcdLedger
-from elastic_cp.cluster.etcd_process import EtcdProcess, Seat
+from elastic_cp.cluster.etcd_process import EtcdProcess, LedgerHost
 from elastic_cp.cluster.server import serve
 from elastic_cp.cluster.transport import TcpNetwork
 from elastic_cp.errors import InputError
@@ -33,9 +33,9 @@ RETRY_S = 0.25
 log = logging.getLogger(__name__)
 
 
-def seats_of(config: ClusterConfig) -> list[Seat]:
-    hosts = config.file.ledger_hosts
-    return [Seat(f"ledger-{number}", *sockets.split_address(host)) for number, host in enumerate(hosts)]
+def ledger_hosts_of(config: ClusterConfig) -> list[LedgerHost]:
+    addresses = map(sockets.split_address, config.file.ledger_hosts)
+    return [LedgerHost(f"ledger-{number}", *address) for number, address in enumerate(addresses)]
 
 
 class EtcdMember:
@@ -43,16 +43,16 @@ class EtcdMember:
         assert config.caller_tls is not None
         self._config = config
         self._etcd = etcd
-        self._seats = seats_of(config)
-        self._other_seats = [seat for seat in self._seats if seat != etcd.seat]
-        addresses = [seat.client_address for seat in self._other_seats]
+        self._hosts = ledger_hosts_of(config)
+        self._other_hosts = [host for host in self._hosts if host != etcd.host]
+        addresses = [host.client_address for host in self._other_hosts]
         self._others = EtcdLedger(addresses, config.caller_tls) if addresses else None
         self._network = TcpNetwork(config.key, config.caller_tls)
         self._standing = founding.load(etcd.folder)
         self._last_complaint = ""
         try:
             etcd.check_ports()
-            self._listener = sockets.listen(etcd.listen, etcd.seat.founding_port)
+            self._listener = sockets.listen(etcd.listen, etcd.host.founding_port)
         except OSError as error:
             raise InputError(f"this machine cannot serve the ledger: {error}") from error
 
@@ -87,21 +87,21 @@ class EtcdMember:
                 log.error("etcd cannot start: %s", error)
             await asyncio.sleep(backoff.after_end_s())
 
-    async def _prepare(self) -> tuple[Sequence[Seat], str | None]:
+    async def _prepare(self) -> tuple[Sequence[LedgerHost], str | None]:
         """Waits until etcd may start. Returns its fellow members, and the token if it is a founder."""
         if founding.has_log(self._etcd.folder):
             # The log may be an old copy that lacks entries which this member acknowledged. Once the others
             # have committed something alone, a majority has those entries, and no vote can lose them.
             await self._others_serve()
-            return self._seats, None
-        addresses = [sockets.join_address(seat.host, seat.founding_port) for seat in self._other_seats]
+            return self._hosts, None
+        addresses = [sockets.join_address(host.hostname, host.founding_port) for host in self._other_hosts]
         while True:
             others = await founding.ask(self._network, addresses)
-            marks = founding.my_founding(self._standing, others, is_first=self._etcd.seat == self._seats[0])
+            marks = founding.my_founding(self._standing, others, is_first=self._etcd.host == self._hosts[0])
             if marks:
                 log.info("founding the ledger")
                 self._commit_to(marks)
-                return self._seats, hashlib.sha256("".join(marks).encode()).hexdigest()
+                return self._hosts, hashlib.sha256("".join(marks).encode()).hexdigest()
             if any(other and not other.is_blank for other in others) and await self._others_serve():
                 with contextlib.suppress(LedgerUnavailable):
                     return await self._replace_member(), None
@@ -118,10 +118,10 @@ class EtcdMember:
             return False
         return True
 
-    async def _replace_member(self) -> list[Seat]:
+    async def _replace_member(self) -> list[LedgerHost]:
         """A new identity has cast no votes and acknowledged nothing, so it has nothing to forget."""
         assert self._others is not None
-        gateway, my_urls = self._others.gateway, [self._etcd.seat.peer_url]
+        gateway, my_urls = self._others.gateway, [self._etcd.host.peer_url]
         log.warning("this machine has no ledger data; joining the ledger as a new member")
         self._commit_to(())
         listing, _ = await gateway.post("cluster/member/list", {})
@@ -130,7 +130,7 @@ class EtcdMember:
                 await gateway.post("cluster/member/remove", {"ID": member["ID"]})
         listing, _ = await gateway.post("cluster/member/add", {"peerURLs": my_urls})
         urls = {url for member in listing["members"] for url in member["peerURLs"]}
-        return [seat for seat in self._seats if seat.peer_url in urls]
+        return [host for host in self._hosts if host.peer_url in urls]
 
     def _commit_to(self, marks: tuple[str, ...]) -> None:
         standing = msgspec.structs.replace(self._standing, founding=marks, is_blank=False)
@@ -150,7 +150,9 @@ class EtcdMember:
         self._standing = founding.load(folder)
 
     def _complain_of(self, others: Sequence[founding.Standing | None]) -> None:
-        silent = [seat.host for seat, other in zip(self._other_seats, others, strict=True) if other is None]
+        silent = [
+            host.hostname for host, other in zip(self._other_hosts, others, strict=True) if other is None
+        ]
         if any(other and not other.is_blank for other in others):
             complaint = "waiting for a majority of the ledger's members, to join them"
         else:

@@ -45,20 +45,20 @@ def _without_etcd_settings() -> dict[str, str]:
 
 
 @dataclass(frozen=True)
-class Seat:
-    """One ledger host's place in the ledger."""
+class LedgerHost:
+    """A machine that runs a member of the ledger."""
 
-    name: str
-    host: str
+    member_name: str
+    hostname: str
     port: int
 
     @property
     def client_address(self) -> str:
-        return sockets.join_address(self.host, self.port)
+        return sockets.join_address(self.hostname, self.port)
 
     @property
     def peer_url(self) -> str:
-        return f"https://{sockets.join_address(self.host, self.port + 1)}"
+        return f"https://{sockets.join_address(self.hostname, self.port + 1)}"
 
     @property
     def founding_port(self) -> int:
@@ -68,17 +68,17 @@ class Seat:
 @dataclass(frozen=True)
 class EtcdProcess:
     program: str
-    seat: Seat
+    host: LedgerHost
     listen: str
     folder: Path
     keys: Keys
 
     def check_ports(self) -> None:
         """Raises OSError if one is taken, which must not be mistaken for damaged data."""
-        for port in (self.seat.port, self.seat.port + 1):
+        for port in (self.host.port, self.host.port + 1):
             sockets.listen(self.listen, port).close()
 
-    async def run(self, members: Sequence[Seat], founding_token: str | None = None) -> int:
+    async def run(self, members: Sequence[LedgerHost], founding_token: str | None = None) -> int:
         """Returns the exit status. etcd ignores both arguments once its folder has a log."""
         environment = _without_etcd_settings()
         # A host may call from another address than its certificate names. The setting was renamed in 3.6,
@@ -103,7 +103,7 @@ class EtcdProcess:
             await process.wait()
             raise
 
-    def _flags(self, members: Sequence[Seat], founding_token: str | None) -> dict[str, object]:
+    def _flags(self, members: Sequence[LedgerHost], founding_token: str | None) -> dict[str, object]:
         tls = {
             "cert-file": self.keys.certificate,
             "key-file": self.keys.private_key,
@@ -111,13 +111,13 @@ class EtcdProcess:
             "client-cert-auth": "true",
         }
         return {
-            "name": self.seat.name,
+            "name": self.host.member_name,
             "data-dir": self.folder,
-            "listen-client-urls": f"https://{sockets.join_address(self.listen, self.seat.port)}",
-            "listen-peer-urls": f"https://{sockets.join_address(self.listen, self.seat.port + 1)}",
-            "advertise-client-urls": f"https://{self.seat.client_address}",
-            "initial-advertise-peer-urls": self.seat.peer_url,
-            "initial-cluster": ",".join(f"{seat.name}={seat.peer_url}" for seat in members),
+            "listen-client-urls": f"https://{sockets.join_address(self.listen, self.host.port)}",
+            "listen-peer-urls": f"https://{sockets.join_address(self.listen, self.host.port + 1)}",
+            "advertise-client-urls": f"https://{self.host.client_address}",
+            "initial-advertise-peer-urls": self.host.peer_url,
+            "initial-cluster": ",".join(f"{host.member_name}={host.peer_url}" for host in members),
             "initial-cluster-state": "new" if founding_token else "existing",
             "initial-cluster-token": founding_token or "unused",
             **tls,

@@ -12,8 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from elastic_cp.cluster import files
-from elastic_cp.errors import InputError
+from elastic_cp.cluster import files, json_files
 from elastic_cp.protocol.ports import Network, Refused, Request, Unreachable
 
 FORMAT = 1
@@ -38,15 +37,12 @@ def load(folder: Path) -> Standing:
     path = folder / "standing.json"
     if not path.exists():
         store(folder, Standing(FORMAT, secrets.token_hex(16), is_blank=not has_log(folder)))
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=Standing)
-    except msgspec.DecodeError as error:
-        raise InputError(f"{path} is damaged ({error}); delete it and start again") from error
+    return json_files.read(path, Standing, FORMAT, "is damaged, so delete it and start again")
 
 
 def store(folder: Path, standing: Standing) -> None:
     files.make_folder(folder)
-    files.write_durably(folder / "standing.json", msgspec.json.encode(standing))
+    files.write_durably(folder / "standing.json", json_files.encode(standing))
 
 
 def has_log(folder: Path) -> bool:

@@ -46,8 +46,8 @@ class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
     cluster_file: str
     nodes: list[NodePlan]
-    tied: bool = False
-    """The nodes end with the launcher, however it ends."""
+    ends_with_launcher: bool = False
+    """However the launcher ends."""
     restart: bool = False
     remove_at_end: str | None = None
 
@@ -88,13 +88,13 @@ class Launch:
             raise ElasticError(f"only {len(self._lines)} of {self._expected} nodes started")
 
     def detach(self) -> None:
-        """Leaves untied nodes running."""
+        """Leaves the nodes running, unless the plan ends them with the launcher."""
         with contextlib.suppress(BrokenPipeError):
             self._input.close()
         threading.Thread(target=self.process.wait, name="reaper", daemon=True).start()
 
     def stop(self) -> None:
-        """Ends tied nodes, and waits for the parent."""
+        """For a plan that ends with the launcher: ends the nodes now, and waits for the parent."""
         # Closing alone would go unnoticed if this process has forked since.
         with contextlib.suppress(BrokenPipeError), self._input:
             self._input.write(b"stop")

@@ -17,7 +17,8 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from elastic_cp.cluster import disk, files, resources, sqlite_ledger
+from elastic_cp import resources
+from elastic_cp.cluster import disk, files, sqlite_ledger
 from elastic_cp.cluster.config import FORMAT, KEY_BYTES, LOCAL_FILE_NAME, ClusterConfig, ClusterFile, Keys
 from elastic_cp.cluster.launch import DEFAULT_ENTRY, Launch, NodePlan, Plan
 from elastic_cp.errors import ElasticError, InputError
@@ -44,6 +45,7 @@ def up(folder: Path, nodes: int | None = None, *, entry: Sequence[str] = DEFAULT
         if (folder / LOCAL_FILE_NAME).exists():
             count = _grow(folder, nodes)
         else:
+            _check_on_this_host(folder)
             count = nodes or resources.cores()
             _create(folder, count)
         missing = [node for node in _plan_nodes(folder, count) if not disk.occupant(Path(node.data_dir))]
@@ -100,7 +102,7 @@ def starting(
         cleanup.callback(shutil.rmtree, folder, ignore_errors=True)
         _create(folder, nodes)
         plans = _plan_nodes(folder, nodes)
-        plan = Plan(cluster_file=str(folder), nodes=plans, tied=True, remove_at_end=str(folder))
+        plan = Plan(cluster_file=str(folder), nodes=plans, ends_with_launcher=True, remove_at_end=str(folder))
         launch = _launch(folder, plan, entry)
         cleanup.callback(launch.stop)
         yield Starting(folder, launch.wait)
@@ -119,6 +121,12 @@ def temporary(
 def _check_count(nodes: int | None) -> None:
     if nodes is not None and not 1 <= nodes <= MAX_NODES:
         raise InputError(f"a local cluster has 1 to {MAX_NODES:,} nodes, not {nodes:,}")
+
+
+def _check_on_this_host(folder: Path) -> None:
+    """SQLite's processes meet in shared memory, so a client on another host could corrupt the ledger."""
+    if (kind := resources.file_system(folder)).startswith(resources.NETWORK_FILE_SYSTEMS):
+        raise InputError(f"{folder} is on a network file system ({kind}); a local cluster needs a local disk")
 
 
 def _load(folder: Path) -> ClusterConfig:

@@ -12,11 +12,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from elastic_cp.cluster import addresses, files, resources
+from elastic_cp import resources
+from elastic_cp.cluster import addresses, files
 from elastic_cp.cluster.backoff import Backoff
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.etcd_member import EtcdMember, seats_of
-from elastic_cp.cluster.etcd_process import EtcdProcess, Seat, find_program
+from elastic_cp.cluster.etcd_member import EtcdMember, ledger_hosts_of
+from elastic_cp.cluster.etcd_process import EtcdProcess, LedgerHost, find_program
 from elastic_cp.cluster.launch import DEFAULT_ENTRY, Launch, NodePlan, Plan
 from elastic_cp.errors import ElasticError, InputError
 
@@ -46,15 +47,17 @@ def run_machine(config: ClusterConfig, data_dir: Path, options: MachineOptions |
     if config.is_local:
         raise InputError(f"{config.path} is a local cluster; start it with `elastic-cp cluster up`")
     data_dir = Path(data_dir).absolute()
-    address, seat = _find_place(config, options)
+    address, ledger_host = _find_place(config, options)
     listen = addresses.resolve(options.listen) if options.listen else address
     nodes = _plan_nodes(config, data_dir, options, address, listen)
-    if seat is None and not nodes:
+    if ledger_host is None and not nodes:
         raise InputError("this machine is not a ledger host, so it needs at least one node")
     etcd = None
-    if seat is not None:
-        etcd = EtcdProcess(find_program(options.etcd or "etcd"), seat, listen, data_dir / "etcd", config.keys)
-    plan = Plan(cluster_file=str(config.path), nodes=nodes, tied=True, restart=True)
+    if ledger_host is not None:
+        etcd = EtcdProcess(
+            find_program(options.etcd or "etcd"), ledger_host, listen, data_dir / "etcd", config.keys
+        )
+    plan = Plan(cluster_file=str(config.path), nodes=nodes, ends_with_launcher=True, restart=True)
     lock = _claim(data_dir)
     try:
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
@@ -63,22 +66,24 @@ def run_machine(config: ClusterConfig, data_dir: Path, options: MachineOptions |
         os.close(lock)
 
 
-def _find_place(config: ClusterConfig, options: MachineOptions) -> tuple[str, Seat | None]:
-    """This machine's address, and its seat in the ledger if it has one."""
-    seats = seats_of(config)
-    known = addresses.resolve_those_known([seat.host for seat in seats])
+def _find_place(config: ClusterConfig, options: MachineOptions) -> tuple[str, LedgerHost | None]:
+    """This machine's address, and which ledger host it is, if any."""
+    hosts = ledger_hosts_of(config)
+    known = addresses.resolve_those_known([host.hostname for host in hosts])
     if options.address:
         address = addresses.resolve(options.address)
-        mine = [seat for seat in seats if known.get(seat.host) == address]
+        mine = [host for host in hosts if known.get(host.hostname) == address]
         if mine or addresses.is_loopback(address):  # On loopback, one host stands in for many machines.
             return address, next(iter(mine), None)
     else:
         address = addresses.default_address(list(known.values()))
-    mine = [seat for seat in seats if seat.host in known and addresses.is_mine(known[seat.host])]
+    mine = [host for host in hosts if host.hostname in known and addresses.is_mine(known[host.hostname])]
     if len(mine) > 1:
-        raise InputError(f"this machine is both {mine[0].host} and {mine[1].host}; choose with --address")
-    if mine and not options.address and not addresses.is_loopback(known[mine[0].host]):
-        address = known[mine[0].host]
+        raise InputError(
+            f"this machine is both {mine[0].hostname} and {mine[1].hostname}; choose with --address"
+        )
+    if mine and not options.address and not addresses.is_loopback(known[mine[0].hostname]):
+        address = known[mine[0].hostname]
     return address, next(iter(mine), None)
 
 

@@ -103,7 +103,7 @@ class _Parent:
             for node in self._plan.nodes:
                 self._fork(node)
             _let_go_of_output()
-            while (self._children or self._due or self._plan.tied) and self._sleep():
+            while (self._children or self._due or self._plan.ends_with_launcher) and self._sleep():
                 self._reap()
                 for node in [node for node, due in self._due.items() if due <= time.monotonic()]:
                     del self._due[node]
@@ -117,7 +117,7 @@ class _Parent:
     def _sleep(self) -> bool:
         """Waits until there is something to do. False means stop."""
         timeout_s = max(0.0, min(self._due.values()) - time.monotonic()) if self._due else None
-        sources = [self._signals, _LAUNCHER] if self._plan.tied else [self._signals]
+        sources = [self._signals, _LAUNCHER] if self._plan.ends_with_launcher else [self._signals]
         readable, _, _ = select.select(sources, [], [], timeout_s)
         if self._signals in readable and signal.SIGTERM in os.read(self._signals, 4096):
             return False
@@ -146,7 +146,7 @@ class _Parent:
                 signal.signal(number, signal.SIG_DFL)
             os.close(self._signals)
             os.close(self._signals_writer)
-            if self._plan.tied:
+            if self._plan.ends_with_launcher:
                 threading.Thread(target=_end_with_launcher, name="tie", daemon=True).start()
             node_process.run(self._config, node, self._make_node, on_ready=lambda: _report(READY))
         except Exception as error:

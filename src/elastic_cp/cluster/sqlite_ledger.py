@@ -15,12 +15,15 @@ from pathlib import Path
 from typing import TypeVar
 
 from elastic_cp.cluster import files
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.ports import Entry, LedgerUnavailable
 
 T = TypeVar("T")
 
 BUSY_S = 10.0
 CHECKPOINT_PAGES = 1000
+KEPT_LOG_BYTES = 16 << 20
+"""The log grows for as long as a reader is paused, and by default never shrinks again."""
 
 
 def create(path: Path) -> None:
@@ -28,7 +31,9 @@ def create(path: Path) -> None:
     path.touch(mode=0o600)
     with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
         # With a write-ahead log, readers neither wait for the writer nor make it wait.
-        database.execute("PRAGMA journal_mode = WAL")
+        (mode,) = database.execute("PRAGMA journal_mode = WAL").fetchone()
+        if mode != "wal":  # SQLite reports no error if it cannot change the mode.
+            raise InputError(f"{path.parent} cannot hold a write-ahead log; name a folder on a local disk")
         database.execute(
             "CREATE TABLE IF NOT EXISTS entries"
             " (key TEXT PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL)"
@@ -50,8 +55,8 @@ class SqliteLedger:
         return (await self._off_loop(lambda: self._select("key = ?", key))).get(key)
 
     async def scan(self, prefix: str) -> dict[str, Entry]:
-        # No UTF-8 text contains the byte FF, so it sorts after every key with the prefix.
-        return await self._off_loop(lambda: self._select("key >= ? AND key < ? || x'FF'", prefix, prefix))
+        condition = "key >= ? AND substr(key, 1, length(?)) = ?"
+        return await self._off_loop(lambda: self._select(condition, prefix, prefix, prefix))
 
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
         return await self._off_loop(lambda: self._swap(key, revision, value))
@@ -90,9 +95,8 @@ class SqliteLedger:
     def _make_durable(self, revisions: Mapping[str, int]) -> None:
         """A commit is either in the log still, or a checkpoint has moved it and has synced it."""
         if not revisions.items() <= self._durable.items():
-            files.sync(
-                Path(f"{self._path.resolve()}-wal")
-            )  # SQLite has no lock on it that closing could drop.
+            # Closing a file drops the process's locks on it, but SQLite has none on the log.
+            files.sync(Path(f"{self._path.resolve()}-wal"))
             self._durable.update(revisions)
 
     @contextlib.contextmanager
@@ -115,6 +119,7 @@ class SqliteLedger:
             database = sqlite3.connect(uri, uri=True, timeout=BUSY_S, isolation_level=None)
             database.execute("PRAGMA synchronous = NORMAL")  # Syncs checkpoints, but not commits.
             database.execute("PRAGMA cache_size = -256")  # In KiB. There may be 1,000 such caches.
+            database.execute(f"PRAGMA journal_size_limit = {KEPT_LOG_BYTES}")
             self._database = database
         return self._database
 

@@ -55,8 +55,8 @@ class Control:
         for file in uploads:
             if file.size > LARGEST_UPLOAD_BYTES:
                 raise InputError(
-                    f"{file.path}: the nodes cannot see this file, and its {file.size:,} bytes are over the "
-                    "1 GiB that can be sent to them; split it, or put it in one of the cluster's data folders"
+                    f"{file.path}: its {file.size:,} bytes are over the 1 GiB that can be sent to the nodes; "
+                    "split it, or let them read it from one of the cluster's data folders"
                 )
         submitted_at = self.wall_clock()
         job = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(submitted_at))}-{secrets.token_hex(3)}"

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 import numpy as np
 
-from elastic_cp.tensor.grid import Grid, Sharding, check_declared
+from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Mode, Schema
 
@@ -32,7 +32,6 @@ def merge_offers(
     schema: Schema, grid: Grid, sharding: Sharding, shard: int, offers: Sequence[Offer]
 ) -> Dictionary:
     """Takes one offer from each of the shard's blocks. Margins are added in the order given."""
-    check_declared(schema)
     dictionary = Dictionary({}, {})
     for mode in sharding.modes_of(shard):
         declared = list(_declared(schema.modes[mode], mode, grid, sharding, shard))

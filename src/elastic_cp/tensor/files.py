@@ -33,6 +33,15 @@ def list_files(patterns: Sequence[str], allowed: Sequence[str] | None) -> list[I
         return list(pool.map(lambda path: _describe(path, allowed), sorted(paths)))
 
 
+def local_files(patterns: Sequence[str]) -> list[InputFile]:
+    """For a client: every pattern must name at least one file on this machine."""
+    files = list_files(patterns, None)
+    for pattern in patterns:
+        if not any(matches(os.path.abspath(pattern), file.path) for file in files):
+            raise InputError(f"{pattern}: no such file, or no table in it")
+    return files
+
+
 def matches(pattern: str, path: str) -> bool:
     """Whether listing `pattern` could have given `path`. It touches no disk."""
     pattern = os.path.normpath(pattern)

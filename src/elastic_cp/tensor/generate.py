@@ -8,7 +8,7 @@ import json
 import os
 import uuid
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import as_completed
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,7 +17,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from elastic_cp import resources
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.standin import COLUMNS, DAYS, FARES, HOURS_A_DAY, StandIn
 
 FORMAT = 1
@@ -101,8 +103,7 @@ def generate(
 
 def _useful_threads(expected: np.ndarray) -> int:
     """Threads that draw small cohorts spend their time passing the interpreter lock around."""
-    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    return max(1, min(cores, int(expected.mean()) // 5000))
+    return max(1, min(resources.cores(), int(expected.mean()) // 5000))
 
 
 def _check_range(name: str, value: int, lowest: int, highest: int) -> None:
@@ -164,15 +165,12 @@ def _write_files(
     progress: Callable[[int, int], None] | None,
 ) -> int:
     nnz = 0
-    pool = ThreadPoolExecutor(threads)
-    try:
+    with resources.thread_pool(threads) as pool:
         writes = [pool.submit(_write_file, folder / plan.name, tensor, plan) for plan in plans]
         for done, write in enumerate(as_completed(writes), start=1):
             nnz += write.result()
             if progress:
                 progress(done, len(plans))
-    finally:
-        pool.shutdown(cancel_futures=True)
     return nnz
 
 
@@ -197,9 +195,5 @@ def _write_file(path: Path, tensor: StandIn, plan: _FilePlan) -> int:
 
 
 def _batch(columns: dict[str, np.ndarray]) -> pa.RecordBatch:
-    # pa.array would import pandas where it is installed, which takes longer than writing a small tensor.
-    arrays = [
-        pa.Array.from_buffers(field.type, len(columns[field.name]), [None, pa.py_buffer(columns[field.name])])
-        for field in _SCHEMA
-    ]
+    arrays = [as_arrow(columns[name]) for name in _SCHEMA.names]
     return pa.RecordBatch.from_arrays(arrays, schema=_SCHEMA)

@@ -19,7 +19,6 @@ from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.survey import ModeSurvey, Survey, estimate_sizes, heaviest_shares
 
 MAX_BLOCKS = 2**16
-MAX_DECLARED_LABELS = 2**31
 TOLERATED_OVERLOAD = 3.0
 """The busiest block's rows over the mean, past which it pays to share the long mode's rows."""
 SMALL_BLOCK_ROWS = 250_000
@@ -149,7 +148,6 @@ def choose_grid(
 
     The rank scales every grid's cost alike, so it does not sway the choice.
     """
-    check_declared(schema)
     sizes = estimate_sizes(survey, total_rows)
     slice_mode = sizes.index(max(sizes))
     if wanted is None:
@@ -161,15 +159,6 @@ def choose_grid(
         return Grid(counts, slice_mode)
     bounds = (_bounds(mode, count, total_rows) for mode, count in zip(survey.modes, counts, strict=True))
     return Grid(counts, slice_mode, tuple(bounds))
-
-
-def check_declared(schema: Schema) -> None:
-    for mode in schema.modes:
-        if mode.declared and mode.declared[1] > MAX_DECLARED_LABELS:
-            raise InputError(
-                f"mode {mode.name} is declared with {mode.declared[1]:,} indices, and each needs a factor "
-                f"row; the limit is {MAX_DECLARED_LABELS:,}"
-            )
 
 
 def _check_wanted(wanted: tuple[int, ...], schema: Schema) -> None:

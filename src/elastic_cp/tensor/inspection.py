@@ -1,11 +1,10 @@
 """What a fit would see in the input, found on this machine before anyone waits for it."""
 
 import math
-import os
 import threading
 from collections import Counter
 from collections.abc import Sequence
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor
 from itertools import repeat
 
 import msgspec
@@ -13,12 +12,13 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from elastic_cp import resources
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor import files as input_files
 from elastic_cp.tensor.grid import choose_grid
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.reading import FirstBad, merge_schemas, read_piece, read_schema
+from elastic_cp.tensor.reading import FirstBad, read_piece, read_schemas
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.survey import (
     Survey,
@@ -94,15 +94,11 @@ def inspect(
 ) -> Inspection:
     """Reads up to about `rows_read` rows, and raises the errors that a fit would raise for them."""
     first_bad = loss_named(loss).first_bad
-    files = input_files.list_files(patterns, None)
-    for pattern in patterns:
-        if not any(input_files.matches(os.path.abspath(pattern), file.path) for file in files):
-            raise InputError(f"{pattern}: matches no table")
-    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    with ThreadPoolExecutor(min(cores, _MOST_THREADS)) as pool:
+    files = input_files.local_files(patterns)
+    cores = resources.cores()
+    with resources.thread_pool(min(cores, _MOST_THREADS)) as pool:
         _refuse_twins(files, pool)
-        schemas = zip(files, pool.map(lambda file: read_schema(file, options), files), strict=True)
-        schema = merge_schemas([(file, schema) for file, schema in schemas if schema is not None])
+        schema = read_schemas(files, options, pool)
         pieces = [(file, piece) for file in files if file.rows for piece in range(file.pieces)]
         share = min(1, rows_read / sum(file.rows for file in files))
         chosen = np.linspace(0, len(pieces), math.ceil(len(pieces) * share), endpoint=False).astype(int)

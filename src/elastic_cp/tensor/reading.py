@@ -1,6 +1,7 @@
 """Reading input files as batches of checked entries. A call uses one thread, mostly without the GIL."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Executor
 from contextlib import contextmanager
 
 import numpy as np
@@ -17,7 +18,7 @@ from elastic_cp.tensor.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.timestamps import time_labels
 
-__all__ = ["FirstBad", "merge_schemas", "read_piece", "read_schema"]
+__all__ = ["FirstBad", "merge_schemas", "read_piece", "read_schema", "read_schemas"]
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
 """A loss's data check: the position of the first value that it does not allow, and why."""
@@ -27,6 +28,12 @@ def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
     """What one file says of the tensor, or None if it has no rows. Pass the results to `merge_schemas`."""
     with unchanged(file):
         return choose_schema(open_table(file.path), options)
+
+
+def read_schemas(files: Sequence[InputFile], options: InputOptions, pool: Executor) -> Schema:
+    """The one schema of files that are all on this machine."""
+    schemas = pool.map(lambda file: read_schema(file, options), files)
+    return merge_schemas([(file, schema) for file, schema in zip(files, schemas, strict=True) if schema])
 
 
 def read_piece(

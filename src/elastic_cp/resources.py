@@ -1,4 +1,4 @@
-"""The cores and memory that this process may use, which a container or service unit may limit."""
+"""The cores and memory that this process may use, which a container may limit, and its file systems."""
 
 import contextlib
 import math
@@ -8,6 +8,9 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+NETWORK_FILE_SYSTEMS = ("nfs", "cifs", "smb", "lustre", "ceph", "fuse.sshfs")
+"""The beginnings of their names."""
+
 
 def cores() -> int:
     allowed = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
@@ -16,9 +19,9 @@ def cores() -> int:
 
 
 @contextlib.contextmanager
-def thread_pool() -> Iterator[ThreadPoolExecutor]:
-    """A thread for each core. After an error or an interrupt, work that has not begun is dropped."""
-    pool = ThreadPoolExecutor(cores())
+def thread_pool(threads: int | None = None) -> Iterator[ThreadPoolExecutor]:
+    """By default, a thread a core. After an error or an interrupt, work that has not begun is dropped."""
+    pool = ThreadPoolExecutor(threads or cores())
     try:
         yield pool
     finally:
@@ -28,6 +31,15 @@ def thread_pool() -> Iterator[ThreadPoolExecutor]:
 def memory_bytes() -> int:
     installed = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return min([installed, *(int(limit) for (limit,) in _cgroup_limits("memory.max"))])
+
+
+def file_system(folder: Path) -> str:
+    """Its type, such as `ext4`. Empty if the system does not say."""
+    table = Path("/proc/self/mounts")
+    lines = os.fsdecode(table.read_bytes()).splitlines() if table.exists() else []
+    kinds = {Path(line.split()[1]): line.split()[2] for line in lines}
+    folder = folder.resolve()
+    return next((kinds[path] for path in (folder, *folder.parents) if path in kinds), "")
 
 
 def _cgroup_limits(name: str) -> list[list[str]]:

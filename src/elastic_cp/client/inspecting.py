@@ -1,0 +1,19 @@
+"""`inspect`: the input as a fit would see it."""
+
+from typing import Any, Unpack
+
+import msgspec
+
+from elastic_cp.client.options import Options, checked
+from elastic_cp.client.tables import as_paths
+from elastic_cp.tensor import inspection
+from elastic_cp.tensor.inspection import Inspection
+from elastic_cp.tensor.source import InputOptions
+
+
+def inspect(data: Any, rank: int = 32, **options: Unpack[Options]) -> Inspection:
+    """What `fit` would see in `data`, found on this machine. It raises the errors that `fit` would."""
+    values = checked(rank, options)
+    with as_paths(data) as paths:
+        input_options, loss = msgspec.convert(values, InputOptions), values.get("loss", "poisson")
+        return inspection.inspect(paths, input_options, rank, loss)
