@@ -25,13 +25,19 @@ def further_gains(data: Path, result: Path, longer: Path) -> dict[str, float]:
         Model(np.array([problem.values.sum()]), [margin[:, None] for margin in margins]),
         *(problem.read_export(folder, Result(folder).weights) for folder in (result, longer)),
     ]
-    null, before, after = (slice_losses(problem, model, mode) for model in models)
+    return gains_by_group(*(slice_losses(problem, model, mode) for model in models), margins[mode])
+
+
+def gains_by_group(
+    null: np.ndarray, before: np.ndarray, after: np.ndarray, activity: np.ndarray
+) -> dict[str, float]:
+    """From each slice's loss under three models."""
 
     def gain(slices: np.ndarray) -> float:
         return float((before - after)[slices].sum() / abs((null - before)[slices].sum()))
 
     every = np.arange(len(null))
-    by_activity = np.argsort(margins[mode], kind="stable")
+    by_activity = np.argsort(activity, kind="stable")
     return {
         "overall": gain(every),
         "worst_512th_by_label": max(map(gain, np.array_split(every, GROUPS))),

@@ -8,10 +8,12 @@ long-last    a stand-in whose long mode is the last
 heavy-label  a stand-in in which rider 0 holds a tenth of the entries
 signed       real values of both signs, for the Gaussian loss
 binary       whether a rider was seen at a station at an hour of the day, for Bernoulli-odds
+visits       the same cells with counts, and few enough of them to sum any loss exactly
+positive     no absent cell, and gamma noise, for the gamma and Rayleigh losses
 taps         one row a tap, in time order, with text cards, station names and timestamps
 next-week    the week after `elastic-cp generate` with the same sizes and seed: a tenth of the riders are new
 
-`--rows` is approximate. The first six kinds are built in memory, at about 100 bytes a row.
+`--rows` is approximate. The first eight kinds are built in memory, at about 100 bytes a row.
 """
 
 import argparse
@@ -155,11 +157,26 @@ def signed(rows: int, seed: int, components: int = 48) -> Tensor:
     return summed(modes, np.concatenate(values).astype(np.float32))
 
 
+def visits(rows: int, seed: int) -> Tensor:
+    week = stand_in_days(rows // 52, 240, seed + 3, range(DAYS))
+    modes = {"rider": week["rider"], "station": week["station"], "hour": week["hour"] % HOURS_A_DAY}
+    return summed(modes, week["count"])
+
+
 def binary(rows: int, seed: int) -> Tensor:
     """Few cells a rider, so that many are likely and the odds differ from a Poisson rate."""
-    week = stand_in_days(rows // 52, 240, seed + 3, range(DAYS))
-    seen = summed({"rider": week["rider"], "station": week["station"], "hour": week["hour"] % HOURS_A_DAY})
+    seen = visits(rows, seed)
     return Tensor(seen.modes, np.ones(len(seen.values), np.int32))
+
+
+def positive(rows: int, seed: int, components: int = 48) -> Tensor:
+    """Meters' readings: each mixes a few patterns of use, and the noise grows with the reading."""
+    rng = np.random.default_rng(seed)
+    shape = {"meter": max(2, rows // (60 * HOURS_A_DAY)), "day": 60, "hour": HOURS_A_DAY}
+    factors = [rng.gamma(0.3, 1, (size, components)) + 0.01 for size in shape.values()]
+    mean = np.einsum("ir,jr,kr->ijk", *factors, optimize=True)
+    modes = dict(zip(shape, np.indices(mean.shape, np.int32).reshape(len(shape), -1), strict=True))
+    return Tensor(modes, rng.gamma(4, mean / 4).astype(np.float32).ravel())
 
 
 IN_MEMORY = {
@@ -169,6 +186,8 @@ IN_MEMORY = {
     "heavy-label": heavy_label,
     "signed": signed,
     "binary": binary,
+    "visits": visits,
+    "positive": positive,
 }
 
 
@@ -227,7 +246,7 @@ def main() -> None:
     if not 1000 <= args.rows <= 100_000_000:
         parser.error("--rows must be from 1,000 to 100,000,000")
     if (args.csv and args.kind != "taps") or (args.npz and args.kind not in IN_MEMORY):
-        parser.error("--csv is for taps, and --npz for the first six kinds")
+        parser.error("--csv is for taps, and --npz for the first eight kinds")
     args.folder.mkdir(parents=True, exist_ok=True)
     if any(args.folder.iterdir()):
         parser.error(f"{args.folder} is not empty")

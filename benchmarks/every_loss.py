@@ -1,0 +1,125 @@
+"""Times every loss but Poisson on data that suits it, and audits the job's claim to have converged.
+
+    python -m benchmarks.every_loss DATA [LOSS ...] [--seeds N] [--audit] [-- OPTIONS OF FIT]
+
+DATA holds the folders `KIND-3m`, from `python benchmarks/tensors.py KIND DATA/KIND-3m --rows 3000000`.
+The audit takes 200 passes of `sync` from all of the exported rows, and sums both models over every cell.
+"""
+
+import argparse
+import json
+import math
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from functools import reduce
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+
+from elastic_cp.model.losses import Loss, loss_named
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.progress import Progress
+from elastic_cp.model.zeros import ZERO
+from tests.model.inprocess import Job, Partitioned
+
+sys.path.insert(0, str(Path(__file__).parent))
+from audit import gains_by_group
+from job import COMMAND, parse_arguments
+from peer_scoring import Model, Problem
+
+KINDS = {
+    "gaussian": "signed",
+    "huber": "signed",
+    "bernoulli-odds": "binary",
+    "bernoulli-logit": "binary",
+    "negative-binomial": "visits",
+    "beta": "visits",
+    "poisson-log": "visits",
+    "gamma": "positive",
+    "rayleigh": "positive",
+}
+RANK = 32
+FURTHER_PASSES = 200
+CELLS_AT_ONCE = 1 << 16
+
+
+def slice_losses(problem: Problem, loss: Loss, model: Model, link=lambda m: m) -> np.ndarray:
+    """Exact. The slices are those of the first mode."""
+    rows, *others = model.factors
+    m = link(model.at(problem.coords))
+    if loss.positive:
+        return np.bincount(problem.coords[:, 0], loss.value(problem.values, m))
+    present = np.bincount(problem.coords[:, 0], loss.value(problem.values, m) - loss.value(ZERO, m))
+    rank = len(model.weights)
+    across = reduce(lambda a, b: (a[:, None] * b).reshape(-1, rank), others, model.weights[None])
+    if loss.name == "gaussian":
+        return present + np.einsum("ij,ij->i", rows @ (across.T @ across), rows)
+    runs = np.array_split(rows, math.ceil(len(rows) / max(8, CELLS_AT_ONCE // len(across))))
+    return present + np.concatenate([loss.value(ZERO, link(run @ across.T)).sum(axis=1) for run in runs])
+
+
+def continued(problem: Problem, model: Model) -> Model:
+    """In this process, since a warm start of the product would fit the long mode afresh."""
+    workers = len(os.sched_getaffinity(0))
+    tensor = Partitioned(
+        problem.coords, problem.values, problem.shape, [workers] + [1] * (len(problem.shape) - 1)
+    )
+    factors = [rows.astype(np.float32) for rows in (model.factors[0] * model.weights, *model.factors[1:])]
+    job = Job(tensor, Settings(rank=RANK, loss=problem.loss_name, method="sync"), factors, threads=workers)
+    center = [[rows[layer] for layer in layers] for rows, layers in zip(factors, tensor.rows, strict=True)]
+    job.saved = (center, None)
+    job.restore()
+    with mock.patch.object(Progress, "settled", return_value=False):
+        job.run(FURTHER_PASSES)
+    return Model(np.ones(RANK), [rows.astype(np.float64) for rows in job.factors()])
+
+
+def audit(problem: Problem, model: Model) -> dict[str, float]:
+    loss = loss_named(problem.loss_name)
+    total = np.abs(problem.values).sum()
+    margins = [np.bincount(indices, np.abs(problem.values)) / total for indices in problem.coords.T]
+    means = Model(np.array([0.0 if loss.signed else total]), [margin[:, None] for margin in margins])
+    null = slice_losses(problem, loss, means, loss.model_for)
+    before, after = (slice_losses(problem, loss, each) for each in (model, continued(problem, model)))
+    return {
+        name: round(100 * gain, 2) for name, gain in gains_by_group(null, before, after, margins[0]).items()
+    }
+
+
+def measure(data: Path, loss: str, options: list[str], audited: bool) -> dict:
+    with tempfile.TemporaryDirectory() as folder:
+        out, began = Path(folder, "result"), time.perf_counter()
+        command = [*COMMAND, "fit", data, "--rank", str(RANK), "--loss", loss, "--out", out, *options]
+        fit = subprocess.run(command, capture_output=True, text=True)
+        seconds = time.perf_counter() - began
+        if fit.returncode not in (0, 3):
+            raise SystemExit(f"the fit ended with status {fit.returncode}:\n{fit.stderr[-2000:]}")
+        result = json.loads((out / "result.json").read_text())
+        line = {"seconds": round(seconds, 1), "fit": round(result["fit"], 4)}
+        line |= {"converged": result["converged"], "exchanges": round(result["exchanges"])}
+        if audited:
+            problem = Problem(data, loss)
+            line["gain_percent"] = audit(problem, problem.read_export(out, result["weights"]))
+    return line
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("data", type=Path)
+    parser.add_argument("losses", nargs="*", help=f"of {', '.join(KINDS)}")
+    parser.add_argument("--seeds", type=int, default=1)
+    parser.add_argument("--audit", action="store_true")
+    args, options = parse_arguments(parser)
+    for loss in args.losses or KINDS:
+        data = args.data / f"{KINDS[loss.partition(':')[0]]}-3m"
+        for seed in range(args.seeds):
+            line = measure(data, loss, ["--seed", str(seed), *options], args.audit)
+            print(json.dumps({"loss": loss, "seed": seed, **line}), flush=True)
+
+
+if __name__ == "__main__":
+    main()
