@@ -143,3 +143,47 @@ def test_binary_data_survives_a_restart_or_a_stop_on_its_way_from_poisson(stage,
         assert job.verdict is Verdict.STOPPED and job.fit() > 0
     else:
         assert_as_good_as_the_truth(job, "bernoulli-odds", data, truth)
+
+
+def boxes(strengths):
+    """Components that share no row, so that a random start keeps whichever it happens to meet."""
+    random = np.random.default_rng(0)
+    factors = [np.kron(np.eye(len(strengths)), random.normal(1, 0.1, (side, 1))) for side in (12, 3, 3)]
+    factors[0] *= strengths
+    return factors, full(factors)
+
+
+@pytest.mark.parametrize("grid", [(2, 1, 1), (2, 2, 1)])
+def test_a_gaussian_fit_gives_up_weak_components_for_strong_ones(grid):
+    _, data = boxes(np.geomspace(3, 1, 12))
+    options = {"rank": 8, "loss": "gaussian"}
+    fits = {
+        method: [fitted(data, grid, method=method, seed=seed, **options).fit() for seed in range(3)]
+        for method in ("elastic", "sync")
+    }
+    assert np.median(fits["elastic"]) > max(fits["sync"])
+
+
+@pytest.mark.parametrize("name", ["bernoulli-odds", "beta"])
+def test_blocks_that_share_slices_reach_the_optimum_of_one_block(name):
+    truth, data = planted(name, SHAPE, 3)
+    earlier = [(rows / rows.sum(axis=0)).astype(np.float32) for rows in truth]
+    whole, split = (fitted(data, grid, earlier, rank=3, loss=name).fit() for grid in [(1, 1, 1), (1, 6, 1)])
+    assert split == pytest.approx(whole, rel=0.003)
+
+
+@pytest.mark.parametrize("name", ["bernoulli-odds", "negative-binomial:50"])
+def test_the_change_from_poisson_keeps_the_best_center_of_the_search(name):
+    _, data = planted(name, SHAPE, 3, mean=0.02 if ":" in name else 0.3)
+    job = Job(partitioned(data, (2, 1, 1)), Settings(rank=3, loss=name), entry_s=1e-5)
+    while job.controller.stage is not Stage.CONVERT:
+        if job.saved[0] is job.center:
+            best = job.factors()
+        job.step()
+    assert job.controller.plan.undo
+    while job.controller.stage is Stage.CONVERT:
+        job.step()
+    for mode in (1, 2):
+        before, after = (factors[mode] / factors[mode].sum(axis=0) for factors in (best, job.factors()))
+        assert np.abs(after - before).sum(axis=0).max() < 0.15
+    assert job.fit() > 0

@@ -62,10 +62,17 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
     """Applies one step to some rows of a mode. Writes none of its inputs."""
     if not proposals:
         return center
-    if problem.settings.loss == "poisson" or rule.mass is not None:
+    if problem.settings.loss == "poisson":
         return _merge_counts(problem, rule, mode, center, proposals)
+    if rule.mass is not None:
+        scale = general.poisson_scale(problem, mode)
+        center = center if scale == 1 else general.scaled(center, 1 / scale)
+        counts = _merge_counts(general.in_unit(problem), rule, mode, center, proposals)
+        return counts if scale == 1 else general.scaled(counts, scale)
     if problem.is_private(mode):
         return proposals[0].rows
+    if proposals[0].rows.shape[1] > center.shape[1]:
+        return general.merge_by_entry(center, proposals, rule.rate)
     return general.merge_by_curvature(center, proposals, rule.rate)
 
 

@@ -21,12 +21,14 @@ from msgspec.structs import replace
 from elastic_cp.model import matching
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
+from elastic_cp.model.general.center import in_unit
+from elastic_cp.model.general.redrawing import RedrawingSearch
 from elastic_cp.model.pacing import Pacing
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.progress import Progress
 from elastic_cp.model.schedule import Schedule
 from elastic_cp.model.search import CHEAP_S, Search
-from elastic_cp.model.tuning import starts_as_poisson
+from elastic_cp.model.tuning import redraws, starts_as_poisson
 
 FORMAT = 1
 WARM_ROUNDS = 4
@@ -70,7 +72,7 @@ class Memory(msgspec.Struct):
 
 class Controller:
     def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
-        self._problem, self._settings = problem, problem.settings
+        self._problem, self._settings = in_unit(problem), problem.settings
         self._private = problem.is_private(problem.slice_mode)
         self._state = Memory(FORMAT, self._first_stage())
         if memory is not None:
@@ -88,6 +90,7 @@ class Controller:
         self._unprobed = problem.totals.nnz
         self._stopping = False
         cold = self._state.stage is Stage.EXPLORE and memory is None and not setbacks
+        cold &= not redraws(problem)
         self._scoutings = SCOUTINGS if cold and self._settings.method == "elastic" else 0
         # An epoch's first step is full, which gives the components' masses.
         self.plan = replace(self._next_plan(), barrier=True)
@@ -121,7 +124,7 @@ class Controller:
             state.warm_rounds += 1
             if self._private or state.warm_rounds >= WARM_ROUNDS:
                 self._enter(Stage.TRAIN)
-        elif state.stage is Stage.CONVERT:
+        elif state.stage is Stage.CONVERT and self.plan.refit:
             self._enter(Stage.TRAIN)
             self._start_pacing()
         elif state.stage in (Stage.EXPLORE, Stage.TRAIN):
@@ -167,6 +170,8 @@ class Controller:
         return sorted(self._pacing.behind)
 
     def _first_stage(self) -> Stage:
+        if redraws(self._problem):
+            return Stage.EXPLORE
         if self._settings.loss != "poisson" and not starts_as_poisson(self._problem):
             return Stage.WARM if self._problem.warm else Stage.TRAIN
         if not self._problem.warm:
@@ -177,7 +182,7 @@ class Controller:
     @property
     def _as_poisson(self) -> bool:
         early = self._state.stage in (Stage.EXPLORE, Stage.SEARCH, Stage.CONVERT)
-        return early and self._settings.loss != "poisson"
+        return early and starts_as_poisson(self._problem)
 
     @property
     def _after_exploring(self) -> Stage:
@@ -218,7 +223,8 @@ class Controller:
     def _new_search(self, reports: Mapping[int, Report], now: float) -> Search:
         periods = TRIAL_PERIODS if self._private else REPLICATED_TRIAL_PERIODS
         passes = min(1.0, max(report.passes for report in reports.values()))  # A given period may be short.
-        return Search(
+        kind = RedrawingSearch if redraws(self._problem) else Search
+        return kind(
             self._settings.rank,
             self._settings.seed,
             periods=min(round(periods / passes), MOST_TRIAL_PERIODS),
@@ -237,7 +243,10 @@ class Controller:
         if search.done:
             self._search = None
             self._enter(self._after_exploring)
-            self.plan = replace(self._next_plan(), barrier=True, undo=not search.at_best)
+            # A refit proposes no shared rows, so it could not take a failed trial back.
+            train_first = self.stage is Stage.CONVERT and not search.at_best
+            plan = replace(self._training_plan(), probe=False) if train_first else self._next_plan()
+            self.plan = replace(plan, barrier=True, undo=not search.at_best)
         return Decision(rule=rule, plan=self.plan, may_save=search.at_best)
 
     def _training_plan(self) -> Plan:

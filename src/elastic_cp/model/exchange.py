@@ -91,6 +91,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Pairs of components that would lose least by being merged, best first."""
     splits: tuple[int, ...] = ()
     """Components that may gain most by being split, best first."""
+    worth: np.ndarray | None = None
+    """Gaussian: what the probe would lose without each component. Every block reports it to a survey."""
 
 
 class Rule(msgspec.Struct, frozen=True, kw_only=True):

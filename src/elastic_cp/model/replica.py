@@ -6,10 +6,11 @@ from typing import Protocol
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.general.poisson_first import PoissonFirstReplica
+from elastic_cp.model.general.redrawing import RedrawingReplica
 from elastic_cp.model.general.replica import GeneralReplica
 from elastic_cp.model.poisson import PoissonReplica
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.tuning import starts_as_poisson
+from elastic_cp.model.tuning import redraws, starts_as_poisson
 
 
 class Replica(Protocol):
@@ -36,4 +37,6 @@ def make_replica(problem: Problem, index: int, block: Block, margins: list[Array
         return PoissonReplica(problem, index, block, margins)
     if starts_as_poisson(problem):
         return PoissonFirstReplica(problem, index, block, margins)
+    if redraws(problem):
+        return RedrawingReplica(problem, index, block, margins)
     return GeneralReplica(problem, index, block, margins)

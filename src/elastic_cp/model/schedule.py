@@ -34,7 +34,9 @@ class Schedule:
         waits = settings.method in ("sync", "average")
         free = exploring and self._problem.is_private(self._problem.slice_mode)
         sample = self._sample() if free else 1.0
-        passes = self._passes(sample) if free or settings.loss != "poisson" else min(self.tuning.passes, 1)
+        # Replicated rows take one step an exchange, however long the period is.
+        long = free or (settings.loss != "poisson" and self._problem.is_private(self._problem.slice_mode))
+        passes = self._passes(sample) if long else min(self.tuning.passes, 1)
         halvings = stalls + (0 if exploring else self.tuning.head_start)
         return Plan(
             barrier=waits,

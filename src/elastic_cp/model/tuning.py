@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem, Settings
 
 
@@ -44,4 +45,11 @@ def starts_as_poisson(problem: Problem) -> bool:
     settings = problem.settings
     # The two kernels define the ridge differently, and `tied` has no barrier to change over at.
     suitable = not problem.warm and not settings.ridge and settings.method != "tied"
-    return suitable and settings.loss == "bernoulli-odds"
+    loss = loss_named(settings.loss)
+    # Gamma and Rayleigh weigh small cells as much as large ones, and gain nothing.
+    return suitable and loss.name != "poisson" and loss.nonnegative and not loss.positive
+
+
+def redraws(problem: Problem) -> bool:
+    """Whether a job explores with its own loss, and then searches by drawing weak components afresh."""
+    return problem.settings.loss == "gaussian" and problem.settings.method == "elastic" and not problem.warm

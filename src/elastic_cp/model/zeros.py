@@ -44,12 +44,19 @@ def row_chances(margin: Array) -> Array:
 class AllCells:
     """Sums over every cell of one block."""
 
-    def __init__(self, seed: int, index: int, blocks: int, margins: Sequence[Array]) -> None:
+    def __init__(
+        self,
+        seed: int,
+        index: int,
+        blocks: int,
+        margins: Sequence[Array],
+        least_draws: int = LEAST_BLOCK_SAMPLE,
+    ) -> None:
         self._entropy = [seed % 2**64, index]
         self._margins = margins
         self._sizes = [len(margin) for margin in margins]
         self._count = math.prod(self._sizes)
-        self._draws = max(TENSOR_SAMPLE // blocks, LEAST_BLOCK_SAMPLE)
+        self._draws = max(TENSOR_SAMPLE // blocks, least_draws)
         self._small = self._count <= max(EXACT_TENSOR_CELLS // blocks, self._draws)
 
     def cost(

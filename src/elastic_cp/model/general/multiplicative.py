@@ -48,6 +48,7 @@ class MultiplicativeSteps(Steps):
         self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0
         self._draws_per_entry = 0.5 if self._discounted else 1.0
         self._mean_rises: list[Array | None] = [None] * (len(block.sizes) - 1)
+        self.other_weights = self._mean_rises
 
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
@@ -73,7 +74,8 @@ class MultiplicativeSteps(Steps):
         if self._ridge:
             rise += _narrow(2 * self._ridge * np.prod(self._squares, axis=0)) * rows
         rise += TINY
-        ratio = self._damped(fall / rise)
+        self.slice_weights = rise
+        ratio = 1 + self._damping * (fall / rise - 1) if self.shares_slices else self._damped(fall / rise)
         if self._many_draws:
             ratio = 1 + max(step, LEAST_SLICE_STEP) * (ratio - 1)
         return _revived(rows * ratio, rise)

@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
@@ -11,7 +11,7 @@ from elastic_cp.model.budget import Budget
 from elastic_cp.model.exchange import Plan, Probe, Proposal, Report, Score
 from elastic_cp.model.general import scoring
 from elastic_cp.model.general.cells import Cells, aligned
-from elastic_cp.model.general.center import pack_share, unit_of
+from elastic_cp.model.general.center import pack_share, scaled, unit_of
 from elastic_cp.model.general.log_link import LogLinkSteps, SampledLogLinkSteps
 from elastic_cp.model.general.multiplicative import MultiplicativeSteps
 from elastic_cp.model.general.newton import NewtonSteps
@@ -51,6 +51,10 @@ class GeneralReplica:
         self._scales: list[float] = []
         """What each of `_modes` is divided by. Their product is the unit."""
         self._steps = self._make_steps()
+        self._slice_weights: Array | None = None
+        """Blocks that share slices are unlike, so only a weight for each entry merges them without bias."""
+        if not self._private and self._loss.nonnegative:
+            self._slice_weights = np.zeros((block.sizes[block.slice_mode], problem.settings.rank), np.float32)
 
         # Whole modes leave a component's scale to the slice mode. Split ones have a scale for each layer.
         split = [problem.grid[mode] > 1 for mode in self._modes[1:]]
@@ -79,30 +83,55 @@ class GeneralReplica:
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
-        entries = len(self._block.values)
-        batch = entries if self._steps_per_pass < 2 else math.ceil(entries / (2 * self._steps_per_pass))
-        batch = max(batch, min(LEAST_BATCH, self._problem.totals.nnz // 64))
-        budget = Budget(self._problem.settings, plan, entries, batch, stopped)
+        slices = math.ceil(plan.sample * self._block.sizes[self._block.slice_mode])
+        entries = int(self._block.starts[slices])
+        budget = Budget(self._problem.settings, plan, entries, self._default_batch(entries), stopped)
         proposals: list[Proposal | None] = [None] * len(factors)
         probe, finite = Probe(0.0, 0.0) if plan.probe else None, True
+        worth = None
         if all(self._block.sizes):
             # Overflow ends in a proposal that is not finite, which the controller answers by backing off.
             with np.errstate(all="ignore"):
                 try:
                     center = self._working_copy(factors)
-                    probe = self._probe(plan, factors, center) if plan.probe else None
-                    moved = (
-                        self._refit(center, budget, stopped)
-                        if plan.refit
-                        else self._period(plan, center, budget)
-                    )
-                    proposals = self._proposals(moved, center)
+                    if plan.probe:
+                        probed_rows = self._probed_rows(center)
+                        probe = self._probe(plan, factors, probed_rows)
+                    if plan.surveyor is not None:
+                        worth = self._worth(probed_rows, center[1:])
+                    elif plan.refit:
+                        proposals = self._proposals(self._refit(center, budget, stopped), center)
+                    else:
+                        center[0] = center[0][:slices]
+                        proposals = self._proposals(self._period(plan, center, budget), center)
+                        if plan.sample < 1:
+                            proposals[self._block.slice_mode] = None
                 except np.linalg.LinAlgError:
                     finite = False
         finite &= all(np.isfinite(part).all() for p in proposals if p for part in (p.rows, p.share))
         return proposals, Report(
-            seconds=budget.seconds, entries=budget.done, passes=budget.passes, finite=finite, probe=probe
+            seconds=budget.seconds,
+            entries=budget.done,
+            passes=budget.passes,
+            finite=finite,
+            probe=probe,
+            worth=worth,
         )
+
+    def _default_batch(self, entries: int) -> int:
+        """Divides a pass evenly, so that a period of one pass visits no slice twice."""
+        wanted = 1 if self._steps_per_pass < 2 else 2 * self._steps_per_pass
+        affordable = entries / max(1, min(LEAST_BATCH, self._problem.totals.nnz // 64))
+        return math.ceil(entries / max(1, round(min(wanted, affordable))))
+
+    def _worth(self, rows: Array, others: Sequence[Array]) -> Array:
+        """Answers a survey, in a replica that takes part in a search."""
+        raise NotImplementedError
+
+    def _forget_history(self) -> None:
+        """For a center that does not follow from the last one."""
+        self._steps = self._make_steps()
+        self._periods, self._last_loss = 0, math.inf
 
     def _working_copy(self, factors: list[Array]) -> list[Array]:
         """The slice mode's rows and then the others', rescaled."""
@@ -110,7 +139,7 @@ class GeneralReplica:
             scales = [float(np.abs(factors[mode]).max()) or 1.0 for mode in self._modes[1:]]
             self._scales = [self._unit / math.prod(scales), *scales]
         parts = [
-            _scaled(factors[mode], 1 / scale) for mode, scale in zip(self._modes, self._scales, strict=True)
+            scaled(factors[mode], 1 / scale) for mode, scale in zip(self._modes, self._scales, strict=True)
         ]
         parts = [self._steps.bounded(part, None) for part in parts]
         self._steps.forget_sampler()
@@ -120,21 +149,32 @@ class GeneralReplica:
         proposals: list[Proposal | None] = [None] * len(center)
         curvatures = self._steps.curvatures(moved[0] if self._private else center[0], center[1:])
         power = (self._loss.degree or 1) if self._loss.nonnegative else 2
-        for mode, rows, scale, curvature in zip(self._modes, moved, self._scales, curvatures, strict=False):
+        weights = self._slice_weights, *self._steps.other_weights
+        for place, (mode, rows) in enumerate(zip(self._modes, moved, strict=False)):
+            scale, curvature = self._scales[place], curvatures[place]
             # Blocks scale their rows differently, so curvatures are compared in the center's units.
             share = pack_share(self._problem.grid[mode] / self._problem.blocks, curvature / scale**power)
-            proposals[mode] = Proposal(_scaled(rows, scale), share)
+            rows = scaled(rows, scale)
+            by_entry = self._slice_weights is not None and not self._problem.is_private(mode)
+            if by_entry and (held := weights[place]) is not None:
+                held = scaled(held, self._unit ** (1 / len(center)) / scale)
+                rows = np.hstack([rows, np.clip(held, 1e-30, 1e30)])
+            proposals[mode] = Proposal(rows, share)
         return proposals
 
-    def _probe(self, plan: Plan, factors: list[Array], center: list[Array]) -> Probe:
+    def _probed_rows(self, center: list[Array]) -> Array:
+        rows = center[0][: self._prober.slices].copy()
         if self._private:
             # Private rows were fitted to this replica's own rows, and that would hide the center's progress.
-            rows = center[0][: self._prober.slices].copy()
             self._steps.begin(center[1:])
             for run, chunk in self._chunks(0, len(rows), math.inf):
                 rows[run] = self._steps.refit(chunk, rows[run], self._last_step)
+        return rows
+
+    def _probe(self, plan: Plan, factors: list[Array], rows: Array) -> Probe:
+        if self._private:
             factors = list(factors)
-            factors[self._block.slice_mode] = _scaled(rows, self._scales[0])
+            factors[self._block.slice_mode] = scaled(rows, self._scales[0])
         probe = self._prober.probe(factors)
         worse = probe.loss > self._last_loss + MARKED_LOSS * abs(probe.null - self._last_loss)
         self._steps.adapt(worse, plan.caution)
@@ -153,8 +193,13 @@ class GeneralReplica:
                 break
             for _ in range(self._steps.full_refits if self._private else 1):
                 rows[run] = self._steps.refit(chunk, rows[run], self._last_step)
+            self._keep_weights(run)
             budget.spend(len(chunk.x))
         return [rows]
+
+    def _keep_weights(self, run: slice) -> None:
+        if self._slice_weights is not None:
+            self._slice_weights[run] = self._steps.slice_weights
 
     def _period(self, plan: Plan, center: list[Array], budget: Budget) -> list[Array]:
         steps, method = self._steps, self._problem.settings.method
@@ -215,7 +260,8 @@ class GeneralReplica:
     def _visit_batch(self, rows: Array, start: Array, plan: Plan, budget: Budget) -> float:
         """Refits the next slices' `rows` and adds up their gradients. Returns their part of the block."""
         steps, visited = self._steps, 0
-        entries = math.inf if budget.batch >= len(self._block.values) else budget.batch
+        entries = math.inf if budget.batch >= self._block.starts[len(rows)] else budget.batch
+        self._next_slice %= len(rows)
         for run, chunk in self._chunks(self._next_slice, len(rows), entries):
             if self._private:
                 rows[run] = steps.refit(chunk, rows[run].copy(), plan.step)
@@ -225,6 +271,7 @@ class GeneralReplica:
                 # from the center, and the other modes see it unmoved.
                 moved = steps.refit(chunk, start[run], plan.step)
                 rows[run] = start[run] + steps.shared_slice_pace * plan.caution * (moved - start[run])
+                self._keep_weights(run)
                 steps.add(chunk, start[run])
             budget.spend(len(chunk.x))
             visited += run.stop - run.start
@@ -232,17 +279,17 @@ class GeneralReplica:
         return visited / len(rows)
 
     def _chunks(self, first: int, count: int, entries: float) -> Iterator[tuple[slice, Chunk]]:
-        """The slices from `first` on, going round, until they number `count` or hold `entries`."""
-        block = self._block
+        """The leading `count` slices, going round from `first`, until all are seen or hold `entries`."""
+        block, end = self._block, count
         while count and entries > 0:
             last = scoring.slices_holding(block, first, int(min(entries, self._chunk_entries)))
-            last = min(last, first + self._chunk_slices, first + count)
+            last = min(last, first + self._chunk_slices, first + count, end)
             values = block.values[block.starts[first] : block.starts[last]]
-            x = values.astype(np.float32) if self._unit == 1 else _scaled(values, 1 / self._unit)
+            x = values.astype(np.float32) if self._unit == 1 else scaled(values, 1 / self._unit)
             yield slice(first, last), Chunk(Cells.of_slices(block, first, last), x)
             entries -= len(x)
             count -= last - first
-            first = last % block.sizes[block.slice_mode]
+            first = last % end
 
     def _make_steps(self) -> Steps:
         settings, loss = self._problem.settings, self._loss.in_units(self._unit)
@@ -250,7 +297,9 @@ class GeneralReplica:
         ridge = min(settings.ridge * self._unit ** (2 - (loss.degree or 0)), 1e20)
         common = ridge, self._block, self._problem.blocks, random
         if isinstance(loss, NonnegativeLoss):
-            return MultiplicativeSteps(loss, *common)
+            steps = MultiplicativeSteps(loss, *common)
+            steps.shares_slices = not self._private
+            return steps
         assert isinstance(loss, FreeLoss)
         listed = lists_its_cells(self._block, self._problem.blocks)
         if isinstance(loss, Gaussian):
@@ -264,10 +313,3 @@ class GeneralReplica:
     @functools.cached_property
     def _prober(self) -> scoring.Prober:
         return scoring.Prober(self._loss, self._problem, self._index, self._block, self._margins)
-
-
-def _scaled(numbers: Array, scale: float) -> Array:
-    """A float32 copy. The scale itself may be beyond float32."""
-    if 1e-30 < scale < 1e30 and numbers.dtype != np.float64:
-        return np.asarray(np.multiply(numbers, scale, dtype=np.float32))
-    return np.asarray(numbers * np.float64(scale), dtype=np.float32)

@@ -11,12 +11,14 @@ from elastic_cp.model.exchange import Probe, Score
 from elastic_cp.model.general.cells import Cells, padded
 from elastic_cp.model.losses import Loss
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.zeros import AllCells, beyond_absent
+from elastic_cp.model.zeros import LEAST_BLOCK_SAMPLE, AllCells, beyond_absent
 
 CHUNK_ENTRIES = 1 << 15
 PROBE_SHARE = 1 / 16
 LEAST_PROBE_ENTRIES = 1 << 20
 """Over all the blocks together."""
+LEAST_PROBE_DRAWS = 1 << 11
+"""In a block."""
 
 
 def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array]) -> Score:
@@ -64,8 +66,9 @@ class Prober:
         self._block = Block(
             sizes, mode, block.starts[: self.slices + 1], block.indices[:kept], block.values[:kept]
         )
+        least_draws = min(LEAST_BLOCK_SAMPLE, max(LEAST_PROBE_ENTRIES // problem.blocks, LEAST_PROBE_DRAWS))
         # Sharing the draws among more blocks than there are makes this sample smaller than the score's.
-        self._all_cells = AllCells(problem.settings.seed, index, 8 * problem.blocks, margins)
+        self._all_cells = AllCells(problem.settings.seed, index, 8 * problem.blocks, margins, least_draws)
         self._loss = loss
         self._ridge = problem.settings.ridge
         self._null = null_loss(loss, self._block, self._all_cells, margins, problem.totals.absolute)

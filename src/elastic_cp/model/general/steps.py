@@ -37,11 +37,18 @@ class Steps:
     momentum = 0.8
     """The part of the center's last move by which a period starts ahead of it."""
 
+    slice_weights: Array
+    """For non-negative factors: what the last refit divided each entry's gradient by."""
+    other_weights: Sequence[Array | None] = ()
+    """The same for the other modes' last step."""
+
     def __init__(self, ridge: float, block: Block, blocks: int, random: np.random.Generator) -> None:
         sizes = [size for mode, size in enumerate(block.sizes) if mode != block.slice_mode]
         entries = len(block.values)
         self.dense = entries == math.prod(block.sizes)
         self.listed = lists_its_cells(block, blocks)
+        self.shares_slices = False
+        """Whether other blocks hold the slices too. Their steps are averaged, so each must be linear."""
         self._ridge = ridge
         self._every_cell = EveryCell(sizes) if self.listed and not self.dense and entries else None
         self._mean_entries = entries / max(block.sizes[block.slice_mode], 1)
