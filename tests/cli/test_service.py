@@ -11,7 +11,6 @@ from subprocess import PIPE, Popen
 import pytest
 
 from elastic_cp import Cluster, InputError, Result, verify
-from elastic_cp.protocol import uploading
 from tests.cli.running import COMMAND, ENDLESS, TAP_MODES, eventually, read_until, run, run_json, start, taps
 
 MODES = ("--modes", ",".join(TAP_MODES))
@@ -175,16 +174,11 @@ def test_the_dashboard_answers_only_holders_of_its_token(cluster, at, taps_csv):
             server.terminate()
 
 
-def test_what_is_too_large_to_send_is_refused_and_leaves_no_job(cluster, taps_csv, tmp_path, monkeypatch):
-    earlier = cluster.submit(taps_csv, 3, modes=TAP_MODES)
-    earlier.wait()
+def test_a_file_too_large_to_send_is_refused_unread_and_leaves_no_job(cluster, tmp_path):
     before = cluster.jobs()
     with open(tmp_path / "large.csv", "w") as file:
         file.write("a,b\n" + "1,2\n" * 100_000)
         file.truncate(1 << 40)  # Sparse. Reading it all would outlast the test's time limit.
     with pytest.raises(InputError, match=r"large\.csv: its 1,099,511,627,776 bytes are over the 1 GiB"):
         cluster.submit(tmp_path / "large.csv", 3, upload=True)
-    monkeypatch.setattr(uploading, "LARGEST_WARM_START_BYTES", 100)
-    with pytest.raises(InputError, match="at most 100 can be sent"):
-        cluster.submit(taps_csv, 3, modes=TAP_MODES, warm_start=earlier.export(tmp_path / "earlier"))
     assert [status.job for status in cluster.jobs()] == [status.job for status in before]

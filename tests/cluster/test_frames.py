@@ -73,6 +73,12 @@ def test_a_bad_header_is_refused_before_its_body(header):
         Assembler().feed(HEADER.pack(*header))
 
 
+def test_a_message_may_be_longer_than_32_bits_can_say():
+    megabyte = memoryview(bytes(1 << 20))
+    first = next(iter(frames.split(0, Kind.REQUEST, b"", [megabyte] * 5000)))
+    assert HEADER.unpack_from(first)[3] == 5000 << 20
+
+
 def shake(caller, server):
     data, ends = caller.opening(), [server, caller]
     while data:

@@ -11,9 +11,10 @@ from typing import NamedTuple
 import numpy as np
 
 MAX_FRAME_BYTES = 256 << 10
-MAX_MESSAGE_BYTES = 1 << 31
+MAX_MESSAGE_BYTES = 1 << 40
+"""A block or a shard travels as one message, and may take much of a machine's memory."""
 
-HEADER = struct.Struct("<QHHII")
+HEADER = struct.Struct("<QHHQI")
 """The call's number, the kind, the method's length, the whole message's length, this frame's length."""
 
 
@@ -60,7 +61,10 @@ class _Arriving:
         self.kind = kind
         self.method_bytes = method_bytes
         # Unlike a bytearray this is not zeroed, so memory is only used as data arrives.
-        self.buffer = np.empty(total_bytes, np.uint8).data
+        try:
+            self.buffer = np.empty(total_bytes, np.uint8).data
+        except MemoryError:
+            raise ValueError(f"there is no memory for a message of {total_bytes:,} bytes") from None
         self.filled = 0
 
     def finish(self) -> Message:

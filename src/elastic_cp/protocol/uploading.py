@@ -19,8 +19,6 @@ from elastic_cp.tensor.source import InputFile
 
 PUT_TIMEOUT_S = 600.0
 CHECK_NODES_S = 2.0
-LARGEST_WARM_START_BYTES = 2 * 10**9
-"""Compressed. It travels as one message."""
 
 
 class Uploader:
@@ -46,13 +44,8 @@ class Uploader:
     async def send_warm_start(
         self, job: str, modes: Sequence[str], rows: Mapping[str, EarlierRows]
     ) -> WarmStart:
-        path, data = f"{job}/warm", packing.pack(dict(rows))
-        if len(data) > LARGEST_WARM_START_BYTES:
-            raise InputError(
-                f"the warm start's rows of {', '.join(rows)} take {len(data):,} bytes when compressed, "
-                f"and at most {LARGEST_WARM_START_BYTES:,} can be sent; fit without a warm start"
-            )
-        stored = await self._send(f"{path}/0", data)
+        path = f"{job}/warm"
+        stored = await self._send(f"{path}/0", packing.pack(dict(rows)))
         return WarmStart(tuple(modes), Folder(path, (stored,)))
 
     async def _send(self, name: str, data: Array) -> Stored:
