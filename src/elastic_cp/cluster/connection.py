@@ -56,7 +56,7 @@ class Connection(asyncio.Protocol):
                 has_begun = True
         except asyncio.CancelledError:
             if has_begun:
-                self._write(next(frames.split(call, Kind.ABANDON, b"", ())))
+                self._write(*frames.split(call, Kind.ABANDON, b"", ()))
             raise
 
     def close(self, reason: BaseException) -> None:

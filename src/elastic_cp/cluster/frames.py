@@ -5,7 +5,7 @@ A message is cut into frames so that the messages of different calls can take tu
 
 import enum
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -34,11 +34,13 @@ class Message(NamedTuple):
     body: memoryview
 
 
-def split(call: int, kind: Kind, method: bytes, body: Sequence[memoryview]) -> Iterator[bytes]:
+def split(call: int, kind: Kind, method: bytes, body: Sequence[memoryview]) -> Iterable[bytes]:
     """Copies one frame at a time out of `body`, whose parts must be flat views of bytes."""
     total_bytes = sum(map(len, body)) + len(method)
     if total_bytes > MAX_MESSAGE_BYTES:
         raise ValueError(f"a message of {total_bytes:,} bytes is over the limit of {MAX_MESSAGE_BYTES:,}")
+    if total_bytes <= MAX_FRAME_BYTES:
+        return [b"".join((HEADER.pack(call, kind, len(method), total_bytes, total_bytes), *body, method))]
 
     def frames() -> Iterator[bytes]:
         pieces: list[memoryview] = []
@@ -55,6 +57,11 @@ def split(call: int, kind: Kind, method: bytes, body: Sequence[memoryview]) -> I
     return frames()
 
 
+def _message(call: int, kind: Kind, method_bytes: int, content: memoryview) -> Message:
+    body_bytes = len(content) - method_bytes
+    return Message(call, kind, bytes(content[body_bytes:]), content[:body_bytes])
+
+
 class _Arriving:
     def __init__(self, call: int, kind: Kind, method_bytes: int, total_bytes: int) -> None:
         self.call = call
@@ -67,53 +74,58 @@ class _Arriving:
             raise ValueError(f"there is no memory for a message of {total_bytes:,} bytes") from None
         self.filled = 0
 
-    def finish(self) -> Message:
-        body_bytes = len(self.buffer) - self.method_bytes
-        return Message(self.call, self.kind, bytes(self.buffer[body_bytes:]), self.buffer[:body_bytes])
-
 
 class Assembler:
     """Turns a stream back into messages. After a ValueError the stream is of no further use."""
 
     def __init__(self) -> None:
-        self._header = b""
+        self._part_of_header = b""
         self._arriving: dict[int, _Arriving] = {}
         self._current: _Arriving | None = None
         self._frame_left = 0
 
     def feed(self, data: bytes) -> list[Message]:
-        messages = []
-        rest = memoryview(data)
+        """A message that comes in one piece is a view of `data`."""
+        messages: list[Message] = []
+        rest, self._part_of_header = memoryview(self._part_of_header + data), b""
         while rest:
-            if self._current is None:
-                wanted = HEADER.size - len(self._header)
-                self._header += rest[:wanted]
-                rest = rest[wanted:]
-                if len(self._header) == HEADER.size:
-                    self._begin_frame()
-            if (message := self._current) is not None:
-                piece, rest = rest[: self._frame_left], rest[self._frame_left :]
-                message.buffer[message.filled : message.filled + len(piece)] = piece
-                message.filled += len(piece)
-                self._frame_left -= len(piece)
-                if self._frame_left == 0:
-                    self._current = None
-                if message.filled == len(message.buffer):
-                    messages.append(self._arriving.pop(message.call).finish())
+            if self._current is not None:
+                rest = self._continue_frame(self._current, rest, messages)
+            elif len(rest) >= HEADER.size:
+                rest = self._begin_frame(rest, messages)
+            else:
+                self._part_of_header = bytes(rest)
+                break
         return messages
 
-    def _begin_frame(self) -> None:
-        call, kind, method_bytes, total_bytes, frame_bytes = HEADER.unpack(self._header)
-        self._header = b""
+    def _begin_frame(self, data: memoryview, messages: list[Message]) -> memoryview:
+        call, kind, method_bytes, total_bytes, frame_bytes = HEADER.unpack_from(data)
+        rest = data[HEADER.size :]
         if frame_bytes > MAX_FRAME_BYTES or total_bytes > MAX_MESSAGE_BYTES or method_bytes > total_bytes:
             raise ValueError("a frame is over the size limit")
         if kind == Kind.ABANDON and total_bytes == frame_bytes == 0:
             self._arriving.pop(call, None)
-            return
+            return rest
         message = self._arriving.get(call)
         if message is None:
+            if total_bytes == frame_bytes <= len(rest):
+                messages.append(_message(call, Kind(kind), method_bytes, rest[:total_bytes]))
+                return rest[total_bytes:]
             message = self._arriving[call] = _Arriving(call, Kind(kind), method_bytes, total_bytes)
         is_same = (kind, total_bytes) == (message.kind, len(message.buffer))
         if not is_same or message.filled + frame_bytes > total_bytes:
             raise ValueError("a frame does not fit its message")
         self._current, self._frame_left = message, frame_bytes
+        return rest
+
+    def _continue_frame(self, message: _Arriving, data: memoryview, messages: list[Message]) -> memoryview:
+        piece = data[: self._frame_left]
+        message.buffer[message.filled : message.filled + len(piece)] = piece
+        message.filled += len(piece)
+        self._frame_left -= len(piece)
+        if self._frame_left == 0:
+            self._current = None
+        if message.filled == len(message.buffer):
+            del self._arriving[message.call]
+            messages.append(_message(message.call, message.kind, message.method_bytes, message.buffer))
+        return data[len(piece) :]

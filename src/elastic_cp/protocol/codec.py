@@ -23,6 +23,8 @@ ALIGNMENT_BYTES = 16
 _PREFIX = struct.Struct("<B3xI")
 _ARRAY_EXTENSION = 1
 _DTYPES = {np.dtype(code).str: np.dtype(code) for code in "?bBhHiIqQefd"}
+_DTYPE_NAMES = {dtype: name for name, dtype in _DTYPES.items()}
+_PADDING = memoryview(bytes(ALIGNMENT_BYTES))
 _PLACE_DECODER = msgspec.msgpack.Decoder(tuple[str, tuple[int, ...], int])
 
 
@@ -37,22 +39,23 @@ def buffers(value: object) -> list[memoryview]:
 
     def set_aside(item: object) -> object:
         nonlocal end
-        if isinstance(item, np.generic) and item.dtype.str in _DTYPES:
-            return item.item()
         if not isinstance(item, np.ndarray):
+            if isinstance(item, np.generic) and item.dtype in _DTYPE_NAMES:
+                return item.item()
             raise TypeError(f"cannot encode a {type(item).__name__}")
-        if item.dtype.str not in _DTYPES:
+        if (name := _DTYPE_NAMES.get(item.dtype)) is None:
             raise TypeError(f"cannot encode an array of {item.dtype}")
-        padding = -end % ALIGNMENT_BYTES
+        if padding := -end % ALIGNMENT_BYTES:
+            arrays.append(_PADDING[:padding])
         offset = end + padding
         end = offset + item.nbytes
-        arrays.extend((memoryview(bytes(padding)), item.ravel().view(np.uint8).data))
-        place = msgspec.msgpack.encode((item.dtype.str, item.shape, offset))
+        arrays.append(item.ravel().data.cast("B"))
+        place = msgspec.msgpack.encode((name, item.shape, offset))
         return msgspec.msgpack.Ext(_ARRAY_EXTENSION, place)
 
     head = msgspec.msgpack.encode(value, enc_hook=set_aside)
-    padding = bytes(-(_PREFIX.size + len(head)) % ALIGNMENT_BYTES)
-    return [memoryview(_PREFIX.pack(FORMAT, len(head))), memoryview(head), memoryview(padding), *arrays]
+    padding = _PADDING[: -(_PREFIX.size + len(head)) % ALIGNMENT_BYTES]
+    return [memoryview(_PREFIX.pack(FORMAT, len(head)) + head), padding, *arrays]
 
 
 @overload
@@ -85,7 +88,7 @@ def _find_array(arrays: memoryview, code: int, place: memoryview) -> np.ndarray:
     dtype = _DTYPES[name]
     if offset + math.prod(shape) * dtype.itemsize > len(arrays):
         raise ValueError("the message is cut off")
-    array = np.frombuffer(arrays, dtype, math.prod(shape), offset).reshape(shape)
+    array = np.ndarray(shape, dtype, arrays, offset)
     if not array.flags.aligned:
         array = array.copy()
         array.flags.writeable = False
