@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.controller import Controller
-from elastic_cp.model.exchange import Plan
 from elastic_cp.protocol import listing, loading, restoring
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol.crew import (
@@ -65,7 +64,7 @@ class Coordinator:
         self._newest = record
         self._learned.notify()
 
-    async def ready(self, request: m.Ready) -> Plan | None:
+    async def ready(self, request: m.Ready) -> m.Sealed:
         if self._crew is None or self._fit is None or request.epoch != self._crew.epoch:
             raise Refused("stale", f"epoch {request.epoch.number} has ended")
         return await self._fit[1].ready(request)

@@ -337,10 +337,12 @@ class Work(Request[None], frozen=True):
 
 
 class Apply(Request[None], frozen=True):
-    """A sealed step, as far as it concerns one node. The next is sent only after this one is answered."""
+    """A sealed step, as far as it concerns one node."""
 
     epoch: Epoch
     step: int
+    after: int
+    """The epoch's previous step for this node, or 0. This one waits until that one has been applied."""
     rule: Rule
     exchanges: tuple[tuple[int, int], ...]
     """(block, sequence number), in order."""
@@ -402,8 +404,15 @@ class Stage(Request[None], frozen=True):
     """By mode."""
 
 
-class Ready(Request[Plan | None], frozen=True):
-    """To the coordinator. Answered once a step names the exchange; None ends the worker."""
+class Sealed(msgspec.Struct, frozen=True):
+    plan: Plan | None
+    """For the next period. None ends the worker."""
+    step: Apply | None
+    """For the worker to hand to its own node, which spares the coordinator a call."""
+
+
+class Ready(Request[Sealed], frozen=True):
+    """To the coordinator. Answered once a step names the exchange."""
 
     epoch: Epoch
     block: int

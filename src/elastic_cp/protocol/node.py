@@ -44,6 +44,9 @@ class Roles:
             m.SurveyPiece: loader.survey_piece,
             m.Deliver: loader.deliver,
             m.Offers: loader.take_offers,
+        }
+        # The most frequent, which end with the epoch by themselves and so need no task of its scope.
+        self._direct: dict[type, Handler] = {
             m.Stage: serving.stage,
             m.Read: serving.read,
             m.ReadPinned: serving.read_pinned,
@@ -68,8 +71,8 @@ class Roles:
 
     async def handle(self, request: Request[Any]) -> Any:
         kind = type(request)
-        if kind is m.Stage:  # It never waits, and is the most frequent: spare it a task.
-            return await self._repeatable[kind](request)
+        if kind in self._direct:
+            return await self._direct[kind](request)
         if kind in self._repeatable:
             return await self.session.scope.run(self._repeatable[kind](request))
         handler, fields = self._once[kind]

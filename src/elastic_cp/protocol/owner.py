@@ -15,7 +15,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal
 from elastic_cp.protocol.ports import Refused
-from elastic_cp.protocol.tasks import Signal
+from elastic_cp.protocol.tasks import Scope
 
 Rows: TypeAlias = dict[int, Array]
 """By mode."""
@@ -32,15 +32,15 @@ class Shard(msgspec.Struct, frozen=True):
 
 
 class Owner:
-    def __init__(self, shard: Shard) -> None:
+    def __init__(self, shard: Shard, scope: Scope) -> None:
         self.rows: Rows = shard.rows
         self.sequences = dict(shard.sequences)
         self._staged: dict[int, Part] = {}
         self._unread: dict[int, Rows] = dict.fromkeys(self.sequences, self.rows)
         self._pinned: Shard | None = None
         self._pinned_step = 0
-        self._arrived = Signal()
-        self._applied = Signal()
+        self._arrived = scope.signal()
+        self._applied = scope.signal()
 
     def stage(self, block: int, sequence: int, part: Part) -> None:
         last = self.sequences[block]
@@ -60,8 +60,7 @@ class Owner:
         for block, sequence in exchanges.items():
             if sequence != self.sequences[block] + 1:
                 raise Refused("stale", f"a step names exchange {sequence} of block {block} out of turn")
-            while block not in self._staged:
-                await self._arrived.wait()
+        await self._arrived.until(lambda: exchanges.keys() <= self._staged.keys())
         return [self._staged[block] for block in exchanges]
 
     def advance(self, exchanges: Mapping[int, int], rows: Rows) -> None:

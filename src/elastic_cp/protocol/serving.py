@@ -32,6 +32,7 @@ class Serving:
         self._session = session
         self._restored: _Restored | None = None
         self._step = 0
+        self._stepped = session.scope.signal()
         self._applying = asyncio.Lock()
 
     async def serve(self, request: m.Serve) -> None:
@@ -41,10 +42,12 @@ class Serving:
 
         async def restore(shard: int, order: m.ShardOrder) -> Owner:
             if order.rows:
-                return Owner(await self._session.store.load(order.rows, Shard))
+                return Owner(await self._session.store.load(order.rows, Shard), self._session.scope)
             dictionary = await self._session.store.load(order.dictionary, Dictionary)
             rows = await self._session.threads.compute(lambda: self._first_rows(request, dictionary, earlier))
-            return Owner(Shard(rows, dict.fromkeys(request.sharding.blocks_of(shard), 0)))
+            return Owner(
+                Shard(rows, dict.fromkeys(request.sharding.blocks_of(shard), 0)), self._session.scope
+            )
 
         owners = await every(restore(shard, order) for shard, order in request.shards.items())
         self._restored = _Restored(request.problem, dict(zip(request.shards, owners, strict=True)))
@@ -70,11 +73,13 @@ class Serving:
             elif request.unpin:
                 owner.unpin()
 
+        await self._stepped.until(lambda: self._step >= request.after)
         async with self._applying:
             if request.step > self._step:
                 for owner in self._state().owners.values():
                     await apply_to(owner)
                 self._step = request.step
+                self._stepped.notify()
 
     async def save(self, request: m.SaveShards) -> dict[int, m.SavedShard]:
         async def save_one(index: int, owner: Owner) -> m.SavedShard:

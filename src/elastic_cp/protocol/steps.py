@@ -2,18 +2,19 @@
 
 Rules:
 - An exchange is in the center exactly when a step names it, and a step names a block at most once.
-- Every node is sent the steps that concern it in order, each after the one before was answered.
+- Every node gets the steps that concern it. Each names the one before, so it may travel by any route:
+  with the answer to the node's own worker if no other node waits for it, and else as a call.
 - A step that carries the order to save reaches every owner, so all shards are pinned as of that one step.
 """
 
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from elastic_cp.model.controller import Controller
-from elastic_cp.model.exchange import Decision, Plan, Report, Verdict
+from elastic_cp.model.exchange import Decision, Report, Verdict
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol.crew import Crew
 from elastic_cp.protocol.ports import Member, Refused
@@ -51,12 +52,14 @@ class Steps:
         self._controller = controller
         self._reports: dict[int, Report] = {}
         self._arrivals: dict[int, float] = {}
-        self._plans: dict[int, Plan | None] = {}
+        self._answers: dict[int, m.Sealed] = {}
         self._arrived = Signal()
         self._sealed = [Signal() for _ in range(count)]
         self._nodes = list(dict.fromkeys(crew.owners))
         self._outboxes: list[asyncio.Queue[m.Apply]] = [asyncio.Queue() for _ in self._nodes]
         place = {node.address: index for index, node in enumerate(self._nodes)}
+        self._last_steps = [0] * len(self._nodes)
+        self._homes = [place.get(node.address) for node in crew.blocks]
         self._owners = [crew.owners_of([block]) for block in range(count)]
         self._touched = [sorted({place[address] for address in owners.values()}) for owners in self._owners]
 
@@ -85,7 +88,7 @@ class Steps:
             for signal in self._sealed:
                 signal.notify()
 
-    async def ready(self, request: m.Ready) -> Plan | None:
+    async def ready(self, request: m.Ready) -> m.Sealed:
         block, sequence = request.block, request.sequence
         if sequence == self.sequences[block] + 1 and block not in self._reports:
             self._reports[block] = request.report
@@ -95,7 +98,7 @@ class Steps:
         await self._sealed[block].until(lambda: self.sequences[block] >= sequence or self.closed)
         if self.sequences[block] != sequence:
             raise Refused("stale", f"exchange {sequence} of block {block} is not the current one")
-        return self._plans[block]
+        return self._answers[block]
 
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
         while True:
@@ -116,22 +119,28 @@ class Steps:
             if final:
                 return
 
-    def _seal(self, blocks: Iterable[int], decision: Decision, *, pin: bool, final: bool) -> None:
+    def _seal(self, blocks: Sequence[int], decision: Decision, *, pin: bool, final: bool) -> None:
         self._step += 1
         self.saving |= pin
         exchanges = defaultdict(list)
         for block in blocks:
             self.sequences[block] += 1
-            self._plans[block] = None if final else decision.plan
-            self._sealed[block].notify()
             exchange = (block, self.sequences[block])
             for node in self._touched[block]:
                 exchanges[node].append(exchange)
+        carried: dict[int | None, m.Apply] = {}
         for node in range(len(self._nodes)) if pin else list(exchanges):
-            apply = m.Apply(
-                self._crew.epoch, self._step, decision.rule, tuple(exchanges[node]), pin, not self.saving
-            )
-            self._outboxes[node].put_nowait(apply)
+            after, self._last_steps[node] = self._last_steps[node], self._step
+            named = tuple(exchanges[node])
+            apply = m.Apply(self._crew.epoch, self._step, after, decision.rule, named, pin, not self.saving)
+            if named and all(self._homes[block] == node for block, _ in named):
+                carried[node] = apply
+            else:
+                self._outboxes[node].put_nowait(apply)
+        # Workers are woken after the outboxes, since they have to wait for the owners anyway.
+        for block in blocks:
+            self._answers[block] = m.Sealed(None if final else decision.plan, carried.get(self._homes[block]))
+            self._sealed[block].notify()
 
     async def _deliver(self, node: Member, outbox: "asyncio.Queue[m.Apply]") -> None:
         while True:

@@ -69,20 +69,32 @@ class Signal:
 
     def notify(self) -> None:
         self._event.set()
-        self._event = asyncio.Event()
+        self._event.clear()
 
     async def wait(self, at_most_s: float | None = None) -> None:
-        event = self._event
         if at_most_s is None:
-            await event.wait()
+            await self._event.wait()
             return
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(at_most_s):
-                await event.wait()
+                await self._event.wait()
 
     async def until(self, condition: Callable[[], object]) -> None:
         while not condition():
             await self._event.wait()
+
+
+class _ScopedSignal(Signal):
+    def __init__(self, scope: "Scope") -> None:
+        super().__init__()
+        self._scope = scope
+
+    async def until(self, condition: Callable[[], object]) -> None:
+        while not self._scope.closed:
+            if condition():
+                return
+            await self._event.wait()
+        raise Refused("stale", "the epoch has ended")
 
 
 class Scope:
@@ -92,6 +104,12 @@ class Scope:
         self.closed = False
         self._tasks: dict[asyncio.Task[Any], None] = {}
         self._named: dict[Hashable, asyncio.Task[Any]] = {}
+        self._signals: list[Signal] = []
+
+    def signal(self) -> Signal:
+        """One whose `until` ends with the scope, so that work which waits for nothing else needs no task."""
+        self._signals.append(_ScopedSignal(self))
+        return self._signals[-1]
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":
         task = asyncio.create_task(work)
@@ -118,6 +136,8 @@ class Scope:
         self._named.clear()
         for task in list(self._tasks):
             task.cancel()
+        while self._signals:
+            self._signals.pop().notify()
 
     async def _outcome(self, task: "asyncio.Task[T]") -> T:
         # Not `shield`, which since Python 3.14 logs the failure of work whose caller has given up.

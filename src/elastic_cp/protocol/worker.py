@@ -70,7 +70,10 @@ class Working:
                 await staged
             sent_bytes = _shared_bytes(request.problem, proposals, factors)
             ready = m.Ready(session.epoch, block, sequence, report, sent_bytes)
-            return await session.peers.insist(session.opened.coordinator, ready), await fresh
+            sealed = await session.peers.insist(session.opened.coordinator, ready)
+            if sealed.step is not None:
+                await session.peers.call(session.host.me.address, sealed.step)
+            return sealed.plan, await fresh
 
         plan: Plan | None = request.plan
         sequence = request.sequence
