@@ -78,7 +78,11 @@ def measure(processes: int, stations: int, rounds: int, owners: int | None) -> d
         "cores": len(os.sched_getaffinity(0)),
         "payload_bytes": 4 * RANK * (stations + 168 + 9),
     }
-    report["cpu_ms"] = {"median_node": np.median(cpu_ms), "busiest": cpu_ms[-3:].tolist()}
+    report["cpu_ms"] = {
+        "all_nodes": cpu_ms.sum().round(2),
+        "median_node": np.median(cpu_ms).round(2),
+        "busiest": cpu_ms[-3:].tolist(),
+    }
     return report | {"median_ms": median, "p10_ms": low, "p90_ms": high}
 
 
