@@ -56,3 +56,10 @@ def test_drawn_cells_that_are_nonzeros_are_dropped():
     weights = np.ones(present.size, np.float32)
     drop_nonzeros(EveryCell([7, 5]).cells(6), weights, nonzeros)
     np.testing.assert_array_equal(weights == 0, present.ravel())
+
+
+def test_weights_need_not_be_contiguous():
+    cells = Cells(np.array([0, 64]), np.zeros((64, 1), np.uint32))
+    rows, weights = np.ones((1, 2), np.float32), np.arange(128, dtype=np.float32)[::2]
+    assert cells.sum_into_slices(weights, [rows]).tolist() == [[weights.sum()] * 2]
+    assert cells.sum_into_others(weights, rows, [rows])[0].tolist() == [[weights.sum()] * 2]

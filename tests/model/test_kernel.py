@@ -119,3 +119,20 @@ def test_log_likelihood(lanes, rank):
     assert Kernel(block, rank, lanes=lanes).log_likelihood(own, shared, 1e-10) == pytest.approx(
         expected, 1e-7
     )
+
+
+def test_slices_without_entries_are_no_work():
+    block, own, shared = random_case((4,), [0, 0, 5], rank=2)
+    kernel, counts = started(block, own, shared, 4, Inner(1), batch=1)
+    for slices in (2, 0):
+        kernel.set_slices(own[:slices], np.ones(2), counts)
+        assert kernel.advance(1) == 0
+
+
+def test_a_refit_leaves_an_open_mini_batch_alone():
+    block, own, shared = random_case((4,), [5, 5], rank=2)
+    kernel, _ = started(block, own, shared, 4, Inner(1), batch=100)
+    kernel.advance(10)
+    kernel.set_steps(batch=1, memory=0.5, span=1e-9, pull=0.0, anchor=0.0)
+    assert kernel.refit(10, drop_negligible=False) == 10
+    np.testing.assert_allclose(kernel.finish()[0][0], expected_counts(block, own, shared)[1], rtol=1e-4)

@@ -58,14 +58,14 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
         """The gradient of `weights @ predict(rows, others)` with respect to `rows`."""
         rank = others[0].shape[1]
         sums = np.empty((len(self.starts) - 1, _width(rank)), np.float32)
-        self._run(_Task.SUM_INTO_SLICES, weights.astype(np.float32, copy=False), sums, others)
+        self._run(_Task.SUM_INTO_SLICES, np.ascontiguousarray(weights, np.float32), sums, others)
         return sums[:, :rank]
 
     def sum_into_others(self, weights: Array, rows: Array, others: Sequence[Array]) -> list[Array]:
         """The gradient of `weights @ predict(rows, others)` with respect to each of `others`."""
         rank = rows.shape[1]
         sums = [_aligned_zeros(len(other), _width(rank)) for other in others]
-        self._run(_Task.SUM_INTO_OTHERS, weights.astype(np.float32, copy=False), rows, others, sums)
+        self._run(_Task.SUM_INTO_OTHERS, np.ascontiguousarray(weights, np.float32), rows, others, sums)
         return [part[:, :rank] for part in sums]
 
     def per_slice(self, numbers: Array, combine: np.ufunc = np.add) -> Array:

@@ -36,6 +36,7 @@ static const struct kernel *kernel_for(const struct state *s) {
 
 /* Visits whole slices, from the cursor on, until they hold `entries` nonzeros. Returns how many they held. */
 int64_t poisson_advance(struct state *s, int64_t entries) {
+    if (!s->starts[s->slices]) return 0;
     const struct kernel *kernel = kernel_for(s);
     unsigned flags = flush_subnormals();
     int64_t done = 0;
@@ -44,7 +45,7 @@ int64_t poisson_advance(struct state *s, int64_t entries) {
         done += s->starts[s->cursor + 1] - s->starts[s->cursor];
         do kernel->visit(s, s->cursor++); /* Empty slices go along, so that a pass reaches the last ones. */
         while (s->cursor < s->slices && s->starts[s->cursor + 1] == s->starts[s->cursor]);
-        if (s->in_batch >= s->batch) kernel->end_batch(s);
+        if (s->counts && s->in_batch >= s->batch) kernel->end_batch(s);
     }
     restore_flags(flags);
     return done;

@@ -77,7 +77,12 @@ typedef enum {
 } Use;
 
 /* Larger memory comes straight from the system, because malloc may keep what is freed. */
-enum { MAPPED_BYTES = 1 << 19, HUGE_BYTES = 3 << 20 };
+#ifdef __SANITIZE_ADDRESS__
+enum { MAPPED_BYTES = 1 << 30 }; /* The sanitizer guards only what malloc gives. */
+#else
+enum { MAPPED_BYTES = 1 << 19 };
+#endif
+enum { HUGE_BYTES = 3 << 20 };
 
 /* Zeroed memory, or NULL. */
 static inline void *allocate(size_t bytes, Use use) {
