@@ -1,10 +1,10 @@
 """Measures how long periods and exchanges take, and decides how long a step waits for late blocks."""
 
+import bisect
+import itertools
 import math
 import statistics
 from collections.abc import Mapping
-
-import numpy as np
 
 from elastic_cp.model.exchange import Plan, Report
 
@@ -75,8 +75,10 @@ class Pacing:
 
 def _usual(pass_s: Mapping[int, float], reports: Mapping[int, Report]) -> float:
     """The time for a pass of the slowest block among the quickest that hold a quorum of the nonzeros."""
-    sizes = [reports[block].entries / reports[block].passes for block in pass_s]
-    return float(np.quantile(list(pass_s.values()), QUORUM, weights=sizes, method="inverted_cdf"))
+    # Every worker waits for this, and np.quantile takes longer than the rest of a step.
+    order = sorted(pass_s, key=lambda block: pass_s[block])
+    held = list(itertools.accumulate(reports[block].entries / reports[block].passes for block in order))
+    return pass_s[order[bisect.bisect_left(held, QUORUM * held[-1])]]
 
 
 def _smooth(old: float | None, new: float) -> float:
