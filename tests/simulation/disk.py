@@ -34,6 +34,8 @@ class Platter:
         self.files = {}
         self.latency_s = 0.005
         self.full = self.broken = False
+        self.held_up = None
+        """While the disk hangs, the work that waits for it."""
         self._world, self._place = world, place
         self._random = world.random(f"disk {place.id}")
 
@@ -45,11 +47,22 @@ class Platter:
             raise _error(errno.EIO)
         return 0 if self.full else 10**12
 
+    def hang(self):
+        """Nothing is answered, not even with an error. Returns the function that ends it."""
+
+        def resume():
+            held_up, self.held_up = self.held_up, None
+            for work in held_up or ():
+                work()
+
+        self.held_up = self.held_up or []
+        return resume
+
     def put(self, name, data):
         if self.full or self.broken:
             return _error(errno.EIO if self.broken else errno.ENOSPC)
         file = self.files.get(name)
-        if file is None or file.content() != data:
+        if file is None or file.unreadable or file.content() != data:
             file = self.files[name] = File(self._place, name, data)
             self._world.written[name].append(file)
         self._world.happen("write", name, self._place, file)
@@ -112,7 +125,7 @@ class Disk:
 
     def path(self, name):
         file = None if self._platter.broken else self._platter.files.get(name)
-        return inputs.real_path(name, file and file.content())
+        return inputs.real_path(name, file.content() if file and not file.unreadable else None)
 
     def free_bytes(self):
         return self._platter.free_bytes()
@@ -124,7 +137,14 @@ class Disk:
         return done
 
     def _later(self, work, share=1.0):
-        self._process.call_later(share * self._platter.delay_s(), lambda: self._process.alive and work())
+        def run():
+            if self._platter.held_up is not None:
+                self._platter.held_up.append(lambda: self._later(work, share))
+            elif self._process.alive:
+                work()
+
+        if self._process.alive:
+            self._process.call_later(share * self._platter.delay_s(), run)
 
 
 class Threads:

@@ -14,14 +14,24 @@ SHORT_S, MEDIUM_S, LONG_S = 0.3, 5.0, 15.0
 
 
 class Faults:
-    def __init__(self, world, expendable):
-        """`expendable` is a machine that may be destroyed for good, or None."""
+    def __init__(self, world, expendable, *, subtle=False):
+        """`expendable` is a machine that may be destroyed for good, or None.
+
+        `subtle` adds faults that leave a node looking healthy to the leader.
+        """
         self._world, self._expendable = world, expendable
         self._draw = world.random("faults")
         self._cures = []
         self._backups = {}
         self._destroyed = []
         self._over = False
+        self._subtle = (
+            self.cut_from_some,
+            self.cut_from_all_but_the_leader,
+            self.bulk_cut,
+            self.hung_disk,
+            self.unmount,
+        ) * subtle
         self._strikes = (
             *(self.kill, self.power_loss, self.pause) * 2,
             *(self.kill_several, self.power_loss_of_all, self.destroy, self.join),
@@ -29,6 +39,7 @@ class Faults:
             *(self.empty_disk, self.old_disk, self.full_disk, self.slow_disk, self.broken_disk),
             *(self.damage, self.straggle),
             *(self.ledger_outage, self.ledger_flaky, self.ledger_cut, self.clock_jump),
+            *(*self._subtle, self.bad_sectors) * 2 * subtle,
         )
 
     def plan(self, count, within_s):
@@ -55,7 +66,8 @@ class Faults:
         """One fault of the expendable machine that outlasts `stop`. Returns the function that ends it."""
         draw, world, cures = self._draw, self._world, []
         kinds = (self.pause, self.isolate, self.one_way_cut, self.cut_pair, self.ledger_cut, self.crash_loop)
-        kind = draw.choice((*kinds, self.stays_off, self.stays_full, self.slow_disk, self.broken_disk))
+        kinds += (self.stays_off, self.stays_full, self.slow_disk, self.broken_disk)
+        kind = draw.choice(kinds + self._subtle * 3)
 
         def strike():
             world.counts[f"lasting fault: {_name(kind)}"] += 1
@@ -124,6 +136,22 @@ class Faults:
         ends = self._draw.sample([[victim], [self._draw.choice(self._others([victim]))]], 2)
         return self._world.wires.cut(*ends, replies_pass=self._draw.random() < 0.5)
 
+    def cut_from_some(self, victim):
+        ends = self._draw.sample([[victim], [place for place in self._some() if place is not victim]], 2)
+        return self._world.wires.cut(*ends, replies_pass=self._draw.random() < 0.5)
+
+    def cut_from_all_but_the_leader(self, victim):
+        far = self._others([victim, self._world.leader])
+        return self._world.wires.cut([victim], far, replies_pass=self._draw.random() < 0.5)
+
+    def bulk_cut(self, victim):
+        return self._world.wires.cut([victim], self._others([victim]), urgent_pass=True)
+
+    def unmount(self, _):
+        """Only the expendable machine, since a file that no machine has rightly fails its job."""
+        self._world.unmounted.append(self._expendable)
+        return lambda: self._world.unmounted.remove(self._expendable)
+
     def bad_weather(self, _):
         weather = Weather(*map(self._draw.choice, ((0, 0.005, 0.02, 0.2), (0, 0.2, 0.5), (0, 0.02, 0.2))))
         return self._set(self._world.wires, "weather", weather, Weather())
@@ -147,6 +175,13 @@ class Faults:
 
     def slow_disk(self, victim):
         return self._set(victim.platter, "latency_s", self._draw.choice((0.3, 3.0)), 0.005)
+
+    def hung_disk(self, victim):
+        return victim.platter.hang()
+
+    def bad_sectors(self, victim):
+        for file in victim.platter.files.values():
+            file.unreadable |= self._draw.random() < 0.5
 
     def damage(self, victim):
         for file in victim.platter.files.values():

@@ -57,12 +57,13 @@ class Wires:
         self._random = world.random("network")
         self._after = world.scheduler.after
 
-    def cut(self, senders, receivers, *, replies_pass=False):
+    def cut(self, senders, receivers, *, replies_pass=False, urgent_pass=False):
         """Loses what the senders send to the receivers. Returns the function that mends it.
 
-        With `replies_pass` it acts as a firewall: the receivers can still call the senders.
+        With `replies_pass` it acts as a firewall: the receivers can still call the senders. With
+        `urgent_pass` it acts as a path that drops large packets, so that heartbeats show nothing.
         """
-        cut = (tuple(senders), tuple(receivers), replies_pass)
+        cut = (tuple(senders), tuple(receivers), replies_pass, urgent_pass)
         self._cuts.append(cut)
         self.notice_silence()
         return lambda: self._cuts.remove(cut)
@@ -89,7 +90,7 @@ class Wires:
         self._after(delay_s, self._arrive, flight, self._world.now)
 
     def _arrive(self, flight, sent_at):
-        if self._blocks(flight.caller.place, flight.callee, is_reply=False):
+        if self._blocks(flight, is_reply=False):
             self._retransmit(self._arrive, flight, sent_at)
         elif flight.callee.listens_at(flight.address):
             flight.server = flight.callee.process
@@ -128,7 +129,7 @@ class Wires:
             self._after(self._latency(), self._return, flight, self._world.now, reply)
 
     def _return(self, flight, sent_at, reply):
-        if self._blocks(flight.callee, flight.caller.place, is_reply=True):
+        if self._blocks(flight, is_reply=True):
             self._retransmit(self._return, flight, sent_at, reply)
         elif not flight.answer.done():
             settle(flight.answer, reply)
@@ -151,15 +152,19 @@ class Wires:
         settle(flight.answer, Unreachable(f"{flight.address} is unreachable: {why}", gone=gone))
 
     def _is_broken(self, flight):
-        caller, callee = flight.caller.place, flight.callee
-        return self._blocks(caller, callee, is_reply=False) or self._blocks(callee, caller, is_reply=True)
+        return self._blocks(flight, is_reply=False) or self._blocks(flight, is_reply=True)
 
-    def _blocks(self, sender, receiver, *, is_reply):
+    def _blocks(self, flight, *, is_reply):
+        caller, callee = flight.caller.place, flight.callee
+        sender, receiver = (callee, caller) if is_reply else (caller, callee)
         if not (sender.powered and receiver.powered):
             return True
         return bool(self._cuts) and any(
-            sender in senders and receiver in receivers and not (is_reply and replies_pass)
-            for senders, receivers, replies_pass in self._cuts
+            sender in senders
+            and receiver in receivers
+            and not (is_reply and replies_pass)
+            and not (flight.request.urgent and urgent_pass)
+            for senders, receivers, replies_pass, urgent_pass in self._cuts
         )
 
     def _latency(self):

@@ -13,9 +13,16 @@ from tests.simulation.world import World
 GRIDS = (None, None, None, (1, 1, 1), (2, 1, 1), (3, 1, 1), (2, 2, 1), (1, 3, 1), (1, 1, 5), (3, 2, 1))
 
 
+def is_subtle(seed):
+    """Such seeds have more kinds of faults, and some have more machines than one node has keepers."""
+    return seed % 3 == 0
+
+
 def make_world(seed, log=None):
     draw = World(seed, machines=0).random("cluster")
     machines, nodes_a_machine = draw.choice(((2, 1), (2, 2), (3, 1), (3, 1), (3, 2), (4, 1), (4, 1), (6, 1)))
+    if is_subtle(seed) and draw.random() < 0.3:
+        machines, nodes_a_machine = draw.choice((7, 9, 12)), 1
     world = World(seed, machines, nodes_a_machine, one_host=draw.random() < 0.15, log=log)
     world.wires.latency_s = draw.choice((0.0002, 0.002, 0.02))
     world.ledger.latency_s = draw.choice((0.001, 0.005, 0.05))
@@ -41,7 +48,8 @@ async def story(world):
     if world.input_holders or draw.random() < 0.8:
         await users.assembled(world)
 
-    faults, stormy_s = Faults(world, expendable), draw.choice((3.0, 6.0, 12.0, 20.0))
+    faults = Faults(world, expendable, subtle=is_subtle(world.seed))
+    stormy_s = draw.choice((3.0, 6.0, 12.0, 20.0))
     faults.plan(draw.choice((1, 2, 4, 6, 10)), stormy_s)
     # Listing waits for a machine that may hold input files, so such a cluster cannot do without one.
     can_do_without = expendable and not world.input_holders

@@ -124,9 +124,9 @@ def test_acknowledgements_that_outlive_a_restart(plant):
 
 def test_a_recovery_from_an_older_version(plant):
     @plant(Crew, "__init__")
-    def from_the_oldest(init, crew, cluster, pen):
+    def from_the_oldest(init, crew, cluster, pen, blind):
         pen.record = replace(pen.record, manifests=pen.record.manifests[:1])
-        init(crew, cluster, pen)
+        init(crew, cluster, pen, blind)
 
     @plant(Crew, "go_on")
     def without_a_write(go_on, crew, _):

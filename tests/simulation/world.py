@@ -139,6 +139,8 @@ class World:
         self.records = {}
         self.input_holders = None
         """For each input file, the machines that have a copy of their own. None: they share a folder."""
+        self.unmounted = []
+        """Machines that do not see the input folder at present."""
         self.submitting = 0
         """Users whose `submit` has not returned."""
         self.watchers = []
@@ -252,9 +254,14 @@ class World:
         return task.result()
 
     def _mtime_shift(self, index):
+        if self.input_holders is None and not self.unmounted:
+            return 0
+        machine = self.place(asyncio.get_running_loop().name).machine
+        if machine in self.unmounted:
+            return None
         if self.input_holders is None:
             return 0
-        machine, holders = self.place(asyncio.get_running_loop().name).machine, self.input_holders[index]
+        holders = self.input_holders[index]
         return holders.index(machine) if machine in holders else None
 
     @contextlib.contextmanager

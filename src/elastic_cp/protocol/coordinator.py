@@ -17,6 +17,7 @@ from elastic_cp.protocol import listing, loading, restoring
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol.crew import (
     QUEUE_PHASE,
+    Blind,
     Cluster,
     Crew,
     Hindrance,
@@ -59,6 +60,7 @@ class Coordinator:
         self._stalls = Stalls()
         self._missed: set[str] = set()
         """Refusals for want of a readable file, since training last began."""
+        self._blind = Blind()
 
     def learn(self, record: JobRecord) -> None:
         self._newest = record
@@ -118,8 +120,8 @@ class Coordinator:
                 if reason is not None:
                     await self._rest_if_fruitless()
                 await members.changed.until(members.settled)
-                self._crew = crew = Crew(self._cluster, pen)
-                await first(self._run_epoch(crew), self._watch(crew))
+                self._crew = crew = Crew(self._cluster, pen, self._blind)
+                await first(self._run_past_blind_machines(crew), self._watch(crew))
                 return
             except Stall as stall:
                 reason = await self._stall(stall)
@@ -166,6 +168,16 @@ class Coordinator:
                     break
                 await asyncio.sleep(TICK_S)
 
+    async def _run_past_blind_machines(self, crew: Crew) -> None:
+        """A machine that cannot see a file fails no job if another can. The next epoch reads it there."""
+        try:
+            await self._run_epoch(crew)
+        except Refused as refusal:
+            if refusal.code != "unseen":
+                raise
+            await listing.note_blind(crew, (await listing.fixed_inputs(crew)).sources, refusal)
+            raise Recover(str(refusal)) from None
+
     async def _run_epoch(self, crew: Crew) -> None:
         pen = self._pen
         await crew.open()
@@ -185,6 +197,7 @@ class Coordinator:
         pen.enter("train")
         self._stalls.reset()
         self._missed.clear()
+        self._blind = Blind()
         await self._train(crew, layout)
 
     async def _take_turn(self, crew: Crew) -> None:
@@ -202,7 +215,7 @@ class Coordinator:
         await self._pen.set_state("stalled", str(stall))
         self._cluster.turns.leave(self._pen.record.id)
         await self._stalls.wait_out(stall, crew)
-        self._stalled_in = self._pen.record.epoch
+        self._stalled_in, self._blind = self._pen.record.epoch, Blind()
         return str(stall)
 
     async def _rest_if_fruitless(self) -> None:

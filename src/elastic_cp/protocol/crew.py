@@ -3,7 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol import placement
 from elastic_cp.protocol.book import Book
-from elastic_cp.protocol.inventory import Inventory, folders_of
+from elastic_cp.protocol.inventory import Inventory
 from elastic_cp.protocol.membership import Membership
 from elastic_cp.protocol.numerics import Numerics
 from elastic_cp.protocol.peers import Peers
@@ -55,6 +55,15 @@ class Cluster:
     term: int
     learn: Callable[[JobRecord], None]
     turns: Turns
+
+
+@dataclass
+class Blind:
+    """What a job has learned of machines that do not see their input files. It outlasts an epoch."""
+
+    machines: dict[str, set[str]] = field(default_factory=dict)
+    """By file."""
+    false_alarms: int = 0
 
 
 class Pen:
@@ -129,7 +138,7 @@ class Pen:
 class Crew:
     """The nodes of one epoch. They are fixed: if one is lost, the epoch ends."""
 
-    def __init__(self, cluster: Cluster, pen: Pen) -> None:
+    def __init__(self, cluster: Cluster, pen: Pen, blind: Blind) -> None:
         assert pen.record.spec is not None
         self.cluster = cluster
         self.pen = pen
@@ -139,6 +148,7 @@ class Crew:
         self.members = cluster.members.usable()
         self.workers = [member for member in self.members if member.works]
         self.by_id = {member.id: member for member in self.members}
+        self.blind = blind
         self.opened: dict[Member, m.Opened] = {}
         self.inventory = Inventory({})
         self.blocks: list[Member] = []
@@ -167,8 +177,8 @@ class Crew:
         self.inventory = await self.take_inventory()
 
     async def take_inventory(self) -> Inventory:
-        members, paths = self.cluster.members, folders_of(self.pen.record.files())
-        return await Inventory.take(self.cluster.peers, members.alive(), paths, 2 * members.patience_s)
+        members, files = self.cluster.members, self.pen.record.files()
+        return await Inventory.for_files(self.cluster.peers, members.alive(), files, 2 * members.patience_s)
 
     def go_on(self, state: State) -> None:
         """Ends a stall. The coordinator's watch writes it to the ledger."""

@@ -7,7 +7,7 @@ every read checks the checksum, so an old or empty disk can only look like a mis
 import asyncio
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -29,10 +29,16 @@ class Inventory:
 
     @classmethod
     async def take(
-        cls, caller: Caller, members: Sequence[Member], paths: Iterable[str], timeout_s: float
+        cls,
+        caller: Caller,
+        members: Sequence[Member],
+        paths: Iterable[str],
+        timeout_s: float,
+        *,
+        readable_only: bool = False,
     ) -> "Inventory":
         """Nodes that do not answer in time count as holding nothing."""
-        request = ListFolders(tuple(paths))
+        request = ListFolders(tuple(paths), readable_only)
         holders = defaultdict(list)
         if request.paths:
             replies = await every(ask(caller, member.address, request, timeout_s) for member in members)
@@ -41,6 +47,15 @@ class Inventory:
                     for name in names:
                         holders[f"{path}/{name}"].append(member)
         return cls(dict(holders))
+
+    @classmethod
+    async def for_files(
+        cls, caller: Caller, members: Sequence[Member], names: Collection[str], timeout_s: float
+    ) -> "Inventory":
+        """A copy whose last reading failed counts only where there is no other."""
+        readable = await cls.take(caller, members, _folders_of(names), timeout_s, readable_only=True)
+        wanting = _folders_of(name for name in names if not readable.of(name))
+        return cls((await cls.take(caller, members, wanting, timeout_s)).holders | readable.holders)
 
     def of(self, name: str) -> list[Member]:
         return self.holders.get(name, [])
@@ -67,7 +82,9 @@ async def repair(
 
     Returns the files with their holders as they now are, and whether no copy is wanting.
     """
-    inventory = await Inventory.take(caller, alive, folders_of(files), timeout_s)
+    if not usable:
+        return {}, False
+    inventory = await Inventory.for_files(caller, alive, files, timeout_s)
     keepers, copies = placement.keepers(usable), placement.copy_count(usable)
     complete = True
 
@@ -106,7 +123,7 @@ async def scrub(caller: Caller, files: Mapping[str, Stored], alive: Sequence[Mem
     )
 
 
-def folders_of(names: Iterable[str]) -> list[str]:
+def _folders_of(names: Iterable[str]) -> list[str]:
     return list(dict.fromkeys(name.rpartition("/")[0] for name in names))
 
 

@@ -11,13 +11,14 @@ from elastic_cp.protocol import messages as m
 from elastic_cp.protocol import placement
 from elastic_cp.protocol.crew import Crew, Hindrance, Stall, some
 from elastic_cp.protocol.peers import ask
-from elastic_cp.protocol.ports import Member
+from elastic_cp.protocol.ports import Member, Refused
 from elastic_cp.protocol.records import Inputs, Source
 from elastic_cp.protocol.tasks import every
 from elastic_cp.tensor import files, reading
-from elastic_cp.tensor.source import InputFile
+from elastic_cp.tensor.source import InputFile, Schema
 
 OUTSIDER_TIMEOUT_S = 30.0
+MOST_FALSE_ALARMS = 3
 
 
 async def fixed_inputs(crew: Crew) -> Inputs:
@@ -25,8 +26,75 @@ async def fixed_inputs(crew: Crew) -> Inputs:
     if inputs := await book.inputs(record):
         return inputs
     sources = [Source(upload.file, upload=upload) for upload in record.uploads] or await _list(crew)
-    await _refuse_twins(crew, sources)
+    while True:  # Not a new listing, which would leave out a file that has just gone missing.
+        try:
+            await _refuse_twins(crew, sources)
+            schema = await _describe(crew, sources)
+            break
+        except Refused as refusal:
+            if refusal.code != "unseen":
+                raise
+            await note_blind(crew, sources, refusal)
+    names = tuple(mode.name for mode in schema.modes)
+    if record.warm_start and sorted(record.warm_start.modes) != sorted(names):
+        raise InputError(
+            f"the warm start has the modes {', '.join(record.warm_start.modes)}, "
+            f"but the input has {', '.join(names)}"
+        )
+    return await book.fix_inputs(record, Inputs(tuple(sources), schema))
 
+
+def readers(crew: Crew, source: Source) -> Sequence[Member]:
+    """The crew's nodes that can read a file. If there is none, the job stalls."""
+    able = crew.workers
+    if source.upload:
+        able = [node for node in crew.inventory.of(source.upload.name) if node.id in crew.by_id]
+    elif source.machines is not None:
+        able = [node for node in crew.members if node.machine in source.machines]
+    if blind := crew.blind.machines.get(source.file.path):
+        able = [node for node in able if node.machine not in blind]
+    if able:
+        return able
+    trouble = f"no usable node can read {source.file.path}"
+    if blind:
+        raise Hindrance(f"{trouble}, which is missing on {some(sorted(blind))}")
+    places = source.upload.stored.holders if source.upload else tuple(source.machines or ())
+    raise Stall(f"{trouble}, which is on {some(places)}")
+
+
+async def note_blind(crew: Crew, sources: Sequence[Source], refusal: Refused) -> None:
+    """A node did not find a file. Learns which machines lack which files, as when a mount is lost.
+
+    Raises InputError if the input itself is at fault: a file has changed, or is gone from wherever it was.
+    """
+
+    async def look(node: Member) -> dict[str, InputFile]:
+        try:
+            return {file.path: file for file in await crew.call(node, m.ListInputs(crew.spec.inputs))}
+        except Refused as refusal:
+            if refusal.code != "input":
+                raise
+            return {}
+
+    asked = [nodes[0] for nodes in placement.by_machine(crew.members)]
+    seen = dict(zip((node.machine for node in asked), await every(map(look, asked)), strict=True))
+    blind, learned = crew.blind, False
+    for source in sources:
+        path, expected = source.file.path, set(source.machines or seen)
+        found = {machine: seen[machine].get(path) for machine in expected & seen.keys()}
+        without = {machine for machine, file in found.items() if file is None}
+        changed = any(file not in (None, source.seen_from(machine)) for machine, file in found.items())
+        if changed or without == expected:
+            raise InputError(str(refusal))
+        if new := without - blind.machines.get(path, set()):
+            blind.machines.setdefault(path, set()).update(new)
+            learned = True
+    blind.false_alarms += not learned
+    if blind.false_alarms >= MOST_FALSE_ALARMS:
+        raise InputError(str(refusal))
+
+
+async def _describe(crew: Crew, sources: list[Source]) -> Schema:
     shares = defaultdict(list)
     for index, source in enumerate(sources):
         able = readers(crew, source)
@@ -40,29 +108,7 @@ async def fixed_inputs(crew: Crew) -> Inputs:
     ]
     if not found:
         raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
-    schema = reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path))
-    names = tuple(mode.name for mode in schema.modes)
-    if record.warm_start and sorted(record.warm_start.modes) != sorted(names):
-        raise InputError(
-            f"the warm start has the modes {', '.join(record.warm_start.modes)}, "
-            f"but the input has {', '.join(names)}"
-        )
-    return await book.fix_inputs(record, Inputs(tuple(sources), schema))
-
-
-def readers(crew: Crew, source: Source) -> Sequence[Member]:
-    """The crew's nodes that can read a file. If there is none, the job stalls."""
-    if source.upload:
-        able = [node for node in crew.inventory.of(source.upload.name) if node.id in crew.by_id]
-        places = source.upload.stored.holders
-    elif source.machines is None:
-        return crew.workers
-    else:
-        able = [node for node in crew.members if node.machine in source.machines]
-        places = tuple(source.machines)
-    if not able:
-        raise Stall(f"no usable node can read {source.file.path}, which is on {some(places)}")
-    return able
+    return reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path))
 
 
 async def _list(crew: Crew) -> list[Source]:

@@ -157,6 +157,8 @@ class Scrub(Request[None], frozen=True):
 
 class ListFolders(Request[dict[str, list[str]]], frozen=True):
     paths: tuple[str, ...]
+    readable_only: bool = False
+    """Leaves out the files whose last reading failed."""
 
 
 class ListInputs(Request[list[InputFile]], frozen=True):

@@ -1,6 +1,7 @@
 """One node: answers requests in whatever roles it has been given, and follows or leads the cluster."""
 
 import asyncio
+import dataclasses
 import functools
 import logging
 from collections.abc import Callable, Coroutine
@@ -22,6 +23,7 @@ from elastic_cp.protocol.serving import Serving
 from elastic_cp.protocol.session import HeldBlock, Session
 from elastic_cp.protocol.store import Store
 from elastic_cp.protocol.tasks import every
+from elastic_cp.protocol.watched_disk import WatchedDisk
 from elastic_cp.protocol.worker import Working
 
 T = TypeVar("T")
@@ -85,7 +87,7 @@ class Roles:
 
 class Node:
     def __init__(self, host: Host, numerics: Numerics = GENERALIZED_CP) -> None:
-        self._host = host
+        self._host = host = dataclasses.replace(host, disk=WatchedDisk(host.disk))
         self._numerics = numerics
         self._book = Book(host.ledger)
         self._peers = Peers(host, self.handle)
@@ -177,7 +179,11 @@ class Node:
 
     async def _sweep(self) -> None:
         """Lets go of the files and the memory that no job needs any longer."""
-        jobs = tuple(sorted({*self._roles, *await self._host.disk.list("")}))
+        try:
+            stored = await self._host.disk.list("")
+        except OSError:  # A node with a failed disk goes on working, so its memory must still be freed.
+            stored = []
+        jobs = tuple(sorted({*self._roles, *stored}))
         if not jobs:
             return
         if self._election.seat is None:

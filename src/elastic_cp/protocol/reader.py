@@ -4,8 +4,6 @@ import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol import messages as m
@@ -59,9 +57,13 @@ class Reader:
     def _opened(self, source: Source) -> Iterator[InputFile]:
         """The source as a file of this machine. Errors name it as the user knows it."""
         if source.upload is None:
-            files.check_allowed(source.file.path, self._host.data_folders)
-            mtime_ns = (source.machines or {}).get(self._host.me.machine, source.file.mtime_ns)
-            yield replace(source.file, mtime_ns=mtime_ns)
+            try:
+                files.check_allowed(source.file.path, self._host.data_folders)
+                yield source.seen_from(self._host.me.machine)
+            except InputError as error:
+                if not self._is_there(source.file.path):  # The fault may be this machine's alone.
+                    raise Refused("unseen", str(error)) from None
+                raise
             return
         path = self._host.disk.path(source.upload.name)
         try:
@@ -74,6 +76,12 @@ class Reader:
                     "missing", f"{self._host.me.id} has lost its copy of {source.file.path}"
                 ) from None
             raise InputError(str(error).replace(path, source.file.path)) from None
+
+    def _is_there(self, path: str) -> bool:
+        try:
+            return bool(files.list_files([path], self._host.data_folders))
+        except InputError:
+            return False
 
 
 def _is_sound(path: str, stored: Stored) -> bool:

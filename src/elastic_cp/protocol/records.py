@@ -72,6 +72,10 @@ class Source(msgspec.Struct, frozen=True):
     """The machines that have it, with its modification time on each. None: all see the same file."""
     upload: Upload | None = None
 
+    def seen_from(self, machine: str) -> InputFile:
+        mtime_ns = (self.machines or {}).get(machine, self.file.mtime_ns)
+        return msgspec.structs.replace(self.file, mtime_ns=mtime_ns)
+
 
 class Inputs(msgspec.Struct, frozen=True):
     """The list of files, fixed when the job is accepted. It is too large for the job's record."""

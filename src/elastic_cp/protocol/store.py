@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -10,7 +9,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.protocol import packing
 from elastic_cp.protocol.messages import Copy, Get, Keeper, ListFolders, Located, Put, Retention, Scrub
 from elastic_cp.protocol.peers import Peers
-from elastic_cp.protocol.ports import Host, Refused, Unreachable
+from elastic_cp.protocol.ports import Host, Refused, Request, Unreachable
 from elastic_cp.protocol.records import Stored
 from elastic_cp.protocol.tasks import Scope, Signal, first_found
 
@@ -21,7 +20,7 @@ MOST_WAITING_BYTES = 1 << 30
 """Spare copies that a slow disk may fall behind by."""
 FETCH_TIMEOUT_S = 120.0
 INSIST_SILENCES = 4
-"""For how many of the network's silences a fetch is repeated: enough for the leader to judge the cut."""
+"""For how many of the network's silences a call is repeated: enough for the leader to judge the cut."""
 
 
 async def replicate(
@@ -65,6 +64,8 @@ class Store:
         self._host = host
         self._peers = peers
         self._waiting_bytes = 0
+        self._unreadable: set[str] = set()
+        """They are not deleted like damaged files, since the error may pass and the copy may be the last."""
 
     async def save(
         self, name: str, value: object, keepers: Sequence[Keeper], copies: int, scope: Scope
@@ -72,15 +73,27 @@ class Store:
         """Writes a value here and to other machines. Returns once it is durable on two."""
         data = await self._host.threads.compute(lambda: packing.pack(value))
         checksum = await self._checksum(data)
+        everyone, silent = [Keeper.of(self._host.me), *keepers], set()
 
         async def put(keeper: Keeper) -> None:
-            await self._peers.call(keeper.address, Put(keeper.incarnation, name, checksum, data))
+            call = self._insist if keeper in silent else self._peers.call
+            try:
+                await call(keeper.address, Put(keeper.incarnation, name, checksum, data))
+            except Unreachable as error:
+                if not error.gone:
+                    silent.add(keeper)
+                raise
 
-        holders = await replicate(put, [Keeper.of(self._host.me), *keepers], copies, scope)
+        try:
+            holders = await replicate(put, everyone, copies, scope)
+        except Refused:
+            if not silent:
+                raise
+            holders = await replicate(put, everyone, copies, scope)
         return Stored(checksum, len(data), holders)
 
     async def load(self, file: Located, kind: type[T], *, insist: bool = True) -> T:
-        """Insisting has unreachable holders reported as cuts, so that the next epoch gets another crew."""
+        """`insist` is for an epoch's work, which another crew may get round a cut."""
         data = await self._fetch(file, insist=insist)
         return await self._host.threads.quick(lambda: packing.unpack(data, kind))
 
@@ -95,10 +108,12 @@ class Store:
         try:
             if (found := await self._host.disk.read(request.name)) is not None:
                 if await self._checksum(data := packing.as_array(found)) == request.checksum:
+                    self._unreadable.discard(request.name)
                     return data
                 # Once it is gone, the next repair sees that a copy is missing.
                 await self._host.disk.delete(request.name)
         except OSError as error:
+            self._unreadable.add(request.name)
             raise Refused("missing", f"{self._host.me.id} cannot read {request.name}: {error}") from None
         raise Refused("missing", f"{self._host.me.id} has no sound copy of {request.name}")
 
@@ -111,8 +126,12 @@ class Store:
         await self._write(request.file.name, await self._fetch(request.file, insist=False))
 
     async def list_folders(self, request: ListFolders) -> dict[str, list[str]]:
+        hidden = self._unreadable if request.readable_only else ()
         try:
-            return {path: await self._host.disk.list(path) for path in request.paths}
+            return {
+                path: [name for name in await self._host.disk.list(path) if f"{path}/{name}" not in hidden]
+                for path in request.paths
+            }
         except OSError as error:
             raise Refused("disk", error.strerror or str(error)) from None
 
@@ -132,7 +151,7 @@ class Store:
                 await self._host.disk.delete(path)
 
     async def _fetch(self, file: Located, *, insist: bool) -> Array:
-        request, peers = Get(file.name, file.checksum), self._peers
+        request = Get(file.name, file.checksum)
         failures: dict[str, str] = {}
         silent: list[str] = []
 
@@ -151,13 +170,16 @@ class Store:
             return None
 
         for address in sorted(file.addresses, key=lambda address: address != self._host.me.address):
-            if (data := await checked(address, peers.call)) is not None:
+            if (data := await checked(address, self._peers.call)) is not None:
                 return data
-        if insist:  # On all at once, since the end that is cut off from more machines gets the blame.
-            repeat = functools.partial(peers.insist, for_s=INSIST_SILENCES * peers.silence_s)
-            if (data := await first_found(checked(address, repeat) for address in silent)) is not None:
-                return data
+        # On all at once, since the end that is cut off from more machines gets the blame.
+        if insist and (data := await first_found(checked(each, self._insist) for each in silent)) is not None:
+            return data
         raise Refused("missing", f"no copy of {file.name} could be read ({'; '.join(failures.values())})")
+
+    async def _insist(self, address: str, request: Request[T]) -> T:
+        """The last resort. Unlike a single attempt, it has a peer that stays silent reported as a cut."""
+        return await self._peers.insist(address, request, INSIST_SILENCES * self._peers.silence_s)
 
     async def _write(self, name: str, data: Array) -> None:
         if self._waiting_bytes > MOST_WAITING_BYTES:
@@ -165,6 +187,7 @@ class Store:
         self._waiting_bytes += len(data)
         try:
             await self._host.disk.write(name, data.data)
+            self._unreadable.discard(name)
         except OSError as error:
             raise Refused("disk", error.strerror or str(error)) from None
         finally:

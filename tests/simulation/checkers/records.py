@@ -35,7 +35,11 @@ def kept_files(record):
 
 
 def is_sound(file, stored):
-    return file is not None and xxhash.xxh3_64_intdigest(file.content()) == stored.checksum
+    return (
+        file is not None
+        and not file.unreadable
+        and xxhash.xxh3_64_intdigest(file.content()) == stored.checksum
+    )
 
 
 class RecordChecker:
