@@ -46,7 +46,7 @@ def by_recomputation(tensor, settings, factors, data):
     batches = np.array_split(np.random.default_rng(0).permutation(np.argwhere(data)), 7)
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(lambda cells: check.add(list(cells.T), data[tuple(cells.T)]), batches))
-    score, bounds = check.result()
+        score, bounds = check.result(pool.map)
     return np.array([score.loss, score.variance, bounds.null, bounds.saturated])
 
 

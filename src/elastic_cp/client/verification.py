@@ -74,9 +74,9 @@ def verify(
         )
         budget_bytes = memory_bytes or int(resources.memory_bytes() * _SHARE_OF_MEMORY)
         nnz = sum(entries.add_to(recomputation, wanted, tell) for wanted in entries.passes(budget_bytes))
-    if not nnz:
-        raise InputError("the input has no entries")
-    score, baseline = recomputation.result()
+        if not nnz:
+            raise InputError("the input has no entries")
+        score, baseline = recomputation.result(pool.map)
 
     deviance = baseline.null - baseline.saturated
     fit = baseline.fit(score.loss)

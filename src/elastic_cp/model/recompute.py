@@ -3,9 +3,11 @@
 import functools
 import itertools
 import math
+import os
 import tempfile
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
 
 import numpy as np
 
@@ -18,6 +20,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.zeros import ZERO, AllCells, Cells, beyond_absent
 
 MOST_MODES = 8
+Map = Callable[..., Iterable[Any]]
 
 
 class Recomputation:
@@ -57,8 +60,7 @@ class Recomputation:
         needs_second_pass = not (
             self._loss.signed or null_needs_only_margins(self._loss, shape, expected_nnz)
         )
-        self._kept = tempfile.TemporaryFile() if needs_second_pass else None  # noqa: SIM115
-        self._kept_batches = 0
+        self._kept = _KeptEntries(shape) if needs_second_pass else None
 
     def add(self, indices: Sequence[Array], values: Array) -> None:
         """Adds cells that no other call names. Several threads may call this at once."""
@@ -79,36 +81,32 @@ class Recomputation:
         with self._lock:
             self._nnz += len(x)
             self._terms.append((own, beyond, float(reference.sum())))
-            if self._kept is not None:
-                np.save(self._kept, x, allow_pickle=False)
-                for rows, factor in zip(cells, self._factors, strict=True):
-                    np.save(self._kept, rows.astype(np.min_scalar_type(len(factor))), allow_pickle=False)
-                self._kept_batches += 1
+        if self._kept is not None:
+            self._kept.add(x, cells)
 
-    def result(self) -> tuple[Score, Baseline]:
-        """Call it once, after the last `add`."""
+    def result(self, map_with: Map = map) -> tuple[Score, Baseline]:
+        """Call it once, after the last `add`. `map_with` may be a thread pool's `map`."""
         loss = self._loss
         own, beyond, reference = (math.fsum(terms[i] for terms in self._terms) for i in range(3))
         dense = self._nnz == math.prod(len(rows) for rows in self._factors)
         total = float(self._margins[0].sum())
 
-        value, variance, null = own if dense else beyond, 0.0, 0.0
-        for index, layers in enumerate(itertools.product(*self._layers)):
+        def of_all_cells(block: int, layers: tuple[slice, ...]) -> tuple[Score, float]:
+            """What the model and the null model would cost if every cell of a block were absent."""
             margins = [margin[layer] for margin, layer in zip(self._margins, layers, strict=True)]
-            cells = AllCells(self._seed, index, self._blocks, margins)
-            if not dense:
-                rows = [factor[layer] for factor, layer in zip(self._factors, layers, strict=True)]
-                score = cells.cost(
-                    loss, rows, self._weights, functools.partial(_evaluate, rows, self._weights)
-                )
-                value += score.loss
-                variance += score.variance
-            if not (loss.signed or loss.positive):
-                null += cells.null_cost(loss, total)
+            rows = [factor[layer] for factor, layer in zip(self._factors, layers, strict=True)]
+            cells = AllCells(self._seed, block, self._blocks, margins)
+            model = functools.partial(_evaluate, rows, self._weights)
+            score = Score(0.0) if dense else cells.cost(loss, rows, self._weights, model)
+            return score, 0.0 if loss.signed or loss.positive else cells.null_cost(loss, total)
+
+        value, variance, null = own if dense else beyond, 0.0, 0.0
+        for score, null_cost in map_with(of_all_cells, range(self._blocks), itertools.product(*self._layers)):
+            value, variance, null = value + score.loss, variance + score.variance, null + null_cost
 
         if loss.signed:
             return Score(value, variance), Baseline(reference, 0.0)
-        return Score(value, variance), Baseline(null + self._null_at_nonzeros(total), reference)
+        return Score(value, variance), Baseline(null + self._null_at_nonzeros(total, map_with), reference)
 
     def _add_to_margin(self, mode: int, rows: Array, x: Array) -> None:
         margin, first, end = self._margins[mode], int(rows.min()), int(rows.max()) + 1
@@ -123,25 +121,44 @@ class Recomputation:
         with self._margin_locks[mode]:
             margin[first:end] += sums
 
-    def _null_at_nonzeros(self, total: float) -> float:
-        if self._kept is None:
+    def _null_at_nonzeros(self, total: float, map_with: Map) -> float:
+        if (kept := self._kept) is None:
             used = np.concatenate([margin[margin > 0] for margin in self._margins])
             return -total * math.log(total) - float(used @ np.log(used / total))
         shares = [margin / total for margin in self._margins]
-        null = 0.0
-        for x, cells in self._kept_entries():
-            mean = np.asarray(
-                total * math.prod(share[rows] for share, rows in zip(shares, cells, strict=True))
-            )
-            null += beyond_absent(self._loss, x, self._loss.model_for(mean))
-        return null
 
-    def _kept_entries(self) -> Iterator[tuple[Array, Cells]]:
-        assert self._kept is not None
-        with self._kept as kept:
-            kept.seek(0)
-            for _ in range(self._kept_batches):
-                yield np.load(kept), [np.load(kept) for _ in self._factors]
+        def of_batch(extent: tuple[int, int]) -> float:
+            x, cells = kept.read(*extent)
+            mean = total * math.prod(share[rows] for share, rows in zip(shares, cells, strict=True))
+            return beyond_absent(self._loss, x, self._loss.model_for(np.asarray(mean)))
+
+        with kept.file:
+            return math.fsum(map_with(of_batch, kept.extents))
+
+
+class _KeptEntries:
+    """Batches of entries in an unnamed temporary file. Several threads may add them, or read them."""
+
+    def __init__(self, shape: Sequence[int]) -> None:
+        self.file = tempfile.TemporaryFile()  # noqa: SIM115
+        self.extents: list[tuple[int, int]] = []
+        """Each batch's offset and length, in bytes."""
+        self._modes = [f"mode{mode}" for mode in range(len(shape))]
+        self._record = np.dtype(
+            [("x", np.float64), *zip(self._modes, map(np.min_scalar_type, shape), strict=True)]
+        )
+        self._lock = threading.Lock()
+
+    def add(self, x: Array, cells: Cells) -> None:
+        records = np.rec.fromarrays([x, *cells], self._record)
+        with self._lock:
+            self.extents.append((self.file.tell(), records.nbytes))
+            self.file.write(records.data)
+            self.file.flush()
+
+    def read(self, offset: int, length: int) -> tuple[Array, Cells]:
+        records = np.frombuffer(os.pread(self.file.fileno(), length, offset), self._record)
+        return records["x"], [records[mode] for mode in self._modes]
 
 
 def _evaluate(factors: Sequence[Array], weights: Array, cells: Cells) -> Array:
