@@ -173,7 +173,8 @@ def test_blocks_that_share_slices_reach_the_optimum_of_one_block(name):
 
 
 @pytest.mark.parametrize("name", ["bernoulli-odds", "negative-binomial:50"])
-def test_the_change_from_poisson_keeps_the_best_center_of_the_search(name):
+def test_the_change_from_poisson_keeps_the_best_center_of_the_search(name, monkeypatch):
+    monkeypatch.setattr("elastic_cp.model.search.POSSIBLE", -1e9)  # So that the last trial is a hopeless one.
     _, data = planted(name, SHAPE, 3, mean=0.02 if ":" in name else 0.3)
     job = Job(partitioned(data, (2, 1, 1)), Settings(rank=3, loss=name), entry_s=1e-5)
     while job.controller.stage is not Stage.CONVERT:

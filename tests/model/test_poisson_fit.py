@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.controller import Stage
-from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.problem import Settings
 from tests.model.counts import cosines, draw_counts, draw_factors, poisson_loss
 from tests.model.inprocess import Job, Partitioned
@@ -30,6 +30,13 @@ def job(partitioned, *, earlier=None, slowdowns=None, **settings):
 def best_fit():
     """Synchronous EM from the planted factors."""
     return job(tensor(), earlier=TRUTH, method="sync").run().fit()
+
+
+@pytest.fixture
+def hopeless_trials(monkeypatch):
+    """At the planted rank no move looks worth a trial, and a search would end at once."""
+    monkeypatch.setattr("elastic_cp.model.search.POSSIBLE", -1e9)
+    monkeypatch.setattr("elastic_cp.model.search.MEASURED_PATIENCE", 4)
 
 
 def assert_converged(finished):
@@ -106,11 +113,12 @@ def test_reseeding_leaves_a_local_optimum():
 
 @pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
 def test_a_warm_start_keeps_the_order_and_halves_the_exchanges(grid):
-    cold = job(tensor(grid)).run()
+    """Below the planted rank, since real data are not of low rank, and a cold start has to search."""
+    cold = job(tensor(grid), rank=RANK - 2).run()
     earlier = cold.factors()
     earlier[1][:3] = np.nan
     coords, values = draw_counts([draw_factors(SHAPE, RANK, seed=3)[0], *TRUTH[1:]], 90_000, seed=4)
-    warm = job(Partitioned(coords, values, SHAPE, grid), earlier=earlier).run()
+    warm = job(Partitioned(coords, values, SHAPE, grid), earlier=earlier, rank=RANK - 2).run()
     assert warm.verdict is Verdict.CONVERGED
     assert warm.exchanges <= cold.exchanges / 2
     for before, after in zip(cold.factors()[1:], warm.factors()[1:], strict=True):
@@ -131,7 +139,7 @@ def test_a_fit_survives_being_restored_again_and_again(grid, every):
 
 
 @pytest.mark.parametrize("steps", range(0, 16, 3))
-def test_stopping_at_any_time_gives_refitted_rows(steps):
+def test_stopping_at_any_time_gives_refitted_rows(steps, hopeless_trials):
     running = job(tensor())
     for _ in range(steps):
         running.step()
@@ -205,7 +213,7 @@ def test_a_ridge_lowers_the_penalised_loss(grid):
         assert penalised(shrunk) < penalised([shrunk[0] * change, *shrunk[1:]])
 
 
-def test_a_large_tensor_is_explored_on_a_sample(monkeypatch):
+def test_a_large_tensor_is_explored_on_a_sample(monkeypatch, hopeless_trials):
     monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_SLICES", 500)
     monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_PER_PARAMETER", (20, 1))
     monkeypatch.setattr("elastic_cp.model.poisson.PROBE_ENTRIES", (5000, 5000))
@@ -213,3 +221,52 @@ def test_a_large_tensor_is_explored_on_a_sample(monkeypatch):
     assert running.controller.plan.sample < 0.25
     assert_converged(running.run())
     assert running.passes < running.exchanges / 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_blocks_that_share_their_slices_evenly_agree_on_the_components_while_exploring(seed):
+    """If both halves fitted the slices' rows afresh, each would find components of its own."""
+    truth = draw_factors((2000, 400), RANK, seed=1)
+    halves = Partitioned(*draw_counts(truth, 90_000, seed=2), (2000, 400), (2, 2))
+    running = job(halves, seed=seed)
+    while running.controller.stage is not Stage.TRAIN:
+        running.step()
+    assert running.fit() > 0.9 * job(halves, earlier=truth, method="sync").run().fit()
+
+
+def test_tied_does_not_call_a_poor_resting_place_converged():
+    running = job(tensor((16, 1, 1, 1)), method="tied", period=200, batch=100)
+    while not running.controller.plan.check:
+        running.step()
+    rested = running.factors()
+    assert running.run().verdict is Verdict.STOPPED
+    assert running.fit() < 0.97 * best_fit()
+    for before, after in zip(rested[1:], running.factors()[1:], strict=True):
+        np.testing.assert_array_equal(before, after)
+
+
+@pytest.mark.parametrize("steps", range(4))
+def test_a_restore_does_not_get_tied_past_its_check(steps):
+    running = job(tensor((16, 1, 1, 1)), method="tied", period=200, batch=100)
+    while not running.controller.plan.check:
+        running.step()
+    for _ in range(steps):
+        running.step()
+    running.restore()
+    assert running.run().verdict is Verdict.STOPPED
+
+
+def test_the_survey_finds_the_component_that_covers_two_patterns():
+    """That component is the lightest, so its mass does not give it away."""
+    truth = [rows[:, :4].copy() for rows in TRUTH]
+    parts = [
+        draw_counts([rows[:, [r]] for rows in truth], n, seed=r)
+        for r, n in enumerate([40_000] * 2 + [9000] * 2)
+    ]
+    coords, places = np.unique(np.concatenate([part[0] for part in parts]), axis=0, return_inverse=True)
+    values = np.bincount(places.ravel(), np.concatenate([part[1] for part in parts]))
+    blurred = [np.column_stack([rows[:, :2], rows[:, 2:].mean(axis=1)]) for rows in truth]
+    finished = job(Partitioned(coords, values, SHAPE, (1, 1, 1, 1)), earlier=blurred, rank=3).run()
+    splits = finished.replicas[0].train(Plan(surveyor=0), finished.read(0), lambda: False)[1].splits
+    assert splits[0].component == 2
+    assert splits[0].gain > 5 * splits[1].gain

@@ -63,7 +63,7 @@ class Job:
         return events_of(self._record())
 
     def wait(self, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None) -> Status:
-        """Returns when the job has converged or has stopped at its time limit.
+        """Returns when the job has converged, or has stopped without converging.
 
         Raises InputError or JobFailed if it ends otherwise, and Stalled after `stall_timeout` seconds of one
         stall. `on_status` is called many times a second.

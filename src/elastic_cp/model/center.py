@@ -62,6 +62,8 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
     """Applies one step to some rows of a mode. Writes none of its inputs."""
     if not proposals:
         return center
+    if rule.put_back:
+        return proposals[0].rows
     if problem.settings.loss == "poisson":
         return _merge_counts(problem, rule, mode, center, proposals)
     if rule.mass is not None:

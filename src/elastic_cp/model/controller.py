@@ -5,6 +5,7 @@
     SEARCH   trials of reseeding (Poisson and `elastic` only)
     CONVERT  after exploring as Poisson for another loss: fit the slice mode, and change over
     TRAIN    steps on all the data; each stall halves the step and raises the pull, up to their limits
+    CHECK    for `tied`: synchronous steps, taken back afterwards, tell whether it rests at an optimum
     FINISH   fit the private rows to the final shared rows, and give the verdict
 
 It does no I/O, and knows no time but the `now` that it is given.
@@ -20,6 +21,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model import matching
 from elastic_cp.model.block import Array
+from elastic_cp.model.check import Check
 from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
 from elastic_cp.model.general.center import in_unit
 from elastic_cp.model.general.redrawing import RedrawingSearch
@@ -50,6 +52,7 @@ class Stage(enum.Enum):
     SEARCH = "search"
     CONVERT = "convert"
     TRAIN = "train"
+    CHECK = "check"
     FINISH = "finish"
 
 
@@ -66,7 +69,7 @@ class Memory(msgspec.Struct):
     search_s: float = 0.0
     """What is left of the search's time."""
     unconverged: bool = False
-    """Whether the fit finishes because the time ran out, or because it came to rest at a useless model."""
+    """Whether the fit finishes because the time ran out, or because it came to rest short of an optimum."""
     setbacks: int = 0
 
 
@@ -85,6 +88,7 @@ class Controller:
         self._progress = Progress(problem.blocks, self._state.losses)
         self._start_pacing()
         self._search: Search | None = None
+        self._check: Check | None = None
         self._mass: Array | None = None
         self._began_at: float | None = None
         self._unprobed = problem.totals.nnz
@@ -113,6 +117,8 @@ class Controller:
             verdict = Verdict.STOPPED if state.unconverged else Verdict.CONVERGED
             return Decision(rule=rule, plan=self.plan, verdict=verdict)
         self._pacing.record(reports, now, self.plan)
+        if self._check is not None:
+            return self._check_step(self._check, rule, reports)
         if self._began_at is None:
             self._began_at = now - max(report.seconds for report in reports.values())
         if self.plan.scout:
@@ -136,12 +142,15 @@ class Controller:
         if self._stopping and state.stage is not Stage.FINISH:
             state.stage, state.unconverged = Stage.FINISH, True
 
-        if state.stage in (Stage.SEARCH, Stage.FINISH) and not full:
+        if state.stage in (Stage.SEARCH, Stage.CHECK, Stage.FINISH) and not full:
             # Late blocks would still move the shared rows, so gather them first.
             self.plan = replace(self.plan, barrier=True, undo=False)
         elif state.stage is Stage.SEARCH:
             self._search = self._new_search(reports, now)
             self.plan = self._search.assessment(self._training_plan())
+        elif state.stage is Stage.CHECK:
+            self._check = Check(self._problem.blocks, self.plan.step)
+            self.plan = self._check.first_plan
         else:
             self.plan = self._next_plan(reports)
         if rule.numbers is not None or self.plan.surveyor is not None:
@@ -214,7 +223,7 @@ class Controller:
         elif (before.step, before.pull) != (after.step, after.pull):
             state.steady_since = len(progress.losses)
         elif state.stalls and progress.settled(state.steady_since):
-            state.stage = Stage.FINISH
+            state.stage = Stage.CHECK if self._settings.method == "tied" else Stage.FINISH
             # A log link can come to rest far above the null model's loss, where its steps are tiny.
             state.unconverged = (
                 self._settings.loss != "poisson" and not self._settings.ridge and progress.lost()
@@ -249,6 +258,15 @@ class Controller:
             self.plan = replace(plan, barrier=True, undo=not search.at_best)
         return Decision(rule=rule, plan=self.plan, may_save=search.at_best)
 
+    def _check_step(self, check: Check, rule: Rule, reports: Mapping[int, Report]) -> Decision:
+        if not self.plan.undo:
+            self.plan = check.next_plan(reports, self._stopping)
+            return Decision(rule=rule, plan=self.plan, may_save=False)
+        self._state.stage, self._check = Stage.FINISH, None
+        self._state.unconverged |= not check.passed
+        self.plan = self._next_plan()
+        return Decision(rule=Rule(put_back=True), plan=self.plan)
+
     def _training_plan(self) -> Plan:
         exploring = self._state.stage in (Stage.EXPLORE, Stage.SEARCH)
         plan = self._schedule.plan(exploring=exploring, stalls=self._state.stalls)
@@ -281,7 +299,7 @@ class Controller:
 
     def _rule(self, reports: Mapping[int, Report], full: bool) -> Rule:
         rate = 1.0
-        if self._settings.method == "tied" and not self.plan.refit:
+        if self._settings.method == "tied" and not (self.plan.refit or self.plan.check):
             rate = min(1.0, self.plan.pull * self._problem.blocks)
         masses = [report.mass for report in reports.values() if report.mass is not None]
         if not masses:

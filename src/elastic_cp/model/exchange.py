@@ -19,6 +19,21 @@ class Move(msgspec.Struct, frozen=True):
     seed: int = 0
 
 
+class Merge(msgspec.Struct, frozen=True, array_like=True):
+    """Two alike components, and the estimated rise in the loss for each count if they became one."""
+
+    keep: int
+    drop: int
+    cost: float
+
+
+class Split(msgspec.Struct, frozen=True, array_like=True):
+    """A component, and the estimated fall in the loss for each count if it became two, where measured."""
+
+    component: int
+    gain: float | None
+
+
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The controller's orders to a worker for one period. `Budget` turns them into an amount of work."""
 
@@ -42,6 +57,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Whether to report the loss of the center."""
     sample: float = 1.0
     """Train on this leading part of the slices alone, and propose no private rows. Only with `forget`."""
+    check: bool = False
+    """For `tied`: take a step of `sync`. With `undo`, propose the marked center's rows instead."""
     as_poisson: bool = False
     """Work as if the loss were Poisson, whose kernel finds the components of binary data sooner."""
     forget: bool = False
@@ -87,9 +104,9 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Poisson: each component's count in the block, by the center (row 0) and by the proposal (row 1)."""
     sketch: np.ndarray | None = None
     """A scout's: a few numbers for each component, by which alike ones can be told."""
-    merges: tuple[tuple[int, int], ...] = ()
+    merges: tuple[Merge, ...] = ()
     """Pairs of components that would lose least by being merged, best first."""
-    splits: tuple[int, ...] = ()
+    splits: tuple[Split, ...] = ()
     """Components that may gain most by being split, best first."""
     worth: np.ndarray | None = None
     """Gaussian: what the probe would lose without each component. Every block reports it to a survey."""
@@ -106,6 +123,8 @@ class Rule(msgspec.Struct, frozen=True, kw_only=True):
     """Poisson: each component's count in the tensor before (row 0) and after (row 1) the step."""
     numbers: dict[int, tuple[int, ...]] | None = None
     """For each scout, the components to which its own are added."""
+    put_back: bool = False
+    """Every proposal holds the same earlier rows of the center, which return as they were."""
 
 
 class Proposal(msgspec.Struct, frozen=True, eq=False):
@@ -125,7 +144,7 @@ class Verdict(enum.Enum):
     CONVERGED = enum.auto()
     """After this step the center is final, with private rows refitted to the final shared rows."""
     STOPPED = enum.auto()
-    """As CONVERGED, but the time ran out first."""
+    """As CONVERGED, but the time ran out first, or the fit came to rest short of an optimum."""
 
 
 class Decision(msgspec.Struct, frozen=True, kw_only=True):

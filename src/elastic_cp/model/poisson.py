@@ -10,10 +10,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from elastic_cp.model import matching, reseed
+from elastic_cp.model import matching, reseed, twins
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.budget import Budget
-from elastic_cp.model.exchange import Plan, Probe, Proposal, Report, Score
+from elastic_cp.model.exchange import Merge, Plan, Probe, Proposal, Report, Score, Split
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.losses import EPSILON
 from elastic_cp.model.problem import Problem
@@ -25,8 +25,11 @@ FRESH_INNER = Inner(8, 0.05, floor=1000)
 INNER = Inner(8, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
 REPLICATED_INNER = Inner(1)
-DOMINANT = 0.4
-"""A block with this part of its slices' counts can fit their rows afresh from its own entries."""
+DOMINANT = 0.5
+"""A block with more than this part of its slices' counts fits their rows afresh from its own entries.
+
+Two blocks that both did so would each give the components a meaning of its own.
+"""
 PROBE_INNER_STEPS = 5
 MEMORY = 0.1
 """The time constant of a replica's running average, in passes."""
@@ -112,7 +115,7 @@ class PoissonReplica:
         self._load(start, slices)
         probe = self._probe(plan) if plan.probe else None
         if plan.surveyor is not None:
-            merges, splits = self._survey(start) if plan.surveyor == self._index else ((), ())
+            merges, splits = self._survey(start, stopped) if plan.surveyor == self._index else ((), ())
             return proposals, Report(seconds=budget.seconds, probe=probe, merges=merges, splits=splits)
 
         counts = self._new_counts(start, slices)
@@ -204,10 +207,15 @@ class PoissonReplica:
         self._counts = counts
         return counts
 
-    def _survey(self, start: Start) -> tuple[tuple[tuple[int, int], ...], tuple[int, ...]]:
+    def _survey(
+        self, start: Start, stopped: Callable[[], bool]
+    ) -> tuple[tuple[Merge, ...], tuple[Split, ...]]:
         own = self._counts if self._private and self._counts is not None else start.own
         merges = reseed.rank_merges([own, *start.shared], start.mass)
-        return merges, reseed.rank_splits(start.shared, start.mass)
+        if self._settings.rank > twins.MOST_RANK or not self._total:
+            return merges, reseed.guess_splits(start.shared, start.mass)
+        gains = twins.split_gains(self._block, start.shared, start.mass, self._unit, stopped)
+        return merges, reseed.rank_splits(gains)
 
     def _default_batch(self, entries: int, slices: int) -> int:
         variety = self._variety * slices / max(1, len(self._block.starts) - 1)

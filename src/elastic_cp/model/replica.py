@@ -1,13 +1,18 @@
 """What a worker runs on its block."""
 
+import functools
 from collections.abc import Callable
 from typing import Protocol
+
+import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.general.poisson_first import PoissonFirstReplica
 from elastic_cp.model.general.redrawing import RedrawingReplica
 from elastic_cp.model.general.replica import GeneralReplica
+from elastic_cp.model.pieces import PiecewiseReplica, needs_pieces
 from elastic_cp.model.poisson import PoissonReplica
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.tuning import redraws, starts_as_poisson
@@ -31,10 +36,41 @@ class Replica(Protocol):
         """The block's term of the loss, without the ridge penalty. May run while `train` does."""
 
 
+class CheckedReplica:
+    """A replica that can also take the synchronous steps of a check (check.py)."""
+
+    def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
+        self._own = _replica_for_loss(problem, index, block, margins)
+        as_sync = replace(problem, settings=replace(problem.settings, method="sync", period=None, batch=None))
+        self._sync = functools.cache(lambda: _replica_for_loss(as_sync, index, block, margins))
+        self._marked: list[Array] = []
+
+    def score(self, factors: list[Array]) -> Score:
+        return self._own.score(factors)
+
+    def train(
+        self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
+    ) -> tuple[list[Proposal | None], Report]:
+        if not plan.check:
+            return self._own.train(plan, factors, stopped)
+        if plan.undo:
+            return [Proposal(rows, np.ones(1)) for rows in self._marked], Report()
+        if plan.mark:
+            self._marked = factors
+        return self._sync().train(plan, factors, stopped)
+
+
 def make_replica(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
+    if problem.settings.method == "tied":
+        return CheckedReplica(problem, index, block, margins)
+    return _replica_for_loss(problem, index, block, margins)
+
+
+def _replica_for_loss(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
     if problem.settings.loss == "poisson":
-        return PoissonReplica(problem, index, block, margins)
+        kind = PiecewiseReplica if needs_pieces(problem, block) else PoissonReplica
+        return kind(problem, index, block, margins)
     if starts_as_poisson(problem):
         return PoissonFirstReplica(problem, index, block, margins)
     if redraws(problem):

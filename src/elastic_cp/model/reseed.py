@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.exchange import Move
+from elastic_cp.model.exchange import Merge, Move, Split
 
 OFFERED = 24
 """Merges in a report."""
@@ -13,13 +13,16 @@ COMPARED_PAIRS = 128
 """The most alike by a cheap measure. Only these have their cost worked out."""
 COMPARED_ROWS = 4096
 """Leading rows of each mode, which are a fair sample."""
+CUT = (0.15, 0.85)
+"""The range of the part of an entry that a split gives to the new component."""
 
 
 def _x_log_x(x: Array) -> Array:
     return np.asarray(x * np.log(x + 1e-30))
 
 
-def _columns(rows: Array) -> Array:
+def columns_of(rows: Array) -> Array:
+    """Scaled to sum to 1."""
     return np.asarray(rows / (rows.sum(axis=0) + 1e-30))
 
 
@@ -42,22 +45,30 @@ def merge_costs(columns: Sequence[Array], mass: Array, first: Array, second: Arr
     return np.asarray(together * (lost - choice * (1 - untold)))
 
 
-def rank_merges(factors: Sequence[Array], mass: Array) -> tuple[tuple[int, int], ...]:
-    columns = [_columns(rows[:COMPARED_ROWS]) for rows in factors]
+def rank_merges(factors: Sequence[Array], mass: Array) -> tuple[Merge, ...]:
+    mass = columns_of(mass)
+    columns = [columns_of(rows[:COMPARED_ROWS]) for rows in factors]
     roots = [np.sqrt(rows) for rows in columns]
     # einsum, since a matrix product could start a pool of threads in a process that has one core.
     overlap = np.sum([np.einsum("ir,is->rs", root, root) for root in roots], axis=0)
     first, second = np.triu_indices(len(mass), 1)
     lighter = mass[first] * mass[second] / (mass[first] + mass[second] + 1e-30)
     alike = np.argsort(lighter * (len(columns) - overlap[first, second]))[:COMPARED_PAIRS]
-    best = alike[np.argsort(merge_costs(columns, mass, first[alike], second[alike]))[:OFFERED]]
-    return tuple(zip(first[best].tolist(), second[best].tolist(), strict=True))
+    first, second = first[alike], second[alike]
+    costs = merge_costs(columns, mass, first, second)
+    return tuple(Merge(int(first[i]), int(second[i]), float(costs[i])) for i in np.argsort(costs)[:OFFERED])
 
 
-def rank_splits(shared: Sequence[Array], mass: Array) -> tuple[int, ...]:
-    """A component that stands for two patterns is heavy, and spread over many cells."""
-    entropy = -np.sum([_x_log_x(_columns(rows)).sum(axis=0) for rows in shared], axis=0)
-    return tuple(np.argsort(-np.log(mass + 1e-30) - entropy / 2).tolist())
+def rank_splits(gains: Array) -> tuple[Split, ...]:
+    return tuple(Split(int(component), float(gains[component])) for component in np.argsort(-gains))
+
+
+def guess_splits(shared: Sequence[Array], mass: Array) -> tuple[Split, ...]:
+    """Without a measurement: a component that stands for two patterns is heavy, and spread widely."""
+    entropy = -np.sum([_x_log_x(columns_of(rows)).sum(axis=0) for rows in shared], axis=0)
+    return tuple(
+        Split(component, None) for component in np.argsort(-np.log(mass + 1e-30) - entropy / 2).tolist()
+    )
 
 
 def apply_moves(counts: Array, moves: Sequence[Move], layer: tuple[int, int] | None) -> Array:
@@ -69,7 +80,7 @@ def apply_moves(counts: Array, moves: Sequence[Move], layer: tuple[int, int] | N
     for move in moves:
         cut: Array | float = 0.5
         if layer is not None:
-            cut = np.random.default_rng([move.seed, *layer]).uniform(0.15, 0.85, len(counts))
+            cut = np.random.default_rng([move.seed, *layer]).uniform(*CUT, len(counts))
         counts[..., move.keep] += counts[..., move.drop]
         counts[..., move.drop] = counts[..., move.split] * cut
         counts[..., move.split] *= 1 - cut

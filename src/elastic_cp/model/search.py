@@ -11,16 +11,22 @@ from collections.abc import Mapping
 
 import msgspec
 
-from elastic_cp.model.exchange import Move, Plan, Report
+from elastic_cp.model.exchange import Merge, Move, Plan, Report, Split
 
 PATIENCE = 4
 """A search ends after this many trials in a row that were not worth their time."""
+MEASURED_PATIENCE = 2
+"""The same where the splits' gains are measured, since the best have then been tried first."""
 CHEAP_S = 2.0
 """Once a search has taken this long, one such trial ends it."""
 WORTH = 0.0005
 """Of the gain over the null model."""
+POSSIBLE = 0.7
+"""A move is tried only if its split's estimated gain is this many times its merge's cost."""
+LIKELY = 1.0
+"""The same for every further move of a trial. After such a trial fails, the next makes half as many."""
 RANK_PER_MOVE = 32
-"""A trial at a higher rank makes several moves at once, until one such trial fails."""
+"""Sets the moves in a trial where the gains are not measured."""
 
 
 class Search:
@@ -32,7 +38,9 @@ class Search:
         """Whether the center is the best one so far, and so may be saved."""
         self._periods, self._surveyor = periods, surveyor
         self._random = random.Random(seed)
-        self._at_once = max(1, rank // RANK_PER_MOVE)
+        self._at_once = rank
+        self._unmeasured_at_once = max(1, rank // RANK_PER_MOVE)
+        self._moves: tuple[Move, ...] = ()
         self._cheap_until = now + CHEAP_S
         self._survey = Report()
         self._splits: Counter[int] = Counter()
@@ -51,11 +59,15 @@ class Search:
             self.at_best = False
             return training if self._periods_left else self.assessment(training)
         self._assess(reports)
-        moves = self._choose_moves()
-        patience = PATIENCE if now < self._cheap_until else 1
-        self.done = not moves or self._failures >= patience or now >= self.ends_at
+        moves = self._moves = self._choose_moves()
+        self.done = not moves or self._failures >= self._patience(now) or now >= self.ends_at
         self._periods_left = self._periods
         return msgspec.structs.replace(training, moves=moves, mark=self.at_best, undo=not self.at_best)
+
+    def _patience(self, now: float) -> int:
+        if now >= self._cheap_until:
+            return 1
+        return MEASURED_PATIENCE if any(split.gain is not None for split in self._survey.splits) else PATIENCE
 
     def _assess(self, reports: Mapping[int, Report]) -> None:
         probes = [report.probe for report in reports.values() if report.probe is not None]
@@ -67,22 +79,33 @@ class Search:
         if self.at_best:
             self.best_loss, self._survey = loss, reports[self._surveyor]
             self._merges.clear()
-        elif self._at_once > 1:
-            self._at_once //= 2
+            for move in self._moves:
+                self._splits[move.split] = self._splits[move.drop] = 0
+        elif len(self._moves) > 1:
+            self._at_once = len(self._moves) // 2
             self._failures = 0
 
     def _choose_moves(self) -> tuple[Move, ...]:
         """The best offers among those tried least. A failure is more often the split's fault."""
-        merges = sorted(self._survey.merges, key=lambda pair: self._merges[pair] // 2)
-        splits = sorted(self._survey.splits, key=lambda component: self._splits[component])
+        merges = sorted(self._survey.merges, key=lambda merge: self._merges[merge.keep, merge.drop] // 2)
+        splits = sorted(self._survey.splits, key=lambda split: self._splits[split.component])
         moves: list[Move] = []
         busy: set[int] = set()
-        for keep, drop in merges:
-            split = next((other for other in splits if other not in busy | {keep, drop}), None)
-            if split is None or busy & {keep, drop} or len(moves) == self._at_once:
+        for merge in merges:
+            pair = {merge.keep, merge.drop}
+            if busy & pair or len(moves) == self._at_once:
                 continue
-            moves.append(Move(keep, drop, split, self._random.getrandbits(32)))
-            busy |= {keep, drop, split}
-            self._merges[keep, drop] += 1
-            self._splits[split] += 1
+            free = (split for split in splits if split.component not in busy | pair)
+            split = next((split for split in free if self._is_worth_trying(merge, split, len(moves))), None)
+            if split is not None:
+                moves.append(Move(merge.keep, merge.drop, split.component, self._random.getrandbits(32)))
+                busy |= {*pair, split.component}
+                self._merges[merge.keep, merge.drop] += 1
+                self._splits[split.component] += 1
         return tuple(moves)
+
+    def _is_worth_trying(self, merge: Merge, split: Split, beside: int) -> bool:
+        """`beside` counts the trial's other moves, which this one's failure would take with it."""
+        if split.gain is None:
+            return beside < self._unmeasured_at_once
+        return split.gain > (LIKELY if beside else POSSIBLE) * merge.cost

@@ -1,0 +1,35 @@
+"""Tells whether a center that has come to rest is at an optimum, by synchronous steps that are taken back.
+
+The tied rule rests wherever its weak pull balances the replicas' drift, which can be far from any optimum.
+Its own losses cannot show that. The center is put back afterwards, so the result is the rule's own.
+This is the controller's side, and `replica.CheckedReplica` the worker's.
+"""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from elastic_cp.model.exchange import Plan, Report
+from elastic_cp.model.progress import Progress
+
+TOLERATED_GAIN = 0.005
+"""Of the gain over the null model: half of what "converged" allows, since a probe is only a sample."""
+MOST_STEPS = 200
+
+
+class Check:
+    def __init__(self, blocks: int, step: float) -> None:
+        self.passed = False
+        self._progress = Progress(blocks, [])
+        self._training = Plan(barrier=True, check=True, step=step)
+        self.first_plan = replace(self._training, mark=True)
+
+    def next_plan(self, reports: Mapping[int, Report], stopping: bool) -> Plan:
+        """Another step, or the one that puts the center back."""
+        progress = self._progress
+        progress.record(reports)
+        near = progress.losses[0] - min(progress.losses) < TOLERATED_GAIN * progress.gain
+        self.passed = near and progress.settled(since=1)
+        if self.passed or not near or stopping or len(progress.losses) >= MOST_STEPS:
+            return replace(self._training, undo=True, probe=False)
+        return self._training
