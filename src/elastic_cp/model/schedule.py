@@ -18,6 +18,12 @@ SAMPLE_PER_PARAMETER = (100, 12)
 SAMPLE_SLICES = 50_000
 SCOUT_PASSES = 2
 """A scout with a shorter period takes larger steps."""
+NOISY_BATCH = 0.1
+"""In passes. With mini-batches this small, `sync` needs twice as many steps as with whole passes."""
+BATCH_PER_PARAMETER = 30
+"""With fewer nonzeros for each entry of the shared rows, the noise of `sync` leaves a worse optimum."""
+QUICK_EXCHANGE_ENTRIES = 100_000
+"""Until an exchange has been timed, it is taken to last as long as this many nonzeros."""
 FIRST_DEADLINE_S = 0.05
 SLOW_ENTRY_S = 3e-9
 """For each component. Sets the deadline until a period has been timed."""
@@ -27,6 +33,8 @@ class Schedule:
     def __init__(self, problem: Problem, pacing: Pacing, setbacks: int) -> None:
         self._problem, self._settings = problem, problem.settings
         self._pacing, self._setbacks = pacing, setbacks
+        self._parameters = (sum(problem.shape) - problem.shape[problem.slice_mode]) * problem.settings.rank
+        """Entries of the shared rows."""
         self.tuning = tuning_for(problem.settings)
 
     def plan(self, *, exploring: bool, stalls: int) -> Plan:
@@ -37,6 +45,8 @@ class Schedule:
         # Replicated rows take one step an exchange, however long the period is.
         long = free or (settings.loss != "poisson" and self._problem.is_private(self._problem.slice_mode))
         passes = self._passes(sample) if long else min(self.tuning.passes, 1)
+        if settings.method == "sync" and settings.loss == "poisson" and free:
+            passes = self._batch_passes(sample, stalls)
         halvings = stalls + (0 if exploring else self.tuning.head_start)
         return Plan(
             barrier=waits,
@@ -58,17 +68,31 @@ class Schedule:
         """The part of the slices that is enough to find the components."""
         problem = self._problem
         slices = problem.shape[problem.slice_mode]
-        parameters = (sum(problem.shape) - slices) * self._settings.rank
         in_all, in_block = SAMPLE_PER_PARAMETER
-        entries = parameters * max(in_all, in_block * problem.blocks)
+        entries = self._parameters * max(in_all, in_block * problem.blocks)
         sample = max(entries / problem.totals.nnz, SAMPLE_SLICES / slices)
         return sample if sample < 0.5 else 1.0
 
+    def _exchange_passes(self, sample: float) -> float:
+        """How many passes take as long as an exchange."""
+        if self._pacing.pass_s:
+            return self._pacing.exchange_s / (self._pacing.pass_s * sample)
+        return QUICK_EXCHANGE_ENTRIES * self._problem.blocks / (self._problem.totals.nnz * sample)
+
     def _passes(self, sample: float) -> float:
         """Long enough that exchanges take at most about half of the time."""
-        pacing = self._pacing
-        wanted = math.floor(pacing.exchange_s / (pacing.pass_s * sample)) if pacing.pass_s else 0
+        wanted = math.ceil(self._exchange_passes(sample))
         return min(max(self.tuning.passes, wanted), self.tuning.most_passes)
+
+    def _batch_passes(self, sample: float, stalls: int) -> float:
+        """The mini-batch of `sync`, which doubles at each stall.
+
+        With a batch of b passes, a fit takes steps in proportion to 1 + NOISY_BATCH / b, and each takes an
+        exchange and b passes. This is the b at which their product is least.
+        """
+        quickest = math.sqrt(NOISY_BATCH * self._exchange_passes(sample))
+        least = BATCH_PER_PARAMETER * self._parameters / (self._problem.totals.nnz * sample)
+        return min(1.0, max(quickest, least, NOISY_BATCH) * 2.0**stalls)
 
     def _deadline_s(self, passes: float) -> float:
         work = passes * self._problem.totals.nnz / self._problem.blocks * self._settings.rank

@@ -23,10 +23,10 @@ class Tuning(NamedTuple):
 
 
 _POISSON = {
-    "elastic": Tuning(2, 4, 1 / 4, 0.5, head_start=2),
-    "average": Tuning(2, 4, 1 / 8, exploring_stalls=2, head_start=2, first_step=0.4),
+    "elastic": Tuning(1, 4, 1 / 4, 0.5, head_start=2),
+    "average": Tuning(1, 4, 1 / 8, exploring_stalls=2, head_start=2, first_step=0.6),
     "tied": Tuning(1, 1, 1 / 16),
-    "sync": Tuning(1, 1, 1, exploring_stalls=3),
+    "sync": Tuning(1, 1, 1, exploring_stalls=4),
 }
 _OTHER_LOSSES = {
     "elastic": Tuning(1, 4, 1 / 8, 0.5),
