@@ -92,18 +92,24 @@ def _distances(left: Array, right: Array) -> Array:
 
 
 def _join_cheapest(points: Array, weights: Array, count: int) -> Array:
-    """Ward's method: joins the two clusters whose union adds the least variance, until `count` are left."""
-    weights, clusters = weights.astype(np.float32), np.arange(len(points))
-    costs = _distances(points, points) / (1 / weights[:, None] + 1 / weights)
-    np.fill_diagonal(costs, np.inf)
-    for _ in range(len(points) - count):
-        kept, gone = divmod(int(costs.argmin()), len(points))
-        joined = (weights[kept] + weights) * costs[kept] + (weights[gone] + weights) * costs[gone]
+    """Ward's method: joins the clusters whose union adds the least variance, until `count` are left."""
+    means, weights, clusters = points.copy(), weights.astype(np.float32), np.arange(len(points))
+    while len(means) > count:
+        places = np.arange(len(means))
+        costs = _distances(means, means) / (1 / weights[:, None] + 1 / weights)
+        costs = np.maximum(costs, costs.T)  # Rounding must not leave a ring of nearest clusters.
+        np.fill_diagonal(costs, np.inf)
+        nearest = costs.argmin(axis=1)
+        # Clusters that are each other's nearest would be joined sooner or later, so many can be at once.
+        kept = np.flatnonzero((nearest[nearest] == places) & (places < nearest))
+        kept = kept[np.argsort(costs[kept, nearest[kept]])[: math.ceil((len(means) - count) / 2)]]
+        gone = nearest[kept]
         weights[kept] += weights[gone]
-        costs[kept] = costs[:, kept] = (joined - weights * costs[kept, gone]) / (weights[kept] + weights)
-        costs[gone] = costs[:, gone] = np.inf
-        clusters[clusters == gone] = kept
-    return np.asarray(np.unique(clusters, return_inverse=True)[1])
+        means[kept] += (means[gone] - means[kept]) * (weights[gone] / weights[kept])[:, None]
+        places[gone] = kept
+        left, places = np.unique(places, return_inverse=True)
+        means, weights, clusters = means[left], weights[left], places[clusters]
+    return clusters
 
 
 def pool(problem: Problem, numbers: Numbers, masses: Array, proposals: Sequence[Proposal]) -> Array:
