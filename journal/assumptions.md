@@ -5,15 +5,22 @@ only of the releases that we had tried.
 
 ## SQLite
 
-Sources: the pages on write-ahead logging and on `PRAGMA synchronous`, as quoted in other projects' repositories; we could not
-open sqlite.org itself. The library here is 3.40.1.
+Sources: SQLite's documentation for 3.40.1, the library here, as Debian's `sqlite3-doc` has it: "Write-Ahead Logging", "How To Corrupt
+An SQLite Database File", "Invalid UTF Policy", and the pragmas, conflict clause and busy handler. The WAL-reset bug is newer than those pages,
+and is known only as other projects quote it.
 
 | Assumed | Found | Now |
 |---|---|---|
 | Any number of processes may write in WAL mode | **Wrong.** Up to 3.51.2, a checkpoint that starts just after another has emptied the log can race with a commit and lose it (the "WAL-reset bug"). Every node and client ran automatic checkpoints. | A writer may checkpoint only if it got a file lock before its commit, so the log is never empty when a checkpoint starts. Nobody waits for that lock. The race is very rare, and we did not reproduce it. |
 | `synchronous=FULL` is needed for durable commits | It differs from `NORMAL` by one sync of the log after each commit | See below |
 | Readers never wait for the writer | Holds, but for recovery after a crash, which the busy timeout covers | |
-| The file can lie anywhere | WAL does not work over a network file system | `fit` already avoided those. `cluster up` does not check; its reference says so. |
+| The file can lie anywhere | **Wrong.** All processes must be on one host, and locks on NFS are unreliable. | `fit` avoids network file systems, and `cluster up` refuses to make a cluster on one. |
+| `PRAGMA journal_mode = WAL` works or raises | **Wrong.** It can return the old mode. Our own sync would then have found no log. | The answer is checked. |
+| `prefix \|\| x'FF'` bounds a scan | **Not promised.** It is invalid UTF-8, for which the policy is "garbage in, garbage out". It did work. | `substr` |
+| The log stays small | **Wrong** while a reader is paused: no checkpoint completes, and the file never shrinks afterwards | `journal_size_limit` |
+| Syncing the log makes a commit durable | Holds: the database is synced before the log is reused. That a new log's name is synced is not documented; `strace` shows that it is. | |
+| We may open and close the log | Holds. Closing a file drops the process's locks on it, so we never open the database or `-shm` once it is in use. | |
+| No connection crosses a `fork` | Holds for nodes, which connect on first use | The Python page says so for a `Cluster`. |
 
 ### A writer that is paused
 

@@ -16,7 +16,7 @@ Only the last was built. The others' costs are arithmetic.
 |---|---|
 | A hash table of cells | 16 bytes a cell at the least, and over 60 GB at a usable load |
 | Spill sorted runs to disk | 27 GB written and read again, on a disk that already holds the input and the result |
-| Pack each cell into 64-bit words, bucket in memory, and sort a bucket at a time | 9 bytes a row: 27 GB |
+| Pack each cell into 64-bit words, bucket in memory, and merge a bucket at a time | 8 or 9 bytes a row: 24 to 27 GB |
 
 Where the rows do not fit in a quarter of memory, the input is read again for each range of buckets. That is slower than spilling
 for text, but it is one loop and leaves no files.
@@ -41,10 +41,44 @@ Larger chunks helped until `product @ weights` grew large enough for BLAS to sta
 | 2^19 | `einsum` | 26 | 30,000 |
 | 2^20 | `einsum` | 19 | 27,000 |
 
-The last three are alike within the noise. 2^19 was kept: few hand-overs, at 4 MB a temporary array. Ten times the data took 175 CPU
-seconds, so the cost is about linear; docs/results.md has that run.
+The last three were alike within the noise. At full size this form took 338 s and 32 CPU minutes, several times the fit.
+
+## Native loops
+
+Two things held the interpreter lock: `bincount` and the other short NumPy calls, and a Python loop over every batch for every bucket,
+which grows with the square of the input (4.5 million turns at full size). Processes in place of threads would have had to share 27 GB
+of buckets, and would have saved no CPU time. So the loops over rows moved to C that shares nothing with the fit's: the label lookup,
+packing, finding repeats, the model's value and the margins. The losses' formulas stay in NumPy, written once. A small count now rides
+in its key's spare bits, so a row takes 8 bytes.
+
+301 million nonzeros, rank 32, 2 vCPUs of a busy machine. Every form gave the same loss, to all 16 digits.
+
+| Form | CPU seconds | Holding the lock (`py-spy --gil`, one thread) |
+|---|---|---|
+| NumPy | 85, 85, 90 | 6.5 s |
+| C loops; `ndarray.sort` finds the repeats (`experiments/sorted_buckets.patch`) | 57, 60 | |
+| C loops; hash tables find the repeats | 27, 30, 31 | 1.6 s |
+
+The guess was that NumPy's vectorised sort would take 5 ns a key, and that no code of ours could pay for itself. It took 30% of the whole
+run. On this Zen 4, NumPy 2.4 sorts 2 million int64s at 58 ns each with AVX-512, and at 11 ns with that switched off (`argsort`: 104 and 37).
+Repeats need no order, only to meet. So a bucket is cut into 1,024 groups by the long mode's rows, and each group gets a hash table that
+stays in the cache. That also serves keys of several words and values of any type by one path, where sorting needed three. The last row of
+the table also has a faster loop for the model's value and a direct table for integer labels with few gaps.
+
+With text labels in shuffled rows (30 million), the gain is smaller: 7.8 CPU seconds against 14.6.
+
+This form was measured only on 2 cores. Ten times the lock's 1.6 s suggests that full size cannot go much under 15 s however many cores there
+are, so on 32 the lock is probably still the bound. No one call holds it for more than a tenth of that time.
+
+## Input on the machines' own disks
+
+`verify` cannot check that where it lies. Rows of one cell may be on different machines, so adding up each machine's own part is right only
+for the Poisson loss, and never gives `nnz` or the fit. It would take a second kind of job, with its own shuffle: each node packs its pieces
+by label, sends each bucket to the node that holds that range of the exported long factor, and returns its terms and margins. The buckets and
+`Recomputation` would serve as they are. The result's files would have to reach the nodes, and the job would need its own record, recovery
+and simulator coverage. It is not built.
 
 ## What it costs
 
-It shares the readers and the losses' formulas with the fit, so it cannot catch a misread file or a wrong formula. The tests cover
+About 300 lines of C, among them a second hash table of labels, which is the price of independence. It shares the readers and the losses' formulas with the fit, so it cannot catch a misread file or a wrong formula. The tests cover
 those with dense sums whose formulas are written separately, and with the margins of known files.
