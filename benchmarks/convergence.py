@@ -29,7 +29,8 @@ SMALL_STANDIN = "standin-3m"
 """For grids that replicate the riders' rows, where a round of exchanges moves 160 MB even at this size."""
 SAME_BATCH = 11_000
 """About what `elastic` chooses on the stand-in with 16 workers."""
-LONGEST_S = 90
+NAIVE_EXCHANGES = 20
+LONGEST_S = 120
 
 
 def references() -> dict[str, dict]:
@@ -67,9 +68,11 @@ class Referee:
             "exchanges": median(runs, "exchanges"),
         }
         if "curve" in runs[0]:
-            costs = np.median([cost_to_reach(run, (1 - SHORTFALL) * best) for run in runs], axis=0).round(2)
+            each = [cost_to_reach(run, (1 - SHORTFALL) * best) for run in runs]
+            costs = np.median(each, axis=0).round(2)
             reached = dict(zip(("seconds", "exchanges", "bytes"), costs.tolist(), strict=True))
             line["to_1_percent"] = reached if np.isfinite(costs).all() else None
+            line["seconds_to_1_percent"] = [round(s, 2) if np.isfinite(s) else None for s, *_ in each]
             line["exchange_share"] = round(median(runs, "exchange_share"), 2)
         print(json.dumps(line), flush=True)
 
@@ -77,11 +80,15 @@ class Referee:
         if not self.wanted([f"{case} {tensor}"]):
             return
         with rig.cluster(self.scratch) as cluster:
-            first = None
-            for options in contenders:
-                runs = self.fits(cluster, tensor, like=first, **{"time_limit": LONGEST_S} | shared | options)
-                first = first or runs[0]
-                self.show(case, tensor, runs, **options)
+            first, runs = None, [[] for _ in contenders]
+            # Contenders take turns, so that other work on the machine slows them alike.
+            for seed in self.seeds:
+                for own, options in zip(runs, contenders, strict=True):
+                    options = {"time_limit": LONGEST_S, "seed": seed, "like": first} | shared | options
+                    own.append(traced_fit(cluster, self.data / tensor, **options))
+                    first = first or own[0]
+        for own, options in zip(runs, contenders, strict=True):
+            self.show(case, tensor, own, **options)
 
     def references(self) -> None:
         with Rig(NODES, exchanges=REFERENCE_PASSES).cluster(self.scratch) as cluster:
@@ -117,14 +124,28 @@ class Referee:
         self.compare("drift", Rig(512), [{}], period=1000, batch=256)
 
     def naive_drift(self) -> None:
-        contenders = [{"method": "average"}, {"method": "tied"}]
-        self.compare("drift", Rig(512), contenders, period=1000, batch=256)
+        """The rules as published: private rows are kept, and `tied` has the paper's pull."""
+        contenders = [{"method": "average"}, {"method": "tied", "pull": 0.9 / 512}]
+        rig = Rig(512, exchanges=NAIVE_EXCHANGES, naive=True)
+        self.compare("naive drift", rig, contenders, period=1000, batch=256, time_limit=None)
 
     def skew(self) -> None:
-        """Each worker gets a sixth of a core, so that a heavy block cannot use the cores of idle ones."""
-        contenders = [{"method": method} for method in ("elastic", "average", "sync")]
+        """Workers are slowed until computing takes most of a round, and a heavy block cannot use idle cores.
+
+        Baselines with a given batch do equal work on every block, and so do not wait for the heavy ones.
+        """
         options = {"grid": [8, 16, 1, 1], "partition": "ranges"}
-        self.compare("skew", Rig(128, slowdown=6), contenders, SMALL_STANDIN, **options)
+        baselines = [{"method": "average"}, {"method": "sync"}]
+        even = [{"method": "sync", "batch": 60_000}, {"method": "average", "period": 8, "batch": 8000}]
+        contenders = [{"method": "elastic"}, *({**each, "time_limit": 12} for each in baselines + even)]
+        self.compare("skew", Rig(128, slowdown=32), contenders, SMALL_STANDIN, **options)
+        baselines.append({"method": "sync", "batch": 600_000})
+        contenders = [{"method": "elastic"}, *({**each, "time_limit": 40} for each in baselines)]
+        self.compare("skew", Rig(128, slowdown=16), contenders, **options)
+
+    def workers(self) -> None:
+        for count in (64, 512):
+            self.compare(f"{count} workers", Rig(count), [{"method": "elastic"}, {"method": "average"}])
 
     def stragglers(self) -> None:
         contenders = [{"method": method} for method in ("elastic", "average", "sync")]
@@ -136,7 +157,7 @@ class Referee:
         self.compare("100 Mbit/s", Rig(NODES, mbit_s=100), contenders, time_limit=14)
 
     def batches(self) -> None:
-        """Whether `sync` would do better with a mini-batch of less than its default, a whole block."""
+        """Whether `sync` would do better with a given mini-batch than with the one that it chooses."""
         contenders = [{"method": "sync", "batch": batch} for batch in (None, 470_000, 120_000, SAME_BATCH)]
         self.compare("sync's batch", Rig(NODES), contenders, time_limit=8)
         self.compare("sync's batch, 100 Mbit/s", Rig(NODES, mbit_s=100), contenders[2:3], time_limit=14)
@@ -196,7 +217,7 @@ def mean_cosines(old: Result, new: Result) -> dict[str, float]:
 
 def main() -> None:
     usual = ["defaults", "exchanges", "batches", "probes", "stragglers", "skew", "warm", "grid", "drift"]
-    usual += ["naive_drift", "audit"]
+    usual += ["naive_drift", "workers", "audit"]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("data", type=Path)
     parser.add_argument("cases", nargs="*", help=f"of references, {', '.join(usual)}")

@@ -22,7 +22,9 @@ from pathlib import Path
 import msgspec
 
 from elastic_cp.cluster import local, node_process, parent
+from elastic_cp.model import poisson
 from elastic_cp.model.controller import Controller
+from elastic_cp.model.kernel import Inner
 from elastic_cp.model.progress import Progress
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.numerics import GENERALIZED_CP
@@ -44,6 +46,8 @@ class Rig:
     """A further factor for every tenth worker."""
     exchanges: int | None = None
     """Jobs ignore their stopping rule, and stop after this many exchanges and the final refit."""
+    naive: bool = False
+    """Private rows are carried from visit to visit with three inner steps, and never fitted afresh."""
 
     @contextlib.contextmanager
     def cluster(self, scratch: Path | None = None) -> Iterator:
@@ -199,6 +203,9 @@ def _stopping_after(exchanges: int) -> type[Controller]:
 
 
 def _serve(rig: Rig) -> None:
+    if rig.naive:
+        poisson.FRESH_INNER = poisson.INNER = Inner(3)
+
     def make_replica(problem, index, block, margins):
         replica = GENERALIZED_CP.make_replica(problem, index, block, margins)
         slowdown = rig.slowdown * (rig.slow_tenth if index % 10 == 9 else 1)

@@ -37,6 +37,8 @@ SPAN = 0.5
 """The same for an elastic proposal, which gains nothing from being quick."""
 ANCHOR = 3.0
 """An entry that the block expects to see this many times is pulled as by a spring of strength 1."""
+SCOUT_ANCHOR = 0.3
+"""The first center is noise, and not worth staying near."""
 BATCH_ENTRIES_PER_ROW = 8
 """The end of a mini-batch touches every shared row, and should cost a small part of it."""
 BATCH_SLICES = 64
@@ -264,7 +266,7 @@ class PoissonReplica:
             memory=memory,
             span=span,
             pull=plan.pull if elastic else 0.0,
-            anchor=ANCHOR if elastic else 0.0,
+            anchor=(SCOUT_ANCHOR if plan.scout else ANCHOR) if elastic else 0.0,
         )
         chunk = self._chunk(entries, budget.batch)
         while budget.more():
