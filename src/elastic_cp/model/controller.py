@@ -278,7 +278,7 @@ class Controller:
             return Plan(barrier=True, refit=True, final=final, probe=False, as_poisson=self._as_poisson)
         plan = self._training_plan()
         if self._scoutings and self._state.stage is Stage.EXPLORE:
-            plan = self._schedule.scouting(plan)
+            plan = replace(plan, scout=True, barrier=True)
         due = self._unprobed >= min(PROBE_EVERY_ENTRIES, 0.5 * plan.sample * self._problem.totals.nnz)
         if due:
             self._unprobed = 0

@@ -12,15 +12,18 @@ from collections.abc import Mapping, Sequence
 from typing import TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.exchange import Proposal, Report
+from elastic_cp.model.exchange import Plan, Proposal, Report
 from elastic_cp.model.problem import Problem
 
 Numbers: TypeAlias = dict[int, tuple[int, ...]]
 
 SKETCH_FLOATS = 256
 MOST_SCOUTS = 128
+SCOUT_PASSES = 2
+"""A scout with a shorter period takes larger steps."""
 LEAST_PASSES = 0.5
 """A block that got less far has found no components yet."""
 TURNOUT = 0.75
@@ -36,6 +39,12 @@ def _scout_stride(problem: Problem) -> int:
 
 def may_scout(problem: Problem, index: int) -> bool:
     return int(np.unravel_index(index, problem.grid)[problem.slice_mode]) % _scout_stride(problem) == 0
+
+
+def unleashed(problem: Problem, plan: Plan) -> Plan:
+    """A scout's plan. It is to find components of its own, so the spring does not hold it to the center."""
+    step = plan.step * max(1, SCOUT_PASSES / plan.passes)
+    return replace(plan, step=step, pull=problem.settings.pull or 0.0)
 
 
 def sketch(counts: Sequence[Array]) -> Array:

@@ -110,6 +110,8 @@ class PoissonReplica:
         slices = self._block.sizes[self._block.slice_mode]
         if plan.sample < 1:
             slices = max(self._probe_slices, math.ceil(plan.sample * slices))
+        if plan.scout and self._may_scout:
+            plan = matching.unleashed(self._problem, plan)
         entries = int(self._block.starts[slices])
         budget = Budget(self._settings, plan, entries, self._default_batch(entries, slices), stopped)
         proposals: list[Proposal | None] = [None] * len(factors)
@@ -266,7 +268,7 @@ class PoissonReplica:
             memory=memory,
             span=span,
             pull=plan.pull if elastic else 0.0,
-            anchor=(SCOUT_ANCHOR if plan.scout else ANCHOR) if elastic else 0.0,
+            anchor=(SCOUT_ANCHOR if plan.scout and self._may_scout else ANCHOR) if elastic else 0.0,
         )
         chunk = self._chunk(entries, budget.batch)
         while budget.more():

@@ -2,8 +2,6 @@
 
 import math
 
-from msgspec.structs import replace
-
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.pacing import Pacing
 from elastic_cp.model.problem import Problem
@@ -16,8 +14,6 @@ REPLICATED_PULL = 0.3
 SAMPLE_PER_PARAMETER = (100, 12)
 """A sample has this many nonzeros for each entry of the shared rows: in all, and in each block."""
 SAMPLE_SLICES = 50_000
-SCOUT_PASSES = 2
-"""A scout with a shorter period takes larger steps."""
 NOISY_BATCH = 0.1
 """In passes. With mini-batches this small, `sync` needs twice as many steps as with whole passes."""
 BATCH_PER_PARAMETER = 30
@@ -58,11 +54,6 @@ class Schedule:
             sample=sample,
             forget=exploring,
         )
-
-    def scouting(self, exploring: Plan) -> Plan:
-        """A period in which each block finds components of its own, so nothing holds it to the center."""
-        step = exploring.step * max(1, SCOUT_PASSES / exploring.passes)
-        return replace(exploring, scout=True, barrier=True, step=step, pull=self._settings.pull or 0.0)
 
     def _sample(self) -> float:
         """The part of the slices that is enough to find the components."""
