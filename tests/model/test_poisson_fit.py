@@ -234,10 +234,22 @@ def test_blocks_that_share_their_slices_evenly_agree_on_the_components_while_exp
     assert running.fit() > 0.9 * job(halves, earlier=truth, method="sync").run().fit()
 
 
-def test_tied_does_not_call_a_poor_resting_place_converged():
+def test_tied_converges_from_a_cold_start():
+    assert_converged(job(tensor((8, 1, 1, 1)), method="tied").run())
+
+
+@pytest.fixture
+def tied_at_a_poor_rest(monkeypatch):
+    """Its steps stay too large for its pull."""
+    monkeypatch.setattr("elastic_cp.model.schedule.TIED_STEP_PER_PULL", 100)
     running = job(tensor((16, 1, 1, 1)), method="tied", period=200, batch=100)
     while not running.controller.plan.check:
         running.step()
+    return running
+
+
+def test_tied_does_not_call_a_poor_resting_place_converged(tied_at_a_poor_rest):
+    running = tied_at_a_poor_rest
     rested = running.factors()
     assert running.run().verdict is Verdict.STOPPED
     assert running.fit() < 0.97 * best_fit()
@@ -246,10 +258,8 @@ def test_tied_does_not_call_a_poor_resting_place_converged():
 
 
 @pytest.mark.parametrize("steps", range(4))
-def test_a_restore_does_not_get_tied_past_its_check(steps):
-    running = job(tensor((16, 1, 1, 1)), method="tied", period=200, batch=100)
-    while not running.controller.plan.check:
-        running.step()
+def test_a_restore_does_not_get_tied_past_its_check(steps, tied_at_a_poor_rest):
+    running = tied_at_a_poor_rest
     for _ in range(steps):
         running.step()
     running.restore()

@@ -12,9 +12,10 @@ from msgspec.structs import replace
 from elastic_cp.model.exchange import Plan, Report
 from elastic_cp.model.progress import Progress
 
-TOLERATED_GAIN = 0.005
-"""Of the gain over the null model: half of what "converged" allows, since a probe is only a sample."""
-MOST_STEPS = 200
+STEPS = 200
+"""Passes, as in the meaning of "converged". Fewer would not do: the rule tends to rest near a saddle."""
+TOLERATED_GAIN = 0.007
+"""Of the gain over the null model. "Converged" allows 1%, and a probe is only a sample."""
 
 
 class Check:
@@ -29,7 +30,7 @@ class Check:
         progress = self._progress
         progress.record(reports)
         near = progress.losses[0] - min(progress.losses) < TOLERATED_GAIN * progress.gain
-        self.passed = near and progress.settled(since=1)
-        if self.passed or not near or stopping or len(progress.losses) >= MOST_STEPS:
+        self.passed = near and len(progress.losses) > STEPS
+        if self.passed or not near or stopping:
             return replace(self._training, undo=True, probe=False)
         return self._training

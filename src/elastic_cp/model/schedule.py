@@ -9,6 +9,8 @@ from elastic_cp.model.tuning import tuning_for
 
 TIED_RATE = 0.9
 """The paper's pull is this over the number of workers."""
+TIED_STEP_PER_PULL = 1 / 8
+"""Poisson replicas come together only once a period moves them less than an exchange pulls them in."""
 REPLICATED_PULL = 0.3
 """Replicated rows of the slice mode cannot be fitted afresh, so they carry drift past an exchange."""
 SAMPLE_PER_PARAMETER = (100, 12)
@@ -93,6 +95,8 @@ class Schedule:
         least, batch = self.tuning.least_step, self._settings.batch
         if self._settings.method == "sync" and batch:
             least = min(least, self._least_batch_step(batch))
+        if self._settings.method == "tied" and self._settings.loss == "poisson":
+            least = min(least, TIED_STEP_PER_PULL * self._pull(halvings))
         return max(self.tuning.first_step * 0.5**halvings, least) * 0.5**self._setbacks
 
     def _least_batch_step(self, batch: int) -> float:
