@@ -18,9 +18,9 @@ The last rows have the cause of [drift](drift.md): unlike layers each find their
 replicated row, which takes one step an exchange, carries them past the exchange. A block with most of a rider's
 entries can afford to forget.
 
-What it costs: heavy blocks set the pace, as they do for `sync`. The gain over `sync` on this grid is in the
-number of exchanges alone, and `sync` forgets too (3156 after 12, from 3001). Hashing, the default, avoids all
-three faults.
+What it costs: heavy blocks set the pace, as they do for `sync`, and `sync` forgets too (3156 after 12, from 3001).
+On a cluster, `elastic` still took 2.7 times as long as `average`. The cure for that was
+[matching the layers' components](matching.md). Hashing, the default, avoids all three faults.
 
 ## Slow workers
 
