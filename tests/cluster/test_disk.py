@@ -15,7 +15,8 @@ from elastic_cp.protocol.ports import Member
 
 
 def test_files_are_written_listed_and_deleted(tmp_path, monkeypatch):
-    monkeypatch.setattr(files, "SYNC_EVERY_BYTES", 3)
+    monkeypatch.setattr(files, "UNSYNCED_BYTES", 3)
+    monkeypatch.setattr(files, "FEWEST_SYNCED_BYTES", 3)
     store = FolderDisk(tmp_path)
 
     async def scenario():
@@ -46,6 +47,14 @@ def test_the_data_is_synced_before_it_has_a_name_and_every_folder_after(tmp_path
     file, group, job, root = (each.stat().st_ino for each in (path, *path.parents[:3]))
     assert synced == [(file, False), (root, False), (job, False), (group, True)]
     assert path.stat().st_mode & 0o777 == 0o600 and path.parent.stat().st_mode & 0o777 == 0o700
+
+
+def test_nodes_that_share_a_disk_share_its_allowance_of_unsynced_data(tmp_path, monkeypatch):
+    store, sizes = FolderDisk(tmp_path, nodes_on_host=32), []
+    monkeypatch.setattr(os, "fsync", lambda fd: sizes.append(os.fstat(fd).st_size))
+    share = files.UNSYNCED_BYTES // 32
+    asyncio.run(store.write("file", bytes(3 * share)))
+    assert sizes[:3] == [share, 2 * share, 3 * share]
 
 
 def test_a_full_disk_keeps_the_old_file_and_leaves_nothing(tmp_path, monkeypatch):

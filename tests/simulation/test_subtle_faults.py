@@ -134,3 +134,11 @@ async def test_a_drained_leader_outlives_the_loss_of_all_others_during_a_repair(
     del world.leader.platter.delay_s
     for place in others:
         place.start()
+
+
+@scenario()
+async def test_a_ledger_slower_than_the_lease_does_not_keep_deposing_leaders(world):
+    job = await training(world)
+    world.ledger.latency_s = 3.0
+    assert (await finished(world, job, within_s=600)).epoch <= 4
+    world.ledger.latency_s = 0.002

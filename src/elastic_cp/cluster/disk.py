@@ -60,7 +60,8 @@ def occupant(folder: Path) -> Member | None:
 class FolderDisk:
     """A Disk. The caller must have claimed the folder."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, nodes_on_host: int = 1) -> None:
+        self._nodes_on_host = nodes_on_host
         self._root = folder / "files"
         self._scratch = folder / "scratch"
         self._pool = ThreadPoolExecutor(8, "disk")
@@ -107,7 +108,7 @@ class FolderDisk:
         return await asyncio.get_running_loop().run_in_executor(self._pool, work, *arguments)
 
     def _write(self, path: Path, data: bytes | memoryview) -> None:
-        temporary = files.write_temporary(self._scratch, data)
+        temporary = files.write_temporary(self._scratch, data, self._nodes_on_host)
         try:
             with self._tree_lock:
                 files.make_folder(path.parent)

@@ -5,8 +5,9 @@ import os
 import tempfile
 from pathlib import Path
 
-SYNC_EVERY_BYTES = 32 << 20
-"""Bounds the unwritten data that another fsync on the disk, such as the ledger's, can be stuck behind."""
+UNSYNCED_BYTES = 16 << 20
+"""Bounds the data that another fsync on the disk, such as the ledger's, can be stuck behind."""
+FEWEST_SYNCED_BYTES = 256 << 10
 
 
 def sync(path: Path) -> None:
@@ -26,14 +27,15 @@ def make_folder(folder: Path) -> None:
         sync(folder.parent)
 
 
-def write_temporary(folder: Path, data: bytes | memoryview) -> Path:
-    """A new private file in `folder` whose contents are durable."""
+def write_temporary(folder: Path, data: bytes | memoryview, writers: int = 1) -> Path:
+    """A new private file in `folder` whose contents are durable. `writers` may be using the disk at once."""
+    step = max(FEWEST_SYNCED_BYTES, UNSYNCED_BYTES // writers)
     descriptor, name = tempfile.mkstemp(dir=folder, prefix=".writing-")
     try:
         with open(descriptor, "wb") as file:
             view = memoryview(data).cast("B")
-            for start in range(0, max(len(view), 1), SYNC_EVERY_BYTES):
-                file.write(view[start : start + SYNC_EVERY_BYTES])
+            for start in range(0, max(len(view), 1), step):
+                file.write(view[start : start + step])
                 file.flush()
                 os.fsync(descriptor)
     except BaseException:

@@ -36,7 +36,8 @@ class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
     id: str
     machine: str
     data_dir: str
-    memory_bytes: int
+    nodes_on_host: int
+    """They share its memory and its disk."""
     works: bool = True
     listen: str = "127.0.0.1"
     advertise: str = "127.0.0.1"

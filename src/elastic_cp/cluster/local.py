@@ -175,13 +175,12 @@ def _plan_nodes(folder: Path, count: int) -> list[NodePlan]:
     ids = [f"node-{number}" for number in range(count)]
     if count == 1 or (folder / "nodes" / SPARE).exists():
         ids.append(SPARE)
-    memory_bytes = resources.memory_bytes() // count
     return [
         NodePlan(
             id=id,
             machine=f"local-{id.removeprefix('node-')}",
             data_dir=str(folder / "nodes" / id),
-            memory_bytes=memory_bytes,
+            nodes_on_host=count,
             works=id != SPARE,
         )
         for id in ids

@@ -95,13 +95,12 @@ def _plan_nodes(
     if count < 0 or first_port <= 0 or first_port + count > 65536:
         raise InputError(f"cannot run {count} nodes on the ports from {first_port}")
     machine = options.machine or socket.gethostname()
-    memory_bytes = resources.memory_bytes() // max(count, 1)
     return [
         NodePlan(
             id=f"{machine}-{slot}",
             machine=machine,
             data_dir=str(data_dir / "nodes" / str(slot)),
-            memory_bytes=memory_bytes,
+            nodes_on_host=count,
             listen=listen,
             advertise=address,
             port=first_port + slot,

@@ -13,6 +13,7 @@ from typing import Any, Protocol
 
 import uvloop
 
+from elastic_cp import resources
 from elastic_cp.cluster import disk, sockets
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.launch import NodePlan
@@ -47,7 +48,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         host=socket.gethostname(),
         pid=os.getpid(),
         data_dir=plan.data_dir,
-        memory_bytes=plan.memory_bytes,
+        memory_bytes=resources.memory_bytes() // plan.nodes_on_host,
         works=plan.works,
     )
     disk.claim(Path(me.data_dir), me)
@@ -56,7 +57,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
 
     async def main() -> None:
         async with connect(config) as (network, ledger):
-            node = make_node(make_host(config, me, network, ledger))
+            node = make_node(make_host(config, plan, me, network, ledger))
             async with serve(listener, node.handle, config.key, config.server_tls):
                 log.info("%s (incarnation %s) listens on %s", me.id, me.incarnation, me.address)
                 on_ready()
@@ -65,12 +66,12 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
     uvloop.run(main())
 
 
-def make_host(config: ClusterConfig, me: Member, network: Network, ledger: Ledger) -> Host:
+def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:
     return Host(
         me=me,
         network=network,
         ledger=ledger,
-        disk=disk.FolderDisk(Path(me.data_dir)),
+        disk=disk.FolderDisk(Path(me.data_dir), plan.nodes_on_host),
         threads=ThreadPools(),
         data_folders=config.data_folders,
         wall_clock=time.time,

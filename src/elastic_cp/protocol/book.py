@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.records import Inputs, JobRecord, Roster, Seat
+from elastic_cp.protocol.tasks import now
 
 T = TypeVar("T")
 
@@ -19,6 +20,7 @@ FORMAT = 1
 LARGEST_VALUE_BYTES = 1_000_000
 REMEMBERED_WRITES = 64
 RETRY_S = 0.2
+SLOWNESS_REMEMBERED_S = 120.0
 
 
 def encode(value: object) -> bytes:
@@ -43,6 +45,12 @@ class Book:
     def __init__(self, ledger: Ledger, patience_s: float | None = None) -> None:
         self._ledger = ledger
         self._patience_s = patience_s
+        self._slowest_s = self._slowest_until = 0.0
+
+    @property
+    def slowness_s(self) -> float:
+        """The longest that the ledger has lately taken to give an answer. Outages do not count."""
+        return self._slowest_s if now() < self._slowest_until else 0.0
 
     async def job(self, job: str) -> JobRecord | None:
         return await self._read(f"jobs/{job}", JobRecord)
@@ -101,7 +109,7 @@ class Book:
     async def claim_seat(self, seat: Seat, revision: int) -> int | None:
         """One attempt. None if it lost or is undecided: read the seat to learn more."""
         try:
-            return await self._ledger.swap("seat", revision, encode(seat))
+            return await self._timed(self._ledger.swap("seat", revision, encode(seat)))
         except LedgerUnavailable:
             return None
 
@@ -123,12 +131,18 @@ class Book:
         return written
 
     async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
-        clock = asyncio.get_running_loop().time
-        began = clock()
+        began = now()
         while True:
             try:
-                return await attempt()
+                return await self._timed(attempt())
             except LedgerUnavailable:
-                if self._patience_s is not None and clock() - began > self._patience_s:
+                if self._patience_s is not None and now() - began > self._patience_s:
                     raise
             await asyncio.sleep(RETRY_S)
+
+    async def _timed(self, call: Awaitable[T]) -> T:
+        began = now()
+        answer = await call
+        if (took_s := now() - began) >= self.slowness_s:
+            self._slowest_s, self._slowest_until = took_s, now() + SLOWNESS_REMEMBERED_S
+        return answer

@@ -23,6 +23,8 @@ LEASE_IF_GONE_S = 1.25
 """When the leader's process is known to be gone, the lease only has to rule out a misleading refusal."""
 LOOK_EVERY_S = 0.25
 DEPOSED_S = 60.0
+SLOW_ANSWERS_ALLOWED = 4
+"""A slow ledger delays any leader, so one that can be reached gets this many of its answers' time on top."""
 FIRST_PULSE = Pulse(interval_s=0.5, patience_s=4.0, successor=True, fit_to_lead=True, catalog="")
 
 log = logging.getLogger(__name__)
@@ -78,14 +80,18 @@ class Election:
         try:
             while (await self._beat(seat.leader)).fit_to_lead:
                 await self._prompted.wait(self._pulse.interval_s)
+            return self._pulse.patience_s * 2 / 3 + self._slack_s()
         except Unreachable as error:
             if error.gone:
                 return LEASE_IF_GONE_S
         except Refused:
-            return LEASE_IF_GONE_S
+            return LEASE_IF_GONE_S + self._slack_s()
         except TimeoutError:
             pass
         return self._pulse.patience_s * 2 / 3
+
+    def _slack_s(self) -> float:
+        return SLOW_ANSWERS_ALLOWED * self._book.slowness_s
 
     async def _beat(self, leader: Member) -> Pulse:
         # A slow answer is not given up on at once: a busy machine may need this long to connect.
@@ -101,6 +107,7 @@ class Election:
     async def _lead(self, seat: Seat, revision: int) -> None:
         log.info("leading in term %d", seat.term)
         self.leader = self._make_leader(seat)
+        self.leader.renewal_due_at += self._slack_s()
         try:
             await first(self.leader.run(), self._renew(self.leader, seat, revision), self._follow_myself())
         finally:
@@ -124,4 +131,4 @@ class Election:
                 found, revision = await self._book.seat()
                 if found != seat:
                     return
-            leader.seated_at = now()
+            leader.renewal_due_at = now() + self._slack_s()

@@ -51,8 +51,8 @@ class Leader:
     REQUESTS = (m.Heartbeat, m.Sweep, m.Nudge, m.ListNodes, m.GetProgress, m.Ready)
 
     def __init__(self, host: Host, book: Book, peers: Peers, numerics: Numerics, term: int) -> None:
-        self.seated_at = now()
-        """When the ledger last showed that this node has the seat."""
+        self.renewal_due_at = now()
+        """When the ledger should next show that this node has the seat."""
         self._members = Membership(now())
         self._cluster = Cluster(host, book, peers, self._members, numerics, term, self._learn, Turns())
         self._scope = Scope()
@@ -111,7 +111,7 @@ class Leader:
             interval_s=members.interval_s,
             patience_s=members.patience_s,
             successor=len(members.nodes) <= 32 or heartbeat.member.id in self._successors,
-            fit_to_lead=now() - self.seated_at < members.patience_s and not may_do_better,
+            fit_to_lead=now() - self.renewal_due_at < members.patience_s and not may_do_better,
             catalog=f"{self._cluster.term}.{self._catalog}",
         )
 
