@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 import pytest
 
 from elastic_cp.model.controller import Controller
@@ -80,3 +81,15 @@ def test_only_elastic_seals_without_a_late_block(method):
         seal_at = subject.seal_at(ready, 1.0)
     assert 1 < seal_at < 2 if method == "elastic" else seal_at == math.inf
     assert subject.seal_at({**ready, BLOCKS - 1: 1.1}, 1.1) == 1.1
+
+
+@pytest.mark.parametrize(("growth", "rounds"), [(1.0, range(10)), (1.01, range(100, 110))])
+def test_a_flat_loss_is_not_convergence_while_a_component_grows(growth, rounds):
+    """But the wait is bounded."""
+    subject, taken = controller(method="sync"), 0
+    while not subject.plan.final:
+        mass = np.array([[300, 300, 300, 20 * growth**taken]] * 2)
+        report = Report(seconds=1.0, entries=1000, probe=Probe(50.0, 100.0), mass=mass)
+        subject.step(dict.fromkeys(range(BLOCKS), report), taken)
+        taken += 1
+    assert taken in rounds

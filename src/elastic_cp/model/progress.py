@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
+from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Report
 
 STALL = 0.003
@@ -17,6 +18,10 @@ SETTLED = 0.001
 """If the gap to the optimum falls as 1/rounds, it is twice what the last third of the rounds gained."""
 SETTLED_PER_ROUND = 0.00005
 """A short window says little about how fast the gains fall. Even this rate, kept up, is 1% in 200 rounds."""
+GROWING = 0.0015
+"""A component whose count rises by this part in a round may be leaving a saddle, where the loss is flat."""
+MOST_ROUNDS_WAITING_FOR_GROWTH = 100
+"""Where the rank is more than the data need, components can trade counts for ever."""
 DIVERGENCE = 0.5
 LEAST_WINDOW = 2
 MOST_WINDOW = 60
@@ -29,6 +34,8 @@ class Progress:
         self._latest = np.full((blocks, 2), np.nan)
         self._probed_in = np.full(blocks, -1)
         self._null = math.nan
+        self._mass: Array | None = None
+        self._growth = 0.0
 
     def record(self, reports: Mapping[int, Report]) -> bool:
         """Returns whether these reports end a round."""
@@ -42,6 +49,12 @@ class Progress:
         loss, self._null = self._latest.sum(axis=0).tolist()
         self.losses.append(loss)
         return True
+
+    def record_mass(self, mass: Array) -> None:
+        """Takes each component's count at the end of a round."""
+        if self._mass is not None:
+            self._growth = float(np.max((mass - self._mass) / (self._mass + 0.01 * mass.mean())))
+        self._mass = mass
 
     def overdue(self, blocks: Iterable[int]) -> bool:
         """Whether any of these blocks missed the last round."""
@@ -79,6 +92,8 @@ class Progress:
             return False
         # A straggler's probe shows only what happened before its period began.
         if self._probed_in.min() <= start + 1:
+            return False
+        if self._growth > GROWING and len(self.losses) < MOST_ROUNDS_WAITING_FOR_GROWTH:
             return False
         gained = min(self.losses[since : start + 1]) - min(self.losses[start + 1 :])
         return gained < min(SETTLED, SETTLED_PER_ROUND * window) * self.gain
