@@ -189,18 +189,22 @@ class Referee:
         self.show("warm", following, runs, cosines=cosines)
 
     def audit(self) -> None:
-        """200 more passes of `sync` from the export of the first seed."""
+        """200 more passes of `sync` from each seed's export."""
         poisson = [name for name, entry in references().items() if entry["loss_name"] == "poisson"]
         for tensor in self.wanted([name for name in poisson if not name.endswith("next")]):
-            with tempfile.TemporaryDirectory(dir=self.scratch) as work:
-                data, result, longer = self.data / tensor, Path(work, "result"), Path(work, "longer")
-                with Rig(NODES).cluster(self.scratch) as cluster:
-                    converged = traced_fit(cluster, data, result)["converged"]
-                with Rig(NODES, exchanges=REFERENCE_PASSES).cluster(self.scratch) as cluster:
-                    traced_fit(cluster, data, longer, method="sync", warm_start=result)
-                gains = {name: round(100 * x, 2) for name, x in further_gains(data, result, longer).items()}
-            line = {"case": "audit", "tensor": tensor, "converged": converged, "gain_percent": gains}
-            print(json.dumps(line), flush=True)
+            for seed in self.seeds:
+                line = {"case": "audit", "tensor": tensor, "seed": seed}
+                print(json.dumps(line | self.audited(self.data / tensor, seed)), flush=True)
+
+    def audited(self, data: Path, seed: int) -> dict:
+        with tempfile.TemporaryDirectory(dir=self.scratch) as work:
+            result, longer = Path(work, "result"), Path(work, "longer")
+            with Rig(NODES).cluster(self.scratch) as cluster:
+                run = traced_fit(cluster, data, result, seed=seed)
+            with Rig(NODES, exchanges=REFERENCE_PASSES).cluster(self.scratch) as cluster:
+                traced_fit(cluster, data, longer, method="sync", warm_start=result)
+            gains = {name: round(100 * x, 2) for name, x in further_gains(data, result, longer).items()}
+        return {key: run[key] for key in ("converged", "fit", "exchanges")} | {"gain_percent": gains}
 
 
 def mean_cosines(old: Result, new: Result) -> dict[str, float]:
