@@ -48,7 +48,8 @@ class LogLinkSteps(NewtonSteps):
         return moved
 
     def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
-        moves = super().finish(fraction, rate, scale_shares)
+        # Taking the scale's part out of a gradient would spread the busy rows' noise over the quiet ones.
+        moves = super().finish(fraction, rate, [1.0] * len(scale_shares))
         assert self._mean_moment is not None
         slice_extremes = EXTREME_DEVIATIONS * np.sqrt(np.diag(self._mean_moment))
         for move, extremes in zip(moves, all_but_each(self._extremes()), strict=True):
@@ -78,7 +79,10 @@ class LogLinkSteps(NewtonSteps):
 
 
 class SampledLogLinkSteps(LogLinkSteps):
-    """For a sparse block. A sampled curvature is too noisy to divide by, so the data's counts stand in."""
+    """For a sparse block. A sampled curvature is too noisy to divide by, so the data's counts stand in.
+
+    These short steps serve where blocks share their slices. `pooled.py` has longer ones for the rest.
+    """
 
     pace = 0.3
     draws_per_entry = 3.0
@@ -131,7 +135,7 @@ class SampledLogLinkSteps(LogLinkSteps):
         pass
 
     def _row_curvatures(self, mode: int, fraction: float, rate: float) -> Array:
-        return np.asarray(self._row_weights(mode) * (self._slice_curvature / fraction))
+        return np.asarray(self._row_weights(mode) * np.float32(self._slice_curvature / fraction))
 
     def _row_weights(self, mode: int) -> Array:
         """Quiet rows count for more than their data, which makes their noisy steps shorter."""

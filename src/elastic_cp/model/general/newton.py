@@ -42,12 +42,24 @@ class Hessian:
         values, vectors = np.linalg.eigh(moments / np.outer(lengths, lengths))
         self._values = (np.maximum(values, 0) + damping * values[-1]).astype(np.float32)
         self._vectors = (vectors / lengths[:, None]).astype(np.float32)
+        self._damped = (moments + np.diag(damping * values[-1] * lengths**2)).astype(np.float32)
+
+    def times(self, move: Array, curvature: Array) -> Array:
+        return np.asarray(curvature[:, None] * (move @ self._damped) + self.penalty * move)
 
     def solve(self, gradient: Array, curvature: Array) -> Array:
         """`curvature` has a number for each row, or one for all."""
         along = gradient @ self._vectors
         along /= curvature[:, None] * self._values + np.float32(2 * self._ridge + 1e-30)
         return np.asarray(along @ self._vectors.T)
+
+
+class System(NamedTuple):
+    """What a mode's step is solved from, scaled to the whole block."""
+
+    descent: Array
+    hessian: Hessian
+    curvatures: Array
 
 
 class NewtonSteps(Steps):
@@ -116,7 +128,7 @@ class NewtonSteps(Steps):
         self._mean_moment = blend(self._mean_moment, self._slice_moment / self._slice_curvature, rate)
         self._mean_squares = blend(self._mean_squares, self._slice_squares / fraction, rate)
         rest_moments, rest_squares = all_but_each(self._moments), all_but_each(self._squares)
-        moves = []
+        systems = []
         for mode, other in enumerate(self.others):
             gradient = self._gradient(mode, rest_moments[mode])
             if self._ridge:
@@ -130,12 +142,18 @@ class NewtonSteps(Steps):
                 self._ridge,
                 self.damping,
             )
-            move = hessian.solve(gradient / -fraction, self._row_curvatures(mode, fraction, rate))
+            systems.append(System(gradient / -fraction, hessian, self._row_curvatures(mode, fraction, rate)))
+
+        moves = self._solve(systems, fraction)
+        for mode, (move, other) in enumerate(zip(moves, self.others, strict=True)):
             # The modes move at once, and their steps multiply, so none may outgrow the rows that it moves.
-            sizes = np.diag(hessian.moments)
+            sizes = np.diag(systems[mode].hessian.moments)
             growth = np.sqrt(sizes @ column_sums(move * move) / (sizes @ self._squares[mode] + 1e-300))
-            moves.append(self._trusted(move / max(1.0, float(rate * growth / LARGEST_GROWTH)), other, rate))
+            moves[mode] = self._trusted(move / max(1.0, float(rate * growth / LARGEST_GROWTH)), other, rate)
         return moves
+
+    def _solve(self, systems: Sequence[System], fraction: float) -> list[Array]:
+        return [system.hessian.solve(system.descent, system.curvatures) for system in systems]
 
     def _trusted(self, move: Array, rows: Array, rate: float) -> Array:
         """Holds each row's step to the size of its columns, since other blocks' slices will meet it too."""

@@ -15,6 +15,7 @@ from elastic_cp.model.general.center import pack_share, scaled, unit_of
 from elastic_cp.model.general.log_link import LogLinkSteps, SampledLogLinkSteps
 from elastic_cp.model.general.multiplicative import MultiplicativeSteps
 from elastic_cp.model.general.newton import NewtonSteps
+from elastic_cp.model.general.pooled import PooledLogLinkSteps
 from elastic_cp.model.general.squares import GaussianSteps, SparseHuberSteps
 from elastic_cp.model.general.steps import Chunk, Steps, lists_its_cells
 from elastic_cp.model.losses import FreeLoss, Gaussian, NonnegativeLoss, loss_named
@@ -308,7 +309,8 @@ class GeneralReplica:
             return NewtonSteps(loss, *common) if listed else SparseHuberSteps(loss, *common)
         if listed:
             return LogLinkSteps(loss, *common)
-        return SampledLogLinkSteps(loss, *common, [self._margins[mode] for mode in self._modes[1:]])
+        kind = PooledLogLinkSteps if self._private else SampledLogLinkSteps
+        return kind(loss, *common, [self._margins[mode] for mode in self._modes[1:]])
 
     @functools.cached_property
     def _prober(self) -> scoring.Prober:

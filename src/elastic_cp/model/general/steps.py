@@ -112,13 +112,18 @@ class Steps:
         if self.listed:
             cells = self._every_cell.cells(len(rows)) if self._every_cell else chunk.nonzeros
             return cells, np.ones(1, np.float32)
+        sampler = self._current_sampler(len(chunk.x))
+        counts = draws_per_entry * (np.diff(chunk.nonzeros.starts) + self._mean_entries) / 2
+        return sampler.draw(self._slice_guide(rows, sampler.mass), counts)
+
+    def _current_sampler(self, entries: int) -> Sampler:
+        """For slices that hold this many entries."""
         if self._sampler is None or self._entries_served >= self._rebuild_at:
             self._sampler = Sampler(self._guides(), self._random)
             # The model changes fastest at first, so the first samplers are the shortest lived.
             self._rebuild_at = self._entries_served + min(self._entries_served // 4, 16 * self._sampler.size)
-        self._entries_served += len(chunk.x)
-        counts = draws_per_entry * (np.diff(chunk.nonzeros.starts) + self._mean_entries) / 2
-        return self._sampler.draw(self._slice_guide(rows, self._sampler.mass), counts)
+        self._entries_served += entries
+        return self._sampler
 
 
 def lists_its_cells(block: Block, blocks: int) -> bool:

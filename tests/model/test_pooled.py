@@ -1,0 +1,66 @@
+"""The parts of the log links' pooled steps, against dense sums."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.general import steps
+from elastic_cp.model.general.absent import Sampler
+from elastic_cp.model.general.pooled import Pool, conjugate_gradients
+from elastic_cp.model.losses import loss_named
+from tests.model.planted import full, planted
+from tests.model.test_general_fits import fitted
+
+LOG_LINKS = ["poisson-log", "bernoulli-logit"]
+
+
+@pytest.mark.parametrize("name", LOG_LINKS)
+@pytest.mark.parametrize(("draws", "pools", "tolerance"), [(150, 600, 0.1), (50_000, 1, 3e-4)])
+def test_pools_stand_for_every_cell(name, draws, pools, tolerance):
+    random, loss = np.random.default_rng(0), loss_named(name)
+    rows, *others = factors = [random.uniform(-1, 1, (size, 3)).astype(np.float32) for size in (5, 20, 15)]
+    sampler = Sampler([np.abs(other[:, :1]) + 0.3 for other in others], random)
+    sums = []
+    for _ in range(pools):
+        pool = Pool(*sampler.draw(np.ones((1, 1), np.float32), np.array([draws])), others, loss)
+        costs, slopes = pool.evaluate(rows)
+        pool.add(slopes, rows)
+        sums.append([costs, pool.slice_gradient(slopes), pool.other_gradients(others)[0]])
+
+    slopes = loss.derivative(np.zeros(1), full(factors))
+    exact = [
+        loss.value(np.zeros(1), full(factors)).sum(axis=(1, 2)),
+        np.einsum("ijk,jr,kr->ir", slopes, *others),
+        np.einsum("ijk,ir,kr->jr", slopes, rows, others[1]),
+    ]
+    for estimates, wanted in zip(zip(*sums, strict=True), exact, strict=True):
+        error = np.linalg.norm(np.mean(estimates, axis=0) - wanted)
+        assert error < tolerance * np.linalg.norm(wanted)
+
+
+def test_conjugate_gradients_solve_each_rows_own_system():
+    random = np.random.default_rng(1)
+    roots = random.normal(size=(6, 4, 9))
+    matrices, target = roots @ roots.transpose(0, 2, 1), random.normal(size=(6, 4))
+    target[0] = 0
+    found = conjugate_gradients(
+        lambda rows: np.einsum("irs,is->ir", matrices, rows),
+        lambda rows: rows / np.einsum("irr->ir", matrices),
+        target,
+        iterations=4,
+        dots=lambda first, second: (first * second).sum(axis=1),
+    )
+    assert found == pytest.approx(np.linalg.solve(matrices, target[..., None])[..., 0], abs=1e-8)
+
+
+@pytest.mark.parametrize("name", LOG_LINKS)
+@pytest.mark.parametrize("ridge", [0.0, 1e-3])
+def test_pooled_steps_keep_up_with_exact_gradients(name, ridge, monkeypatch):
+    _, data = planted("poisson", (150, 40, 20), 3, mean=0.1)
+    data = np.minimum(data, 1) if loss_named(name).binary else data
+    options = {"rank": 6, "loss": name, "ridge": ridge, "most_exchanges": 30}
+    listed = fitted(data, (2, 1, 1), **options)
+    monkeypatch.setattr(steps, "LISTED_CELLS_PER_ENTRY", 0)
+    monkeypatch.setattr(steps, "LISTED_TENSOR_CELLS", 0)
+    pooled = fitted(data, (2, 1, 1), **options)
+    assert pooled.setbacks == 0
+    assert pooled.fit() > listed.fit() - 0.03 * abs(listed.fit())
