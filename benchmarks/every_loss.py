@@ -4,12 +4,12 @@
 
 DATA holds the folders `KIND-3m`, from `python benchmarks/tensors.py KIND DATA/KIND-3m --rows 3000000`.
 The audit takes 200 passes of `sync` from all of the exported rows, and sums both models over every cell.
+It runs on one core, for up to ten minutes a fit.
 """
 
 import argparse
 import json
 import math
-import os
 import subprocess
 import sys
 import tempfile
@@ -44,6 +44,7 @@ KINDS = {
 }
 RANK = 32
 FURTHER_PASSES = 200
+AUDIT_BLOCKS = 2
 CELLS_AT_ONCE = 1 << 16
 
 
@@ -64,12 +65,11 @@ def slice_losses(problem: Problem, loss: Loss, model: Model, link=lambda m: m) -
 
 def continued(problem: Problem, model: Model) -> Model:
     """In this process, since a warm start of the product would fit the long mode afresh."""
-    workers = len(os.sched_getaffinity(0))
     tensor = Partitioned(
-        problem.coords, problem.values, problem.shape, [workers] + [1] * (len(problem.shape) - 1)
+        problem.coords, problem.values, problem.shape, [AUDIT_BLOCKS] + [1] * (len(problem.shape) - 1)
     )
     factors = [rows.astype(np.float32) for rows in (model.factors[0] * model.weights, *model.factors[1:])]
-    job = Job(tensor, Settings(rank=RANK, loss=problem.loss_name, method="sync"), factors, threads=workers)
+    job = Job(tensor, Settings(rank=RANK, loss=problem.loss_name, method="sync"), factors)
     center = [[rows[layer] for layer in layers] for rows, layers in zip(factors, tensor.rows, strict=True)]
     job.saved = (center, None)
     job.restore()

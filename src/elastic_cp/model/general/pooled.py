@@ -91,7 +91,9 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         rows = (rows if rows.any() else level).copy()
         runs = [range(len(rows))[first : first + POOL_SLICES] for first in range(0, len(rows), POOL_SLICES)]
         self._pools = [self._draw_pool(chunk, rows, run) for run in runs]
-        tiles = [(pool, tile) for pool, run in zip(self._pools, runs, strict=True) for tile in pool.tiles(run)]
+        tiles = [
+            (pool, tile) for pool, run in zip(self._pools, runs, strict=True) for tile in pool.tiles(run)
+        ]
         counts = chunk.nonzeros.per_slice(chunk.x) + np.float32(self._mean_value)
 
         costs, gradient = np.empty_like(counts), np.empty_like(rows)
@@ -170,7 +172,9 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
 
         def times_hessian(stacked: Array) -> Array:
             moves = np.split(stacked, cuts)
-            parts = [s.hessian.times(m, OTHERS_PRIOR * s.curvatures) for s, m in zip(systems, moves, strict=True)]
+            parts = [
+                s.hessian.times(m, OTHERS_PRIOR * s.curvatures) for s, m in zip(systems, moves, strict=True)
+            ]
             for chunk, rows in self._added:
                 moved_alone = ([*others[:n], move, *others[n + 1 :]] for n, move in enumerate(moves))
                 change = sum(chunk.nonzeros.predict(rows, each) for each in moved_alone)
