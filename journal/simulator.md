@@ -76,16 +76,53 @@ bad network throughout, and as many a flaky ledger.
 
 The last needs a disk to be destroyed silently within one save, so it has a named scenario.
 
+## Faults that leave a node looking healthy
+
+Seed 48455 had a node that reached the leader and no holder of its block. An unrelated change of timing made the seed pass while the
+bug stayed, so a rare seed is a poor regression test, and this one has a named scenario instead. The pattern was that the leader acts
+only on what heartbeats tell it. We read the protocol for other trouble that heartbeats do not carry, and added cuts that spare the
+leader or the heartbeats, hung disks, bad sectors, a lost mount and larger clusters to a third of the seeds. 17 of the first 861 such
+seeds failed, where 6 of 100,000 had before. Again none broke P1 to P4.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| Fetches were single attempts, so unreachable holders were not reported as cuts | Seed 48455 | When all have failed, insist on all at once, for four silences |
+| The same for an owner that reached none of its keepers | Reading | The same, for saves |
+| A machine that lost its mount failed the job as bad input | 8 of the 17 | Ask every machine what it sees, and read there |
+| A hung disk held up a load or an upload | 5 of the 17 | Overdue work makes it a failed disk |
+| An upload on a bad sector was given to the same reader for ever; such copies were never replaced | 4 of the 17 | A copy whose last read failed counts only if it is the last |
+| A node with a failed disk never freed a job's memory, since the sweep began by listing the disk | Reading | Sweep without the listing |
+| A drained leader that lost all others during a repair divided by zero | Reading | No usable node, no repair |
+| The scrub's timer began again with each leader | Reading | The time is in each job's record |
+| A stalled job raised its epoch every 5 s for ever | Reading | Below |
+
+The choices:
+
+- **Insisting has a limit**, because a holder may be outside the crew, and its death would then end no epoch. Repairs and exports do
+  not insist: they have other nodes to turn to.
+- **An unreadable copy is not deleted** as a corrupt one is. The error may pass, and the copy may be the last.
+- **A hung disk and a slow one look alike**, and a fixed limit would make a slow disk fail every save. So the limit grows with the
+  bytes, and doubles when overdue work ends after all. The cost is a false verdict now and then on a very slow disk.
+- **After a lost mount the input is not listed again.** A new listing would leave out a file that only that machine had.
+- **Backing off every stall** would have been simplest, but a disk that returns under a running node would then wait out the longest gap.
+  Stalls that follow from the nodes and their files are watched with a listing every 5 s, and write nothing. The others (full disks
+  during a load, unreadable files, missing input) can only be tried, and back off from 5 s to a minute. They still raise an epoch a
+  minute, and their cure now takes up to a minute to show, where it took 5 s.
+
 ## Where it stands
 
 Seeds 0 to 5,999 pass on commit b00fdba: 9,542 jobs, 7,681 exports checked, 1,375 core-seconds. In 28 cases a job stalled with
 every copy of a file gone, and in 4 an export did; 42 jobs were refused because the disks were full.
 
+With the wider mix, seeds 100,000 to 104,199 pass on commit ebe61a5, and the 3,600 multiples of three from 104,200 to 114,999 on e8ffb09.
+The former include the seeds that found the bugs above.
+
 ## Known and left
 
-- Seed 48455: a node reaches a new leader but none of the holders of the block that it is given. Fetches are single attempts, so
-  they are not reported as cuts, and each epoch gives it the same block. The job says `stalled` and names the addresses; draining
-  the node should end that.
+- A read of the input that hangs, as on a dead network mount, holds a load up and is not shown as a stall.
+- A block that is rebuilt is not compared with the one that was lost, so a change to the input that keeps its size, its time and the
+  sampled bytes goes unseen, unless it brings a new label. Totals would miss a changed label, and a checksum would depend on the order
+  in which repeats were summed.
 - A client that dies while uploading leaves a `queued` job, which blocks nothing and has to be deleted.
 - In an even split where both sides reach the ledger and neither hears half of the nodes, the seat keeps changing hands.
 - Listing cannot wait for a machine that has never joined the roster, and takes files that are identical, times included, on all
