@@ -62,7 +62,7 @@ def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int) -> in
     """More owners mean fewer bytes into each, and more messages from every worker."""
     round_bytes = blocks * shared_bytes
     if share_a_host(workers):  # No link limits an owner here, so a message costs as much as many more bytes.
-        wanted = min(16, math.isqrt(round_bytes // 350_000))
+        wanted = min(16, round_bytes // 1_000_000, math.isqrt(round_bytes // 170_000))
     else:
         wanted = max(32, math.isqrt(round_bytes // 100_000))
     return min(len(workers), max(2, min(blocks, wanted)))
