@@ -22,7 +22,7 @@ from pathlib import Path
 import msgspec
 
 from elastic_cp.cluster import local, node_process, parent
-from elastic_cp.model import poisson
+from elastic_cp.model import poisson, tuning
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.kernel import Inner
 from elastic_cp.model.progress import Progress
@@ -47,7 +47,7 @@ class Rig:
     exchanges: int | None = None
     """Jobs ignore their stopping rule, and stop after this many exchanges and the final refit."""
     naive: bool = False
-    """Private rows are carried from visit to visit with three inner steps, and never fitted afresh."""
+    """Private rows are kept between visits, with three inner steps, and `average` never lowers its step."""
 
     @contextlib.contextmanager
     def cluster(self, scratch: Path | None = None) -> Iterator:
@@ -205,6 +205,7 @@ def _stopping_after(exchanges: int) -> type[Controller]:
 def _serve(rig: Rig) -> None:
     if rig.naive:
         poisson.FRESH_INNER = poisson.INNER = Inner(3)
+        tuning._POISSON["average"] = tuning._POISSON["average"]._replace(least_step=1)
 
     def make_replica(problem, index, block, margins):
         replica = GENERALIZED_CP.make_replica(problem, index, block, margins)

@@ -28,7 +28,9 @@ exchanges of 5 ms:
 | `average` | 0.075 s | 0.046 s, with a step of 0.6 in place of 0.4 |
 | `elastic` | 0.062 s | 0.040 s |
 
-Final fits moved by 0.1% at most there. On commuters, `average` ends 0.4% lower.
+On five seeds of the cluster, `average` then ended 0.8% lower than before, which looked like a weakened baseline. Over
+24 seeds the medians were level (0.3233 and 0.3232), and a step of 1 was better than both (0.3242) in the same time. That
+is its default. On commuters it ends 0.2% lower than with two passes.
 
 ## `elastic` against `average`
 

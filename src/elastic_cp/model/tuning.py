@@ -24,7 +24,7 @@ class Tuning(NamedTuple):
 
 _POISSON = {
     "elastic": Tuning(1, 4, 1 / 4, 0.5, head_start=2),
-    "average": Tuning(1, 4, 1 / 8, exploring_stalls=2, head_start=2, first_step=0.6),
+    "average": Tuning(1, 4, 1 / 8, exploring_stalls=2, head_start=2),
     "tied": Tuning(1 / 4, 1 / 4, 1 / 16),
     "sync": Tuning(1, 1, 1, exploring_stalls=4),
 }
