@@ -212,8 +212,8 @@ class Controller:
 
     def _end_round(self, elapsed_s: float) -> None:
         state, progress = self._state, self._progress
-        if self._mass is not None and self._settings.method != "elastic":
-            # The search of `elastic` has already moved the idle components that make a saddle.
+        if self._mass is not None and not (self._private and self._settings.method == "elastic"):
+            # With private rows, the search has already moved the idle components that make a saddle.
             progress.record_mass(self._mass)
         before = self._training_plan()
         state.stalls += progress.stalled()
