@@ -38,6 +38,9 @@ class Schedule:
     def plan(self, *, exploring: bool, stalls: int) -> Plan:
         settings = self._settings
         waits = settings.method in ("sync", "average")
+        if settings.method == "elastic" and settings.loss != "poisson":
+            # Each block holds a different part of a replicated slice, so a step without some would mislead.
+            waits = not self._problem.is_private(self._problem.slice_mode)
         free = exploring and self._problem.is_private(self._problem.slice_mode)
         sample = self._sample() if free else 1.0
         # Replicated rows take one step an exchange, however long the period is.

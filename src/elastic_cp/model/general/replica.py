@@ -2,6 +2,7 @@
 
 import functools
 import math
+import threading
 from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
@@ -33,6 +34,8 @@ LEAST_BATCH = 1 << 15
 RAMP_PERIODS = 5
 MARKED_LOSS = 0.02
 """A probe that loses this part of what had been gained on the null model is no noise."""
+_TURNS = threading.Semaphore(2)
+"""These replicas often take the interpreter lock, so many at once would starve each other and their node."""
 
 
 class GeneralReplica:
@@ -79,9 +82,16 @@ class GeneralReplica:
         """Since the momentum was last dropped."""
 
     def score(self, factors: list[Array]) -> Score:
-        return scoring.score(self._loss, self._block, self._all_cells, factors)
+        with _TURNS:
+            return scoring.score(self._loss, self._block, self._all_cells, factors)
 
     def train(
+        self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
+    ) -> tuple[list[Proposal | None], Report]:
+        with _TURNS:
+            return self._train(plan, factors, stopped)
+
+    def _train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
         slices = math.ceil(plan.sample * self._block.sizes[self._block.slice_mode])
@@ -179,7 +189,8 @@ class GeneralReplica:
         probe = self._prober.probe(factors)
         worse = probe.loss > self._last_loss + MARKED_LOSS * abs(probe.null - self._last_loss)
         self._steps.adapt(worse, plan.caution)
-        if probe.loss > self._last_loss:
+        # Where steps on shared slices rest on sampled zeros, a block's own probe often rises by chance.
+        if worse or (probe.loss > self._last_loss and self._slice_weights is None):
             self._periods = 0 if worse else self._periods // 2
         self._last_loss = probe.loss
         return probe
