@@ -1,24 +1,27 @@
 # How slow is the exchange of `sync`?
 
-`elastic` is judged against `sync`, so a slow allreduce would flatter it. The aim was at most twice the time of
-MPI's over TCP. **It is missed**, by a little for large payloads and by up to five times for small ones. The current
-figures are in [convergence](../docs/convergence.md#the-exchange-against-mpi).
+`elastic` is judged against `sync`, so a slow allreduce would flatter it. The aim was at most twice the time of MPI's or
+Gloo's over TCP. It is met against Gloo. Against Open MPI we take about twice as long at 1.56 MB, and **4 to 6 times as
+long at 176 kB**. The current figures are in [convergence](../docs/convergence.md#the-exchange-against-mpi-and-gloo).
 
 ## Measuring
 
 `benchmarks/allreduce.py` runs a real `sync` job whose workers offer the same proposal again and again, so a round is
-all exchange. The first comparisons were worthless, in our favour: MPI took 104 ms on busy cores, and still 32 ms once
-they were mostly free. Its processes spin while they wait, and the times were multiples of a time slice. With each
-process pinned to a core it took 0.5 ms.
+all exchange. Three things misled us, the first two in our favour:
 
-## Where the time goes
+- MPI took 104 ms on busy cores, and still 32 ms once they were mostly free. Its processes spin while they wait, and the
+  times were multiples of a time slice. With each process pinned to a core it took 0.5 ms.
+- Gloo is the other way round. Pinned, with PyTorch's default thread count, 4 processes took 4.5 and 9.1 ms. Unpinned and with
+  one compute thread they took 1.9 and 4.8, so that is how it is run.
+- On this shared machine the same code moved by 40% between runs, more than any one change. So variants were compared as
+  clusters that are all alive on the same cores and take turns of 150 ms. Differences under 5% still mean little.
+
+## The first attempts
 
 With 16 workers and 176 kB, the job has two owners. An owner answered 32 requests a round (a Stage and a Read from each
 worker), and the coordinator 16 and sent 16. Each used 5 to 6 ms of CPU a round, about the whole round, and a plain
 worker 2 ms. py-spy showed no hot spot in our code: socket writes had 6% of the samples, handing work to threads 5%,
 and no function of the codec or the framing over 0.6%. The cost is the number of messages, at over 0.1 ms each.
-
-## Attempts
 
 Median milliseconds a round, 16 processes on 24 cores, 300 rounds each. Each row adds to the one above. The third row's
 code gave 5.4 and 10.0 in another run, so differences of 10% mean nothing.
@@ -28,7 +31,7 @@ code gave 5.4 and 10.0 in another run, so differences of 10% mean nothing.
 | None | 7.0 | 12.1 | |
 | Merge small steps on the event loop, not in a thread | 8.2 | 12.9 | Yes: see below |
 | Behind a barrier, stage and read in one request | 6.0 | 10.4 | Yes |
-| A worker's private step rides on the coordinator's reply | 5.4 | 10.3 | No: `experiments/step_carried_by_the_reply.patch` |
+| A worker's private step rides on the coordinator's reply | 5.4 | 10.3 | Not then: see below |
 | Instead of the last: 8 owners, whatever the payload | 5.9 | 11.0 | No |
 
 On that one run, merging on the loop looked useless and was taken out. Three alternating runs then gave 6.5 to 7.0 ms without
@@ -37,6 +40,67 @@ it and 5.4 to 5.9 with it (11.5 and 10.3 for 1.56 MB), and it went back in.
 Carrying the step relieves only the coordinator, while the owners
 set the pace, and it adds a second route by which steps arrive, whose order needs its own argument. More owners do not
 help, because each of them still hears from every worker.
+
+## Counting messages
+
+With P workers and O owners, a round was P·O calls with rows, P calls of Ready and P of Apply. Its longest chain has three
+hops (Ready, Apply and the rows' reply, after the handover to and from the training thread), and on it one process answers P
+requests twice over: the coordinator, then an owner. MPI's chain has log P hops of one message each, and nobody sleeps.
+
+`perf` gave the interpreter 51% of the CPU at 176 kB, the kernel 26% and copying 5%. At 1.56 MB it was 30%, 38% and 19%. A node
+makes 700 to 1,500 function calls a round with 4 workers, and only the socket's write (11%) is over 5% of their time.
+
+| Change | Effect | Kept |
+|---|---|---|
+| A step that concerns only a node's own workers rides on the answer to Ready. Reads and steps get no task of their own. Arrays are encoded with fewer calls. | 8 workers on 4 cores: 6.1 to 5.2 ms at 176 kB, 18.8 to 15.5 at 1.56 MB | Yes |
+| A message of one frame needs no generator, buffer or copy | 5.2 to 4.7, and 15.5 to 14.6. With TLS, 12 to 18% less CPU for a call of 25 kB; bulk calls unchanged | Yes |
+| No `np.quantile` in the controller's step | It was 0.18 ms a round under the profiler, over half of the step, while everyone waits | Yes |
+| Fewer owners on one host | See below | In part |
+| Write frames with `writelines`, and read into the message's own buffer | 7 to 8% at 1.56 MB, nothing at 176 kB | No: `experiments/frames_without_copies.patch` |
+| Our own thread pool in place of `concurrent.futures` | 1 to 5% at 176 kB, and from 10% better to 4% worse at 1.56 MB | No |
+| No write buffer in the event loop, so that replies leave at once | From 8% better to 7% worse | No |
+
+Copies were the wrong guess. They are 19% of the CPU, yet removing most of them gained 8%, probably because the cache misses move
+to the next pass over the bytes. The patch also adds a second way of receiving, which TLS, and so every real cluster, cannot use.
+
+**Carrying the step** had been rejected above, for a second route whose order needs its own argument. The argument became one
+line once each Apply names the node's previous step and waits for it. It then holds for every method, with or without a barrier,
+and the coordinator's calls in an exchange fall from 2P to P + O. Owners of shared rows are still called, and first, since
+everyone waits for them. Without the wait, `tests/simulation/test_steps.py` fails.
+
+**Owners.** On 4 cores, 16 workers with 1.56 MB used 153 ms of CPU a round with 16 owners, 122 with 8 and 117 with 4, so we
+chose 8. With a core for each node that was wrong: 8 owners took 12.4 ms, 12 took 9.9 and 16 took 13.3. The rule now gives 12, and never
+more owners than before. The rule for separate machines is unchanged.
+
+Milliseconds a round before and after, from the runs behind the current table:
+
+| Processes on cores | Payload | Before | After |
+|---|---|---|---|
+| 4 on 4 | 176 kB | 2.2 | 1.6 |
+| 4 on 4 | 1.56 MB | 5.8 | 4.2 |
+| 8 on 4 | 176 kB | 4.6 | 2.8 |
+| 8 on 4 | 1.56 MB | 14.1 | 10.4 |
+| 16 on 4 | 176 kB | 8.4 | 5.7 |
+| 16 on 4 | 1.56 MB | 30.0 | 18.3 |
+| 8 on 8 | 176 kB | 3.0 | 1.8 |
+| 8 on 8 | 1.56 MB | 6.3 | 5.0 |
+| 16 on 16 | 176 kB | 3.9 | 2.7 |
+| 16 on 16 | 1.56 MB | 8.3 | 8.6 |
+
+The last row shows no gain: the old code took 8.3, 11.9 and 18.4 ms in three runs, and the new 8.6 and 8.7 in two.
+
+The same path serves `elastic`. On 200 nodes that share 4 cores, with the stand-in of 3 million nonzeros, an exchange took the
+coordinator's event loop 44 ms of CPU instead of 73, and the whole cluster 1.7 s instead of 2.5 (medians of 3 seeds). Part of that is from
+14 owners in place of 16. It was not measured on 1,000 nodes, where the number of owners stays at 16.
+
+## Designs that were not built
+
+- **Owners merge without the coordinator** when every part has arrived. That takes two hops off the chain, but the rule of a step
+  and the order to pin come from the controller, so owners would need a copy of it or would have to take merges back.
+- **A tree of partial sums** would spare an owner its P requests. Owners would then see sums, not named exchanges, and P2
+  rests on the names.
+- **Small modes in one shard** would spare most messages four of their six arrays. On 512 machines it would give one owner about
+  twice the bytes of the others, where the link is the limit.
 
 ## The floor
 
@@ -56,8 +120,8 @@ compared with. It was not built.
 
 ## What the gap is worth
 
-On the stand-in with 16 workers, the gap is 5.1 ms a round. By extrapolation, MPI's allreduce would shorten the time to a
-shortfall of 1% like this:
+After the first attempts, on the stand-in with 16 workers, the gap was 5.1 ms a round; it is now 2 to 4 ms, and this table
+was not measured again. By extrapolation, MPI's allreduce would have shortened the time to a shortfall of 1% like this:
 
 | Method | Exchanges | Measured | With MPI's time |
 |---|---|---|---|

@@ -12,7 +12,7 @@ message must hold up neither small ones nor the event loop, whose stalls look li
 One connection a peer carries all calls, cut into frames of 256 KiB that take turns. There is no queue and no writer
 task: each sender writes a frame when the socket has room, so back-pressure reaches the sender directly, and a
 cancelled sender only has to write one "abandon" frame. While sending 2 GB, the caller's loop never stalled for more than
-18 ms. Each byte is copied once into a frame and once out, and never by the codec. We did not try gRPC or ZeroMQ.
+18 ms. Each byte is copied once into a frame, and once out unless its message arrives in one piece. We did not try gRPC or ZeroMQ.
 
 ## Whose TLS layer
 
