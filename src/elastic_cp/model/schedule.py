@@ -100,7 +100,7 @@ class Schedule:
             least = min(least, self._least_batch_step(batch))
         if self._settings.method == "tied" and self._settings.loss == "poisson":
             least = min(least, TIED_STEP_PER_PULL * self._pull(halvings))
-        return max(self.tuning.first_step * 0.5**halvings, least) * 0.5**self._setbacks
+        return max(0.5**halvings, least) * 0.5**self._setbacks
 
     def _least_batch_step(self, batch: int) -> float:
         """Small batches need an average over most of a pass. Poisson's step is already a rate per pass."""

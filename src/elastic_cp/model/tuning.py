@@ -19,7 +19,6 @@ class Tuning(NamedTuple):
     """Exploring ends at this many stalls."""
     head_start: int = 0
     """Training after that begins as if it had stalled this often."""
-    first_step: float = 1.0
 
 
 _POISSON = {
