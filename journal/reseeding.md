@@ -18,7 +18,7 @@ seeds, after 16 and 52 passes.
 
 The guess was that measuring every split, at twice the rank, would be needed. It is ahead by 0.4% at most,
 early on, and needs one block large enough to judge from. The entropy rule needs only the shared rows, so it was
-kept. The other is in `experiments/twin_splits.py`. Several moves at once, with or without an undo, were no better at
+kept at first; the last section reverses that. Several moves at once, with or without an undo, were no better at
 rank 32. Parallel starts were not built: one start with reseeding already passes the best of five.
 
 Whole fits of `elastic`, 6 blocks, 5 seeds:
@@ -37,3 +37,49 @@ ends the search.
 
 An undo does not raise the epoch. Each worker keeps a reference to the center that the trial started from, and a
 step that names every block replaces the whole center. Trials are never saved, so a recovery cannot land in one.
+
+## Measured splits, after all
+
+Some runs ended 1-2% below the best seen: on one core, on 512 nodes, and on 300 million nonzeros. All are cases where a search
+takes over 2 s and so ends at its first failure. Forcing that rule in one process confirmed it. But patience only hid the real
+fault: a guessed split fails so often that one failure says little about what is left. The first comparison had missed this,
+since it gave every option the same number of passes and no early end.
+
+Fits times 10,000 on `generate --seed 7`, before components were matched at the first exchange:
+
+| Splits | Failures that end it | 3 million, 8 blocks, 16 seeds: mean | worst | exchanges | 30 million, 256 blocks, 8 seeds: mean | worst | exchanges |
+|---|---|---|---|---|---|---|---|
+| Guessed | 1 | 2926 | 2904 | 19 | 2913 | 2883 | 18 |
+| Guessed | 4 | 2936 | 2907 | 35 | 2924 | 2911 | 36 |
+| Guessed | 12 | 2943 | 2939 | 69 | | | |
+| Measured | 1 | 2943 | 2930 | 22 | 2926 | 2921 | 20 |
+| Measured | 4 | 2944 | 2939 | 33 | | | |
+
+Matching alone lifted the first row to 2936 and 2913; with measured splits as well it is 2942 and 2937, in 19 exchanges.
+
+The estimates are sharp on the stand-in. In ten-thousandths of a nat for each count, a few components gain 200 to 650, the median
+one 12 to 20, and the cheapest merge costs 190 to 330. Trials came out near the difference, give or take 100. So moves under 0.7
+of their cost are not tried, and all moves above their cost go into one trial. On commuters the estimates are flat and help little.
+
+| 16 seeds: mean, worst | Stand-in | Commuters | Three large modes |
+|---|---|---|---|
+| One failure ends it | 2943, 2939 | 3376, 3363 | 1718, 1702 |
+| Two do (kept, while cheap) | 2943, 2941 | 3377, 3364 | 1720, 1709 |
+| One failure; one move a trial | 2943, 2938 | 3376, 3362 | 1714, 1701 |
+| One failure; further moves from 0.8 of their cost | 2942, 2936 | 3376, 3363 | 1716, 1697 |
+| Two failures; trials of one period | 2941, 2921 | 3372, 3354 | 1703, 1652 |
+
+What it costs: every other worker waits while one trains the twins. On 226 million nonzeros with 12,000 stations and 8 nodes,
+three alternating pairs trained for 6.3 to 6.5 s in 19 to 22 exchanges, against 6.9 to 8.4 s and 22 to 32 before. The kernel holds
+256 components, so above rank 128 splits are still guessed. Three large modes still vary by 2%.
+
+## Versions from the sample
+
+A version saved before Train has no private rows worth the name: a job cancelled at its first version exported a fit of 0.056,
+where the whole fit reaches 0.293. This was left, for these reasons.
+
+- Fitting those rows takes a pass over all the data for each version, which is what the sample is there to avoid.
+- Fitting them once is not enough. Each kept trial changes what three components mean.
+- Not saving would lose the exploration at every failure, and leave a cancelled job with nothing.
+
+The shared rows of such a version are good. A warm start from that export reached 0.290 in 4 exchanges.

@@ -11,7 +11,7 @@ layers are unlike. Fits are times 10,000, from the in-process driver.
 | Several inner steps on a replicated row, with the other blocks' counts held | On 1×16, 3068 against 2698 after 3 exchanges, and level after 8. On a hashed 2×8 grid it was worse (3119 against 3172 after 12). Dropped: `experiments/inner_steps_on_replicated_rows.patch`. |
 | Raising small entries of a replicated row before its step | No gain on 8×16: 2657 at best after 8. |
 | A pull of 0.5 or 2 | 2825 and 2858 after 8. On a hashed 8×8 grid a pull of 0.3 costs about one exchange. Kept, at 0.3. |
-| A block with over 40% of its slices' counts fits their rows afresh | 3179 after 8. Kept. |
+| A block with over 40% of its slices' counts fits their rows afresh | 3179 after 8. Kept, later at 50% ([heavy-slices.md](heavy-slices.md)). |
 | Every block does so | A hashed 8×8 grid stalls at 1888. |
 
 The last rows have the cause of [drift](drift.md): unlike layers each find their own components, and a

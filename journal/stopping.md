@@ -18,3 +18,50 @@ No rule of this kind sees beyond a saddle. Before reseeding existed, `sync` once
 A review found a fourth case. With `--period 10 --batch 32`, a small tensor stopped 10% short, and with
 `--period 1 --batch 1` it diverged: a few slices' counts replaced the whole center, so no step was ever small.
 A period now counts in proportion to its length, and both end within 0.1% of the default's fit.
+
+## Saddles
+
+After the faults of [heavy-slices.md](heavy-slices.md) were cured, audits still failed now and then, always alike. The further
+passes gained nothing for 5 to 80 passes, and then a small component grew by a third or more and took over a pattern. The loss
+cannot show that coming, but the components' counts can, and the controller already has them. In 32 runs of `sync`, the four that had
+over 1% to gain all stopped with a component growing by 0.4 to 1.2% a round.
+
+In one process, 16 seeds unless stated. Each cell is the largest further gain, and the mean exchanges.
+
+| Case | No wait | Wait above 0.3% a round | Above 0.15% (kept) |
+|---|---|---|---|
+| `sync`, heavy label | 1.72%, 33 | 0.12%, 43 | |
+| `sync`, stand-in | 1.47%, 31 | 1.47%, 35 | 1.03%, 51 |
+| `average`, heavy label, 8×2 | 1.79%, 44 | 1.79%, 45 | 0.12%, 51 |
+| `elastic`, heavy label, 8×2, uneven speeds, 24 seeds; the worst 512th | 34%, 51 | | 16%, 61 |
+| `elastic`, heavy label, 16×1, uneven speeds | 0.09%, 23 | | 0.06%, 37 |
+| `elastic`, stand-in, 16×1, uneven speeds | 0.02%, 22 | | 0.01%, 29 |
+
+The guess was that `elastic` would never need the wait. A cluster run on 8×2 disproved it, with 0.18% to gain overall and 36% on one
+512th. With private rows it bought nothing, and steps that miss blocks make the counts jitter, so there it is off. The baselines pay
+for it in time to their own stop, which flatters `elastic` in comparisons of whole fits. Times to 1% do not change.
+
+## The tied rule
+
+It reported convergence 14 to 20% short, and was taken to be hopeless. It was under-tuned. Its least step was 1/16 for any number
+of workers, so a period moved a replica eight times as far as an exchange pulled it in. The stand-in of 3 million, 16 workers, 8 seeds,
+against a reference of 3207:
+
+| Period, in passes | First step | Least step | Mean fit | Exchanges to 1% | Passes in all |
+|---|---|---|---|---|---|
+| 1 | 1 | 1/16 | 2713 | | 26 |
+| 1 | 1/16 | 1/64 | 2985 | | 265 |
+| 1 | 1 | 1/256 | 3242 | 152 | 350 |
+| 1 | 1 | 1/512 | 3249 | 189 | 447 |
+| 1/4 | 1 | 1/64 | 3247 | 189 | 125 |
+| 1/4 | 1 | 1/128 | 3248 | 189 | 133 |
+| 1/4 | 1/16 | 1/128 | 3232 | 164 | 123 |
+| 1/10 | 1/4 | 1/32 | 3252 | 175 | 53 |
+
+Only the product of period and step matters much. The default is a quarter of a pass, with a least step of an eighth of the pull. The
+pull and the rule are still the paper's. With 64 workers it reaches 1% after about 1,450 exchanges, and one seed of eight rested 14% short.
+
+Its own losses cannot tell such a rest from an optimum, so a check takes steps of `sync` and then puts the center back. Keeping those
+steps would have made the baseline partly another method. The first check ended once `sync` had settled, after about 7 steps, and passed
+a run with 1.1% to gain. It now takes all 200 unless it fails sooner. That is a quarter to a third of the exchanges of a run with 16
+workers. The other losses get the check but not the new tuning.
