@@ -10,7 +10,8 @@ import sys
 import numpy as np
 
 from elastic_cp.model import controller, replica
-from elastic_cp.model.general import multiplicative, squares, steps
+from elastic_cp.model.general import log_link, multiplicative, squares, steps
+from elastic_cp.model.general import replica as general_replica
 from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
 
@@ -33,10 +34,15 @@ def with_nonzeros_in_the_sample():
     multiplicative.MultiplicativeSteps.begin = begin_unstratified
 
 
+def without_pools():
+    general_replica.PooledLogLinkSteps = log_link.SampledLogLinkSteps
+
+
 VARIANTS = {
     "default": lambda: None,
     "no-momentum": without_momentum,
     "no-poisson-start": without_poisson_start,
+    "no-pools": without_pools,
     "nonzeros-in-sample": with_nonzeros_in_the_sample,
 }
 

@@ -51,7 +51,16 @@ So after a Poisson start, step 2 is worth little. It is kept for warm starts and
 
 One refit of a slice at each visit reached as good an optimum as two (0.2866 and 0.2845, against 0.2869 and 0.2825), for less.
 
+## Exploring other losses as Poisson
+
+On `visits`, the Poisson start took `negative-binomial` from 0.439 to 0.452 and `beta` from 0.493 to 0.515, in fewer exchanges. For
+`gamma` and `rayleigh` it gave no better fit (0.556 and 0.649, against 0.557 and 0.647 to 0.650), so they do without. It was first
+skipped for values beyond 1e20, and a test caught that the data's unit then changed the fit by 3%. The Poisson stage now runs in the
+data's unit.
+
 ## Log links
+
+These steps now serve only where blocks share slices; [log-links.md](log-links.md) has the rest.
 
 With zeros drawn by the margins, every setting of step and damping blew up, to losses of 1e13 times the null and beyond. I took
 the cause to be rare cells that the sample never met. Summing 300 slices in full showed the opposite: the hot cells were at the
