@@ -142,3 +142,26 @@ async def test_a_ledger_slower_than_the_lease_does_not_keep_deposing_leaders(wor
     world.ledger.latency_s = 3.0
     assert (await finished(world, job, within_s=600)).epoch <= 4
     world.ledger.latency_s = 0.002
+
+
+@scenario(machines=40)
+async def test_a_large_cluster_changes_its_leader_without_a_rush_on_the_ledger(world):
+    job, askers, ask = await training(world), set(), world.ledger.request
+    world.ledger.request = lambda place, *rest: (askers.add(place), ask(place, *rest))
+    (lost := world.leader).kill()
+    await finished(world, job, within_s=30)
+    assert len(askers & set(world.places)) <= leader.SUCCESSORS + 1
+    lost.start()
+
+
+@scenario(machines=40)
+async def test_a_large_cluster_outlives_its_leader_and_all_successors(world):
+    job = await users.submit(world, exchanges=2)
+    await finished(world, job)
+    successors = placement.spread([place.member for place in followers(world)])[: leader.SUCCESSORS]
+    lost = [world.leader, *(world.place(member.id) for member in successors)]
+    for place in lost:
+        place.kill()
+    await finished(world, await users.submit(world, exchanges=2), within_s=30)
+    for place in lost:
+        place.start()

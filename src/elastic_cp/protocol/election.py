@@ -23,6 +23,8 @@ LEASE_IF_GONE_S = 1.25
 """When the leader's process is known to be gone, the lease only has to rule out a misleading refusal."""
 LOOK_EVERY_S = 0.25
 DEPOSED_S = 60.0
+WAIT_FOR_CALL = 1.5
+"""In patiences, from the last answer. A successor replaces a silent leader within one."""
 SLOW_ANSWERS_ALLOWED = 4
 """A slow ledger delays any leader, so one that can be reached gets this many of its answers' time on top."""
 FIRST_PULSE = Pulse(interval_s=0.5, patience_s=4.0, successor=True, fit_to_lead=True, catalog="")
@@ -42,12 +44,16 @@ class Election:
         self._make_leader = make_leader
         self._pulse = FIRST_PULSE
         self._prompted = Signal()
+        self._caller: Seat | None = None
+        """The seat of the last leader that called, until this node has tried it."""
+        self._answered_at = -math.inf
 
     @property
     def catalog(self) -> str:
         return self._pulse.catalog
 
-    def look_again(self) -> None:
+    def look_again(self, caller: Seat | None) -> None:
+        self._caller = caller or self._caller
         self._prompted.notify()
 
     async def run(self) -> None:
@@ -61,6 +67,7 @@ class Election:
                 led_until = now()
                 continue
             lease_s = await self._follow(self.seat)
+            await self._follow_callers()
             if now() - led_until < DEPOSED_S:
                 # Others go first, or two nodes that are cut off would pass the seat between them for ever.
                 lease_s += self._pulse.patience_s
@@ -90,6 +97,19 @@ class Election:
             pass
         return self._pulse.patience_s * 2 / 3
 
+    async def _follow_callers(self) -> None:
+        """Leaves the ledger to the successors for a while, since it cannot answer all nodes at once."""
+        while self.seat is not None and self._pulse.fit_to_lead and not self._pulse.successor:
+            left_s = self._answered_at + WAIT_FOR_CALL * self._pulse.patience_s - now()
+            if left_s <= 0:
+                return
+            if self._caller is None:
+                await self._prompted.wait(left_s)
+            caller, self._caller = self._caller, None
+            if caller is not None and caller.term >= self.seat.term:
+                self.seat = caller
+                await self._follow(caller)
+
     def _slack_s(self) -> float:
         return SLOW_ANSWERS_ALLOWED * self._book.slowness_s
 
@@ -98,7 +118,7 @@ class Election:
         async with asyncio.timeout(self._pulse.patience_s / 3):
             pulse = await self._peers.call(leader.address, Heartbeat(self._me, self._peers.unreachable()))
         changed = pulse.catalog != self._pulse.catalog
-        self._pulse = pulse
+        self._pulse, self._answered_at = pulse, now()
         self._peers.silence_s = pulse.patience_s * 3 / 4
         if changed:
             self.catalog_changed.notify()

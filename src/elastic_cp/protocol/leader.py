@@ -15,7 +15,7 @@ from elastic_cp.protocol.membership import TICK_S, Membership
 from elastic_cp.protocol.numerics import Numerics
 from elastic_cp.protocol.peers import Peers
 from elastic_cp.protocol.ports import Host, Member, Refused, Request, Unreachable
-from elastic_cp.protocol.records import ACTIVE, SUCCEEDED, JobRecord, Roster
+from elastic_cp.protocol.records import ACTIVE, SUCCEEDED, JobRecord, Roster, Seat
 from elastic_cp.protocol.tasks import Scope, Signal, every, now
 from elastic_cp.protocol.turns import Turns
 
@@ -146,11 +146,12 @@ class Leader:
     async def _watch(self) -> None:
         """Gives up on silent nodes, and probes late ones: a process that is gone need not be waited for."""
         probing: set[Member] = set()
+        seat = Seat(self._cluster.host.me, self._cluster.term)
 
         async def probe(member: Member) -> None:
             try:
                 async with asyncio.timeout(self._members.patience_s):
-                    if await self._cluster.peers.call(member.address, m.Probe()) != member:
+                    if await self._cluster.peers.call(member.address, m.Probe(seat)) != member:
                         self._members.gone(member)
             except Unreachable as error:
                 if error.gone:

@@ -11,7 +11,7 @@ import numpy as np
 from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Score
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol.ports import Member, Request
-from elastic_cp.protocol.records import Norms, Source, Stored
+from elastic_cp.protocol.records import Norms, Seat, Source, Stored
 from elastic_cp.tensor.dictionary import Offer
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.shuffle import Chunk
@@ -67,8 +67,10 @@ class Heartbeat(Request[Pulse], frozen=True):
 
 
 class Probe(Request[Member], frozen=True):
-    """Asks who listens, and tells a node that has no leader to look at the seat."""
+    """Asks who listens, and tells a node that has no leader to look for one."""
 
+    seat: Seat | None = None
+    """The caller's, if it leads."""
     urgent = True
 
 

@@ -138,8 +138,8 @@ class Node:
     def _make_leader(self, seat: Seat) -> Leader:
         return Leader(self._host, self._book, self._peers, self._numerics, seat.term)
 
-    async def _probe(self, _: m.Probe) -> Member:
-        self._election.look_again()
+    async def _probe(self, request: m.Probe) -> Member:
+        self._election.look_again(request.seat)
         return self._host.me
 
     async def _stage_and_read(self, request: m.StageAndRead) -> Rows:
