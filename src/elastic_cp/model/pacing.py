@@ -61,7 +61,8 @@ class Pacing:
             self._period_s = statistics.median(report.seconds for report in reports.values())
             if self._sealed_at is not None and self._quorum_at is not None:
                 beyond_s = max(0.0, self._quorum_at - self._sealed_at - self._period_s)
-                self.exchange_s = _smooth(self.exchange_s or None, beyond_s)
+                # A slow round has a passing cause, such as a save, and must not stretch later deadlines.
+                self.exchange_s = min(beyond_s, _smooth(self.exchange_s or None, beyond_s))
         if training and self.pass_s is not None:
             self.behind -= speeds.keys()
             self.behind |= {block for block, pass_s in speeds.items() if pass_s > 3 * self.pass_s}

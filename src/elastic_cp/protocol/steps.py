@@ -45,6 +45,8 @@ class Steps:
         self.bytes_exchanged = latest.bytes_exchanged if latest else 0
         self.saving = False
         """From a step that pins until its version is committed."""
+        self.sealed = 0
+        """Steps in this epoch."""
         self.closed = False
         self._step = latest.step if latest else 0
         self._crew = crew
@@ -121,6 +123,7 @@ class Steps:
 
     def _seal(self, blocks: Sequence[int], decision: Decision, *, pin: bool, final: bool) -> None:
         self._step += 1
+        self.sealed += 1
         self.saving |= pin
         exchanges = defaultdict(list)
         for block in blocks:

@@ -23,6 +23,8 @@ from elastic_cp.protocol.tasks import Signal, abandon, every, first, now
 KEPT_VERSIONS = 2
 LONGEST_HISTORY = 2000
 FIRST_SAVE_AFTER_S = 0.5
+FIRST_SAVE_AT_STEP = 3
+"""Of an epoch. An earlier one would keep little, compete with the copying of blocks, and put off the next."""
 SHORTEST_GAP_S = 1.0
 GAP_PER_SAVE = 3.0
 """The wait between saves, in durations of the last one. A save shares its cores with training."""
@@ -52,7 +54,7 @@ class Versions:
         self._gap_per_save = GAP_PER_SAVE_AFTER_FAILURE if recovered else GAP_PER_SAVE
 
     def wants_pin(self) -> bool:
-        return self._pin is None and now() >= self._due_at
+        return self._pin is None and now() >= self._due_at and self._steps.sealed + 1 >= FIRST_SAVE_AT_STEP
 
     def hurry(self) -> None:
         self._due_at = now()
