@@ -66,3 +66,9 @@ reseeding and its undo touch only the shared rows. All four methods forget, so t
 - **`sync`'s batch** is a whole pass. After 12 exchanges on the stand-in: 3195 for a pass, 3184 for half, 3174
   for a quarter. Where exchanges are nearly free, a smaller batch is quicker at the start.
 - **`average`** wants a memory of 0.25 pass, not 0.1: 3309 against 3218 on commuters after 5 exchanges.
+
+## The failure on a cluster
+
+On 512 nodes, averaging with rows kept was expected to stall 10% short, and ended only 4.6% short after 20 exchanges
+(3.7% to 8.7%). The controller had halved its step at each stall, which is itself half a cure. With a fixed step it is 11%
+short, and the paper's rule 20%.
