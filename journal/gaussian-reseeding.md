@@ -32,4 +32,7 @@ used for any of this (seed 7), through the command:
 | `sync` | 0.649, 0.668, 0.675, 0.683, 0.693 | 2.2 |
 | `elastic` | 0.719, 0.721, 0.722, 0.724, 0.724 | 2.6 |
 
+The search is also what made "converged" right. Before it, two of four fits left over 25% to gain on some 512th of the slices, taken
+by activity. Now one of nine does: its search ended at a fit 0.8% below the others'.
+
 It costs about 25 exchanges, behind barriers. Huber has no search, and its seeds differ by 1% or more.

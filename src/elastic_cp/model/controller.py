@@ -1,8 +1,8 @@
 """Chooses each period's plan and each step's rule from the workers' reports, and decides when to stop.
 
     WARM     fit the slice mode to an earlier result's rows
-    EXPLORE  quick, noisy steps until the fit stalls, on a sample if the tensor is large (Poisson only)
-    SEARCH   trials of reseeding (Poisson and `elastic` only)
+    EXPLORE  quick, noisy steps until the fit stalls, on a sample if the tensor is large
+    SEARCH   trials of reseeding (`elastic` only; `tuning.py` says which losses explore and search)
     CONVERT  after exploring as Poisson for another loss: fit the slice mode, and change over
     TRAIN    steps on all the data; each stall halves the step and raises the pull, up to their limits
     CHECK    for `tied`: synchronous steps, taken back afterwards, tell whether it rests at an optimum
