@@ -31,6 +31,8 @@ T = TypeVar("T")
 
 LEDGER_PATIENCE_S = 30.0
 ASK_TIMEOUT_S = 2.0
+PROBES_AT_ONCE = 64
+"""Hundreds of TLS handshakes at once would all time out, as if no node were running."""
 LISTING_TIMEOUT_S = 60.0
 LARGEST_UPLOAD_BYTES = 1 << 30
 
@@ -134,9 +136,13 @@ class Control:
             return listed
         roster = await self.book.roster()
         members = [roster.members[node] for node in sorted(roster.members)]
-        answers = await every(
-            ask(self.network, member.address, m.Probe(), ASK_TIMEOUT_S) for member in members
-        )
+        turns = asyncio.Semaphore(PROBES_AT_ONCE)
+
+        async def probe(member: Member) -> Member | None:
+            async with turns:
+                return await ask(self.network, member.address, m.Probe(), ASK_TIMEOUT_S)
+
+        answers = await every(map(probe, members))
         return [
             m.NodeStatus(member, answer == member, drained=roster.is_drained(member))
             for member, answer in zip(members, answers, strict=True)

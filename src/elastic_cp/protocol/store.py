@@ -51,10 +51,12 @@ async def replicate(
             busy -= 1
             changed.notify()
 
-    for _ in range(copies):
-        scope.spawn(make_copy())
+    tasks = [scope.spawn(make_copy()) for _ in range(copies)]
     await changed.until(lambda: len(holders) >= SAVED_AT_COPIES or not busy)
     if len(holders) < SAVED_AT_COPIES:
+        for task in tasks:
+            if task.done() and not task.cancelled():
+                task.result()  # A bug must not pass for a full disk, which is waited out.
         raise Refused("disk", "; ".join(failures) or "fewer than two machines can keep files")
     return tuple(holders)
 

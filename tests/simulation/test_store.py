@@ -1,0 +1,24 @@
+import asyncio
+
+import pytest
+
+from elastic_cp.protocol.messages import Keeper
+from elastic_cp.protocol.ports import Member, Refused
+from elastic_cp.protocol.store import replicate
+from elastic_cp.protocol.tasks import Scope
+
+KEEPERS = [
+    Keeper.of(
+        Member(id=id, incarnation="1", address=id, machine=id, host=id, pid=1, data_dir="", memory_bytes=0)
+    )
+    for id in "abc"
+]
+
+
+@pytest.mark.parametrize("error", [Refused("disk", "no space left"), OverflowError("too long")])
+def test_copies_that_all_fail_give_the_true_cause(error):
+    async def put(_):
+        raise error
+
+    with pytest.raises(type(error), match=str(error)):
+        asyncio.run(replicate(put, KEEPERS, 2, Scope()))
