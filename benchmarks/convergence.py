@@ -168,7 +168,7 @@ class Referee:
             with Rig(NODES).cluster(self.scratch) as cluster:
                 curve = traced_fit(cluster, self.data / STANDIN, method=method)["curve"]
             _, exchanges, _, estimate = next(row for row in curve if row[3] >= 0.98 * curve[-1][3])
-            with Rig(NODES, exchanges=round(exchanges) - 1).cluster(self.scratch) as cluster:
+            with Rig(NODES, exchanges=round(exchanges)).cluster(self.scratch) as cluster:
                 cut = traced_fit(cluster, self.data / STANDIN, method=method)
             line = {"method": method, "probe": [exchanges, estimate], "exact": [cut["exchanges"], cut["fit"]]}
             print(json.dumps({"case": "probes", **line}), flush=True)
