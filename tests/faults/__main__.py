@@ -11,6 +11,7 @@ records are copied into DIR/record.
 import argparse
 import contextlib
 import logging
+import math
 import sys
 import time
 from pathlib import Path
@@ -21,8 +22,11 @@ from tests.faults.clients import Clients
 from tests.faults.local_testbed import LocalTestbed
 from tests.faults.record import Recorder
 from tests.faults.scenario import audit
-from tests.faults.testbed import SCRUBBING, Testbed, until
+from tests.faults.testbed import LONG_FORM, Testbed, until
 from tests.faults.workload import Workload
+
+EXPORTERS = 3
+"""Some exports are made slow, and must not hold up the rest."""
 
 
 def parse():
@@ -34,7 +38,8 @@ def parse():
     add("--nodes", type=int, default=16)
     add("--machines", type=int, default=8, help="over which the nodes are spread, three with etcd members")
     add("--local", action="store_true", help="a local cluster with SQLite, in place of etcd and TLS")
-    add("--seconds", type=float, default=300)
+    add("--seconds", type=float, default=300, help="the least; the run goes on until it has met every case")
+    add("--most-seconds", type=float, default=1800, help="after which it stops waiting for cases")
     add("--seed", type=int, default=0)
     add("--gap", type=float, default=5, help="mean seconds between faults")
     add("--time-limit", type=float, default=8, help="for all jobs but Poisson by the default method")
@@ -58,10 +63,17 @@ def parse():
 
 @contextlib.contextmanager
 def loaded(options, cluster_path, recorder, data, blocks):
-    with Clients(cluster_path, recorder, data, options.out / "results", blocks=blocks) as clients:
+    results = options.out / "results"
+    with Clients(cluster_path, recorder, data, results, blocks=blocks, exporters=EXPORTERS) as clients:
         assert until(lambda: sum(node["alive"] for node in clients.nodes() or ()) >= blocks), "too few nodes"
-        with Workload(clients, options.seed, blocks, options.time_limit):
-            yield clients
+        with Workload(clients, options.seed, blocks, options.time_limit) as workload:
+            began = time.monotonic()
+
+            def is_over():
+                seconds = options.most_seconds if workload.owed else options.seconds
+                return time.monotonic() > began + seconds
+
+            yield clients, is_over
 
 
 def main():
@@ -69,16 +81,19 @@ def main():
     options = parse()
     record = options.out / "record"
     if options.cluster:
-        with loaded(options, options.cluster, Recorder(record), options.data.absolute(), options.nodes):
-            time.sleep(options.seconds)
+        data = options.data.absolute()
+        with loaded(options, options.cluster, Recorder(record), data, options.nodes) as (_, is_over):
+            until(is_over, math.inf)
     elif not options.check:
         kind = LocalTestbed if options.local else Testbed
         nodes = options.nodes // options.machines
-        with kind(options.out, options.machines, nodes=nodes, environment=SCRUBBING) as bed:
-            with loaded(options, bed.path, bed.recorder, bed.data, options.nodes) as clients:
-                Chaos(bed, clients, options.seed, options.gap).run(options.seconds)
-            audit(bed)
-    findings = check(record, clock_error_s=options.clock_error, stall_limit_s=options.stall_limit)
+        with kind(options.out, options.machines, nodes=nodes, environment=LONG_FORM) as bed:
+            with loaded(options, bed.path, bed.recorder, bed.data, options.nodes) as (clients, is_over):
+                Chaos(bed, clients, options.seed, options.gap).run(is_over)
+            audit(bed, thorough=True)
+    findings = check(
+        record, clock_error_s=options.clock_error, stall_limit_s=options.stall_limit, is_long=True
+    )
     print(findings)
     return 1 if findings.broken or not findings.checked else 0
 

@@ -1,5 +1,6 @@
 """Faults drawn at random, one after another, none of which loses two copies of a file for good."""
 
+import itertools
 import logging
 import random
 import signal
@@ -39,14 +40,16 @@ class Chaos:
             self._faults = [fault for fault in self._faults if "etcd" not in fault.__name__]
             self._faults.remove(self.do_cut_link)
 
-    def run(self, seconds):
-        """Goes through all the faults in a shuffled order, again and again."""
-        deadline = time.monotonic() + seconds
-        while True:
+    def run(self, is_over):
+        """Goes through all the faults in a shuffled order, and then again until `is_over()`."""
+        for turn in itertools.count():
             for fault in self._random.sample(self._faults, len(self._faults)):
                 time.sleep(self._gap_s * self._random.uniform(0.5, 1.5))
-                until(self._is_training, min(CALM_PATIENCE_S, deadline - time.monotonic()))
-                if time.monotonic() > deadline:
+                until(self._is_training, CALM_PATIENCE_S)
+                if turn and is_over():
+                    for point in LOADING_POINTS:
+                        self._bed.switches.off(f"trap-{point}-kill")
+                    self._bed.mend()
                     return
                 log.info("%s", fault.__name__.removeprefix("do_").replace("_", " "))
                 fault()
@@ -70,7 +73,8 @@ class Chaos:
         self._hold(self._bed.paused_nodes(self._with_role("coordinator"), "pause coordinator"))
 
     def do_kill_while_loading(self):
-        self._trap(self._random.choice(LOADING_POINTS), "kill")
+        """Stays set during the next faults, since the next load may be far off."""
+        self._bed.set_trap(self._random.choice(LOADING_POINTS), "kill")
 
     def do_kill_between_parts(self):
         self._trap("Stage", "kill")

@@ -27,9 +27,9 @@ MOST_EXPORTED_JOBS = 3
 
 
 class Clients:
-    """Calls return None where the product reports an error. Readers and an exporter run throughout."""
+    """Calls return None where the product reports an error. Readers and exporters run throughout."""
 
-    def __init__(self, cluster_path, recorder, data_folder, work_folder, *, blocks=1):
+    def __init__(self, cluster_path, recorder, data_folder, work_folder, *, blocks=1, exporters=1):
         self.recorder = recorder
         self.live = []
         """Jobs that have been submitted and not yet seen to end."""
@@ -47,7 +47,7 @@ class Clients:
         self._cleanup = contextlib.ExitStack()
         self._done = threading.Event()
         self._threads = [threading.Thread(target=self._keep_reading) for _ in range(READERS)]
-        self._threads.append(threading.Thread(target=self._keep_exporting))
+        self._threads += [threading.Thread(target=self._keep_exporting, args=[n]) for n in range(exporters)]
 
     def __enter__(self):
         for thread in self._threads:
@@ -77,7 +77,8 @@ class Clients:
                 self._data / name, RANK, loss=loss, upload=upload, warm_start=warm_start, **options
             ).id
 
-        options_sent = options | {"loss": loss, "upload": upload, "warm": warm_start is not None}
+        origin = warm_start and _origin(json.loads((warm_start / "result.json").read_text()))
+        options_sent = options | {"loss": loss, "upload": upload, "warm": origin}
         if job := self._call("submit", None, submit, input=name, options=options_sent):
             self.submitted.append(job)
             self.live.append(job)
@@ -192,9 +193,9 @@ class Clients:
             if self.submitted and turn % 10 == 0:
                 self.status(self.submitted[turn // 10 % len(self.submitted)])
 
-    def _keep_exporting(self):
+    def _keep_exporting(self, seed):
         """Half of the exports ask for the version that is next to be cleaned up."""
-        choices = random.Random(0)
+        choices = random.Random(seed)
         while not self._done.wait(EXPORT_EVERY_S):
             for job in self.live[:MOST_EXPORTED_JOBS]:
                 if versions := self.versions(job):
@@ -209,5 +210,10 @@ def _read_result(folder):
         labels.append(table["label"].to_numpy())
         factors.append(np.column_stack([table[f"c{r}"].to_numpy() for r in range(summary["rank"])]))
     fields = ("job", "version", "converged", "loss_name", "loss", "null_loss", "fit", "standard_error")
-    fields += ("weights", "shape", "nnz")
-    return {name: summary[name] for name in fields} | {"labels": labels, "factors": factors}
+    fields += ("saturated_loss", "weights", "shape", "nnz")
+    found = {"labels": labels, "factors": factors, "warm_start": _origin(summary["warm_start"])}
+    return {name: summary[name] for name in fields} | found
+
+
+def _origin(summary):
+    return summary and [summary["job"], summary["version"]]

@@ -5,8 +5,8 @@
     python -m tests.faults.machine fault RECORD WHAT --began T --until T [--silent NODE...] [--lost JOB]
 
 `run` writes the inputs into the data folder, then stands in for `elastic-cp node`. `audit` lists the disk
-once the faults are over. `fault` tells the checker of a fault, with Unix times. Keep RECORD on a disk that
-the faults spare.
+three minutes after the last fault. `fault` tells the checker of a fault, with Unix times. Keep RECORD on a
+disk that the faults spare.
 """
 
 import argparse
@@ -19,7 +19,7 @@ from elastic_cp.cluster.machine import MachineOptions, run_machine
 from tests.faults import tensors
 from tests.faults.record import Recorder
 from tests.faults.recorded_node import ENTRY
-from tests.faults.testbed import PACE_S, list_files
+from tests.faults.testbed import LONG_FORM, PACE_S, list_files
 
 
 def main():
@@ -47,12 +47,12 @@ def main():
     if options.verb == "run":
         logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
         tensors.write_all(options.data, tensors.riders_for(options.blocks))
-        os.environ.update(FAULTS_RECORD=str(options.record.absolute()), FAULTS_PACE_S=str(PACE_S))
+        os.environ.update(LONG_FORM, FAULTS_RECORD=str(options.record.absolute()), FAULTS_PACE_S=str(PACE_S))
         machine = MachineOptions(machine=options.machine, entry=ENTRY)
         run_machine(ClusterConfig.load(options.cluster), options.data_dir, machine)
     elif options.verb == "audit":
         files = list_files((options.data_dir / "nodes").glob("*"))
-        recorder.write("audit", machine=options.machine, files=files)
+        recorder.write("audit", machine=options.machine, files=files, scrubbed=True, is_settled=True)
     else:
         lost = {"lost": options.lost} if options.lost else {}
         recorder.write(

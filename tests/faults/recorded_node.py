@@ -3,6 +3,7 @@
 FAULTS_RECORD names the record's folder. FAULTS_PACE_S delays each exchange, so that a tensor small enough to
 be checked cell by cell takes long enough to meet faults. With FAULTS_OWN_HOSTS each machine claims a host of
 its own, so that blocks are copied as on a real cluster. FAULTS_SCRUB_S replaces the 12 hours between scrubs.
+FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ from tests.faults.switches import BRAKE_AFTER, Switches
 ENTRY = (__file__,)
 OTHER_PARTS_S = 0.3
 """A node that is trapped at a request waits this long, so that the other nodes get theirs."""
+SLOW_EXPORTS = 0.25
 
 
 class Tap:
@@ -39,7 +41,8 @@ class Tap:
     def __init__(self, me):
         folder = Path(os.environ["FAULTS_RECORD"])
         self.me = me
-        self.write = Recorder(folder, node=me.id, machine=me.machine).write
+        recorder = Recorder(folder, node=me.id, machine=me.machine)
+        self.write, self.now = recorder.write, recorder.now
         self.switches = Switches(folder / "switches")
         self._is_trapped = False
 
@@ -91,7 +94,11 @@ class RecordedDisk(Wrapper):
     async def write(self, name, data):
         if self._is_full():
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-        await self._inner.write(name, data)
+        try:
+            await self._inner.write(name, data)
+        except OSError as error:
+            self._tap.write("not stored", name=name, errno=error.errno)
+            raise
         # What counts is what is in the file, and not what was meant to go there.
         try:
             found = Path(self._inner.path(name)).read_bytes()
@@ -166,6 +173,7 @@ def summary_of(job):
         "reason": job.reason,
         "latest": latest,
         "labels": labels,
+        "is_held": bool(job.holds),
     }
 
 
@@ -175,6 +183,7 @@ class RecordedNode(Node):
     def __init__(self, host, *arguments):
         self._tap = tap = Tap(host.me)
         self._pace_s = float(os.environ.get("FAULTS_PACE_S", 0))
+        self._slow_export_s = float(os.environ.get("FAULTS_SLOW_EXPORT_S", 0))
         self._random = random.Random(host.me.id)
         self._shards_read = set()
         self._shardings = {}
@@ -192,6 +201,8 @@ class RecordedNode(Node):
             await self._tap.pass_point(type(request).__name__, OTHER_PARTS_S)
         if isinstance(request, m.Ready):
             await self._hold_back(request)
+        if isinstance(request, m.Render):
+            await self._delay_some(request)
         self._record_request(request)
         try:
             reply = await super().handle(request)
@@ -212,6 +223,13 @@ class RecordedNode(Node):
         await asyncio.sleep(self._pace_s * self._random.uniform(0.75, 1.25))
         while request.sequence > BRAKE_AFTER and "brake" in self._tap.switches:
             await asyncio.sleep(0.05)
+
+    async def _delay_some(self, render):
+        name = render.rows.name
+        if self._slow_export_s and name.endswith("/0") and self._random.random() < SLOW_EXPORTS:
+            began = self._tap.now()
+            await asyncio.sleep(self._slow_export_s)
+            self._tap.write("slow render", name=name, began=began)
 
     def _record_request(self, request):
         write = self._tap.write

@@ -3,12 +3,15 @@
 import contextlib
 
 from tests.faults.checker import Ledger, check
+from tests.faults.checker.files import surplus_versions
 from tests.faults.checker.findings import Findings
 from tests.faults.clients import Clients
 from tests.faults.record import Record
 from tests.faults.testbed import Testbed, until
 
 SETTLE_S = 120
+LONG_SETTLE_S = 180
+"""Lost copies are looked for every two minutes."""
 
 
 class Scenario:
@@ -62,8 +65,11 @@ class Scenario:
         return node
 
 
-def audit(bed):
-    """Gives the cluster time to replace lost copies and remove deleted jobs, then records what is on disk."""
+def audit(bed, *, thorough=False):
+    """Gives the cluster time to replace lost copies and remove deleted jobs, then records what is on disk.
+
+    A thorough audit also waits for third copies, and for cleanup.
+    """
     record = Record(bed.record)
     deleted = {event["job"] for event in record["delete"]}
     ends = [
@@ -79,11 +85,14 @@ def audit(bed):
             return False
         if bed.scrubs and any(files.get(name, sound) != sound for name, sound in wanted for files in disks):
             return False
-        return all(sum(files.get(name) == checksum for files in disks) >= 2 for name, checksum in wanted)
+        if thorough and any(surplus_versions(end, disks) for end in ends):
+            return False
+        copies = 3 if thorough else 2
+        return all(sum(files.get(name) == sound for files in disks) >= copies for name, sound in wanted)
 
-    until(is_settled, SETTLE_S)
+    until(is_settled, LONG_SETTLE_S if thorough else SETTLE_S)
     for machine, files in bed.files().items():
-        bed.recorder.write("audit", machine=machine, files=files, scrubbed=bed.scrubs)
+        bed.recorder.write("audit", machine=machine, files=files, scrubbed=bed.scrubs, is_settled=thorough)
 
 
 @contextlib.contextmanager

@@ -19,6 +19,7 @@ LEDGER_HOSTS = 3
 PACE_S = 0.15
 SCRUBBING = {"FAULTS_SCRUB_S": "4"}
 """The environment of a cluster that must find damage by itself."""
+LONG_FORM = SCRUBBING | {"FAULTS_SLOW_EXPORT_S": "8"}
 
 
 def until(condition, timeout_s=300):

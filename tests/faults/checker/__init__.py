@@ -4,14 +4,14 @@ The only product code that it runs is the arithmetic of one step, `merge`. Which
 which shard, and every loss, it works out for itself.
 """
 
-from tests.faults.checker import answers, center, files, readers, stalls
+from tests.faults.checker import answers, center, coverage, files, readers, service, stalls
 from tests.faults.checker.findings import Findings
 from tests.faults.checker.ledger import Ledger
 from tests.faults.record import Record
 
 
-def check(folder, *, clock_error_s=0.0, stall_limit_s=None):
-    """`clock_error_s` is how far the recording hosts' clocks may differ."""
+def check(folder, *, clock_error_s=0.0, stall_limit_s=None, is_long=False):
+    """`clock_error_s` is how far the recording hosts' clocks may differ. A long run must cover every case."""
     record, findings = Record(folder), Findings()
     ledger = Ledger(record, findings)
     centers = center.check(record, ledger, findings)
@@ -19,6 +19,9 @@ def check(folder, *, clock_error_s=0.0, stall_limit_s=None):
     readers.check(record, ledger, findings)
     answers.check(record, centers, findings)
     stalls.check(record, ledger, findings, clock_error_s, stall_limit_s)
+    service.check(record, ledger, findings)
+    if is_long and ledger.histories:
+        coverage.check(record, ledger, findings)
     for crash in record["crash"]:
         findings.require(False, "P5 no internal error", f"in {crash['request']}: {crash['trace']}")
     findings.faults.update(fault["what"] for fault in record["fault"])

@@ -19,7 +19,6 @@ LOSSES = {
 }
 SIGNED_FACTORS = ("gaussian", "huber", "poisson-log", "bernoulli-logit")
 TOLERANCE = 1e-6
-STANDARD_ERRORS = 6
 LEAST_SHARE_OF_PLANTED_FIT = 0.9
 """A converged Poisson fit has twice the planted rank, so it should do about as well as the planted model."""
 
@@ -85,7 +84,8 @@ def _check_fit(name, result, tensor, options, findings):
     pairs = zip(result["factors"], result["labels"], strict=True)
     factors = [rows.astype(np.float64)[np.argsort(labels)] for rows, labels in pairs]
     loss = tensor.loss(options["loss"], [factors[0] * result["weights"], *factors[1:]])
-    allowed = TOLERANCE * abs(loss) + STANDARD_ERRORS * result["standard_error"]
+    # These tensors are small enough to be summed exactly under every loss.
+    allowed = TOLERANCE * abs(loss)
     findings.require(
         abs(loss - result["loss"]) <= allowed,
         "P3 the loss matches a recomputation",
@@ -95,7 +95,14 @@ def _check_fit(name, result, tensor, options, findings):
         findings.measured["relative error of an exact loss"].append(abs(result["loss"] / loss - 1))
         detail = f"{name}: {result['fit']}, recomputed {fit}"
         findings.require(abs(fit - result["fit"]) <= 1e-5, "P3 the fit matches a recomputation", detail)
-    if result["converged"] and options["loss"] == "poisson" and options.get("method") != "tied":
+    else:
+        null, saturated = result["null_loss"], result["saturated_loss"]
+        detail = f"{name}: {result['fit']}, from the losses {(null - loss) / (null - saturated)}"
+        agrees = (
+            abs((null - loss) - result["fit"] * (null - saturated)) <= 1e-5 * (null - saturated) + allowed
+        )
+        findings.require(agrees, "P3 the fit follows from the recomputed loss", detail)
+    if result["converged"] and options["loss"] == "poisson":
         share = fit / tensor.fit("poisson", tensor.loss("poisson", tensor.planted))
         findings.measured["converged fit over the planted model's"].append(share)
         findings.require(

@@ -22,6 +22,16 @@ def check(record, ledger, findings, clock_error_s):
         _check_audits(record, ledger, audits, findings)
 
 
+def surplus_versions(last, disks):
+    """An ended job's version folders, if there are more than it may keep. An export's hold excuses them."""
+    kept = {"converged": 1, "stopped": 1, "cancelled": 2, "failed": 2}.get(last["state"])
+    names = (
+        name for files in disks for name in files if name.startswith(last["job"]) and "-version/" in name
+    )
+    folders = sorted({name.rpartition("/")[0] for name in names})
+    return folders if kept and len(folders) > kept and not last["is_held"] else []
+
+
 def _copies(record):
     """By name and checksum, each writing of a file, with when its node deleted it."""
     deletions = defaultdict(list)
@@ -57,9 +67,14 @@ def _check_audits(record, ledger, audits, findings):
         last = ledger.at(job, audited_at)
         if job in asked or not last or not last["latest"]:
             continue
+        if is_settled := record["audit"][0].get("is_settled"):
+            surplus = surplus_versions(last, audits.values())
+            findings.require(not surplus, "cleanup leaves only the kept versions", f"job {job}: {surplus}")
         for name, checksum in (last["latest"]["files"] | last["labels"]).items():
             holders = [machine for machine, files in audits.items() if files.get(name) == checksum]
             findings.require(len(holders) >= 2, "P1 lost copies are replaced", f"{name} is on {holders}")
+            if is_settled:
+                findings.require(len(holders) >= 3, "P1 a third copy follows", f"{name} is on {holders}")
             if record["audit"][0].get("scrubbed"):
                 rotten = [
                     machine for machine, files in audits.items() if files.get(name, checksum) != checksum

@@ -3,7 +3,7 @@
 import statistics
 from collections import Counter, defaultdict
 
-MOST_SHOWN = 3
+MOST_SHOWN = 5
 
 
 class Findings:

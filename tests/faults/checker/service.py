@@ -1,0 +1,95 @@
+"""What a standing cluster promises its users: the queue's order, warm starts, and exports during cleanup."""
+
+import numpy as np
+
+KEPT_VERSIONS = 2
+
+
+def check(record, ledger, findings):
+    submits = {event["reply"]: event for event in record["submit"] if event["reply"]}
+    _check_queue(record, ledger, submits, findings)
+    _check_warm_starts(record, submits, findings)
+    _check_slow_exports(record, ledger, findings)
+
+
+def _check_queue(record, ledger, submits, findings):
+    """A job may be passed once it has stalled, but never before it has had a turn."""
+    first_turns = {
+        job: next((event["t"] for event in history if event["state"] != "queued"), None)
+        for job, history in ledger.histories.items()
+    }
+    deleted = {event["job"] for event in record["delete"]}
+    for job, submit in submits.items():
+        loaded = next((e for e in ledger.histories.get(job, ()) if e["state"] == "loading"), None)
+        for earlier, before in submits.items():
+            if loaded and before["t"] < submit["began"] and earlier in first_turns:
+                turn = first_turns[earlier]
+                had_turn = earlier in deleted if turn is None else turn <= loaded["t"]
+                findings.require(had_turn, "jobs start in order", f"job {job} passed {earlier}")
+        if loaded and any(_is_active(ledger.at(other, submit["t"])) for other in submits if other != job):
+            findings.seen["queued"] += 1
+
+
+def _is_active(revision):
+    return revision and revision["state"] in ("loading", "running", "stalled")
+
+
+def _check_warm_starts(record, submits, findings):
+    results = {
+        (event["job"], event["reply"]["version"]): event["reply"]
+        for event in record["export"]
+        if event["reply"]
+    }
+    for (job, version), result in results.items():
+        if not (origin := submits[job]["options"]["warm"]):
+            continue
+        earlier, name = results[tuple(origin)], f"job {job}, version {version}"
+        findings.require(result["warm_start"] == list(origin), "a warm start names its origin", name)
+        # The long mode is left out, since its labels change from week to week.
+        cosines = np.prod([_cosines(earlier, result, mode) for mode in (1, 2, 3)], axis=0)
+        same = np.average(np.diag(cosines), weights=earlier["weights"])
+        others = np.average(
+            (cosines.sum(axis=1) - np.diag(cosines)) / (len(cosines) - 1), weights=earlier["weights"]
+        )
+        findings.measured["cosine of a warm start's same-numbered components"].append(same)
+        findings.require(same > others, "a warm start keeps the components' order", f"{name}: {same:.2f}")
+
+
+def _cosines(first, second, mode):
+    _, *rows = np.intersect1d(first["labels"][mode], second["labels"][mode], return_indices=True)
+    columns = [result["factors"][mode][each] for result, each in zip((first, second), rows, strict=True)]
+    left, right = (each / np.maximum(np.linalg.norm(each, axis=0), 1e-30) for each in columns)
+    return left.T @ right
+
+
+def _check_slow_exports(record, ledger, findings):
+    """An export that a node has kept waiting must still find its version, however many have followed it."""
+    versions = {name: key for key, commit in ledger.commits.items() for name in commit["latest"]["files"]}
+    for wait in record["slow render"]:
+        job, version = versions[wait["name"]]
+        for export in record["export"]:
+            asked = export["reply"]["version"] if export["reply"] else export["version"]
+            if export["job"] != job or asked not in (version, None):
+                continue
+            if not export["began"] < wait["began"] < wait["t"] < export["t"]:
+                continue
+            newer = [
+                number for (each, number), e in ledger.commits.items() if each == job and e["t"] < wait["t"]
+            ]
+            if export["reply"] and sum(number > version for number in newer) >= KEPT_VERSIONS:
+                findings.seen["exports during cleanup"] += 1
+            if asked is not None and not any(
+                e["job"] == job and e["began"] < export["t"] for e in record["delete"]
+            ):
+                removed = [
+                    event["node"]
+                    for event in record["deleted"]
+                    if event["name"] == wait["name"].rpartition("/")[0]
+                    and wait["began"] < event["t"] < wait["t"]
+                ]
+                restarted = any(e["job"] == job and e["began"] < export["t"] for e in record["restart"])
+                findings.require(
+                    restarted or not removed,
+                    "cleanup spares a version that is being exported",
+                    f"job {job}, version {version} was removed from {removed[:3]} before {wait['t']:.3f}",
+                )
