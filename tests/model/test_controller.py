@@ -93,3 +93,13 @@ def test_a_flat_loss_is_not_convergence_while_a_component_grows(growth, rounds):
         subject.step(dict.fromkeys(range(BLOCKS), report), taken)
         taken += 1
     assert taken in rounds
+
+
+def test_counts_that_jitter_are_not_growth():
+    subject, taken = controller(method="sync"), 0
+    while not subject.plan.final:
+        mass = np.array([np.roll([303, 300, 297, 300], taken)] * 2)
+        report = Report(seconds=1.0, entries=1000, probe=Probe(50.0, 100.0), mass=mass)
+        subject.step(dict.fromkeys(range(BLOCKS), report), taken)
+        taken += 1
+    assert taken < 10

@@ -5,6 +5,7 @@ are measured as parts of the gain, which is how far the best loss so far is belo
 """
 
 import math
+from collections import deque
 from collections.abc import Iterable, Mapping
 
 import numpy as np
@@ -20,6 +21,8 @@ SETTLED_PER_ROUND = 0.00005
 """A short window says little about how fast the gains fall. Even this rate, kept up, is 1% in 200 rounds."""
 GROWING = 0.0015
 """A component whose count rises by this part in a round may be leaving a saddle, where the loss is flat."""
+GROWING_ROUNDS = 3
+"""It must do so this often in a row. With small batches, noise lifts one or another in every round."""
 MOST_ROUNDS_WAITING_FOR_GROWTH = 100
 """Where the rank is more than the data need, components can trade counts for ever."""
 DIVERGENCE = 0.5
@@ -34,8 +37,7 @@ class Progress:
         self._latest = np.full((blocks, 2), np.nan)
         self._probed_in = np.full(blocks, -1)
         self._null = math.nan
-        self._mass: Array | None = None
-        self._growth = 0.0
+        self._masses: deque[Array] = deque(maxlen=GROWING_ROUNDS + 1)
 
     def record(self, reports: Mapping[int, Report]) -> bool:
         """Returns whether these reports end a round."""
@@ -52,9 +54,14 @@ class Progress:
 
     def record_mass(self, mass: Array) -> None:
         """Takes each component's count at the end of a round."""
-        if self._mass is not None:
-            self._growth = float(np.max((mass - self._mass) / (self._mass + 0.01 * mass.mean())))
-        self._mass = mass
+        self._masses.append(mass)
+
+    def _growing(self) -> bool:
+        if len(self._masses) < 2:
+            return False
+        masses = np.array(self._masses)
+        rises = np.diff(masses, axis=0) > GROWING * (masses[:-1] + 0.01 * masses.mean())
+        return bool(rises.all(axis=0).any())
 
     def overdue(self, blocks: Iterable[int]) -> bool:
         """Whether any of these blocks missed the last round."""
@@ -93,7 +100,7 @@ class Progress:
         # A straggler's probe shows only what happened before its period began.
         if self._probed_in.min() <= start + 1:
             return False
-        if self._growth > GROWING and len(self.losses) < MOST_ROUNDS_WAITING_FOR_GROWTH:
+        if self._growing() and len(self.losses) < MOST_ROUNDS_WAITING_FOR_GROWTH:
             return False
         gained = min(self.losses[since : start + 1]) - min(self.losses[start + 1 :])
         return gained < min(SETTLED, SETTLED_PER_ROUND * window) * self.gain
