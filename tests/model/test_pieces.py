@@ -61,7 +61,9 @@ def test_the_probe_gives_a_heavy_slice_its_true_weight(at_the_optimum):
     replica, good = job.replicas[0], job.read(0)
     harmed = [rows.copy() for rows in good]
     harmed[1][:, 0] = 1 / SHAPE[1]
-    probes = [replica.train(Plan(surveyor=1), factors, lambda: False)[1].probe for factors in (good, harmed)]
+    probes = [
+        replica.train(Plan(surveyors=(1,)), factors, lambda: False)[1].probe for factors in (good, harmed)
+    ]
     exact = replica.score(harmed).loss - replica.score(good).loss
     assert probes[1].loss - probes[0].loss == pytest.approx(exact, rel=0.35)
 

@@ -63,6 +63,16 @@ def test_any_grid(grid):
     assert scored == pytest.approx(poisson_loss(finished.factors(), COORDS, VALUES), rel=1e-7)
 
 
+@pytest.mark.parametrize("seed", [7, 8, 23, 26])
+def test_the_search_sees_components_that_the_busiest_block_lacks(seed):
+    assert_converged(job(tensor((2, 2, 2, 7)), seed=seed).run())
+
+
+@pytest.mark.parametrize("seed", [17, 60])
+def test_two_components_that_swap_patterns_between_layers_are_untangled(seed):
+    assert_converged(job(tensor((1, 3, 1, 1)), seed=seed).run())
+
+
 @pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
 @pytest.mark.parametrize(
     "settings",
@@ -277,6 +287,6 @@ def test_the_survey_finds_the_component_that_covers_two_patterns():
     values = np.bincount(places.ravel(), np.concatenate([part[1] for part in parts]))
     blurred = [np.column_stack([rows[:, :2], rows[:, 2:].mean(axis=1)]) for rows in truth]
     finished = job(Partitioned(coords, values, SHAPE, (1, 1, 1, 1)), earlier=blurred, rank=3).run()
-    splits = finished.replicas[0].train(Plan(surveyor=0), finished.read(0), lambda: False)[1].splits
+    splits = finished.replicas[0].train(Plan(surveyors=(0,)), finished.read(0), lambda: False)[1].splits
     assert splits[0].component == 2
     assert splits[0].gain > 5 * splits[1].gain

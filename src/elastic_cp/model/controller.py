@@ -29,7 +29,7 @@ from elastic_cp.model.pacing import Pacing
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.progress import Progress
 from elastic_cp.model.schedule import Schedule
-from elastic_cp.model.search import CHEAP_S, Search
+from elastic_cp.model.search import CHEAP_S, Search, choose_surveyors
 from elastic_cp.model.tuning import redraws, starts_as_poisson
 
 FORMAT = 1
@@ -153,7 +153,7 @@ class Controller:
             self.plan = self._check.first_plan
         else:
             self.plan = self._next_plan(reports)
-        if rule.numbers is not None or self.plan.surveyor is not None:
+        if rule.numbers is not None or self.plan.surveyors:
             self.plan = self._with_mass(self.plan)
         return Decision(rule=rule, plan=self.plan)
 
@@ -240,7 +240,7 @@ class Controller:
             self._settings.rank,
             self._settings.seed,
             periods=min(round(periods / passes), MOST_TRIAL_PERIODS),
-            surveyor=max(reports, key=lambda block: reports[block].entries),
+            surveyors=choose_surveyors(self._problem, reports),
             now=now,
             limit_s=self._state.search_s,
         )
@@ -249,7 +249,7 @@ class Controller:
         if self._stopping:
             search.ends_at = now
         self.plan = search.next_plan(reports, now, self._training_plan())
-        if self.plan.surveyor is not None:
+        if self.plan.surveyors:
             self.plan = self._with_mass(self.plan)
         self._state.search_s = search.ends_at - now
         if search.done:

@@ -76,8 +76,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Remember the center that this period starts from (before `moves`)."""
     moves: tuple[Move, ...] = ()
     """Reseed before training."""
-    surveyor: int | None = None
-    """If given, do not train: every block probes, and this one also reports merges and splits."""
+    surveyors: tuple[int, ...] = ()
+    """If any, do not train: every block probes, and these also report merges and splits."""
 
 
 class Probe(msgspec.Struct, frozen=True):

@@ -53,7 +53,7 @@ class Pacing:
 
     def record(self, reports: Mapping[int, Report], now: float, plan: Plan) -> None:
         """Called at each step."""
-        training = not plan.refit and plan.surveyor is None
+        training = not plan.refit and not plan.surveyors
         speeds = {block: r.seconds / (r.passes * plan.sample) for block, r in reports.items() if r.entries}
         if training and speeds and 2 * len(reports) >= self._blocks:
             self.pass_s = _smooth(self.pass_s, _usual(speeds, reports))

@@ -118,8 +118,8 @@ class PoissonReplica:
         start = self._choose_start(plan, factors)
         self._load(start, slices)
         probe = self._probe(plan) if plan.probe else None
-        if plan.surveyor is not None:
-            merges, splits = self._survey(start, stopped) if plan.surveyor == self._index else ((), ())
+        if plan.surveyors:
+            merges, splits = self._survey(start, stopped) if self._index in plan.surveyors else ((), ())
             return proposals, Report(seconds=budget.seconds, probe=probe, merges=merges, splits=splits)
 
         counts = self._new_counts(start, slices)
@@ -215,7 +215,8 @@ class PoissonReplica:
         self, start: Start, stopped: Callable[[], bool]
     ) -> tuple[tuple[Merge, ...], tuple[Split, ...]]:
         own = self._counts if self._private and self._counts is not None else start.own
-        merges = reseed.rank_merges([own, *start.shared], start.mass)
+        # By this block's own counts, a component that lies in other layers would seem free to merge.
+        merges = reseed.rank_merges([own, *start.shared], start.own_sums)
         if self._settings.rank > twins.MOST_RANK or not self._total:
             return merges, reseed.guess_splits(start.shared, start.mass)
         gains = twins.split_gains(self._block, start.shared, start.mass, self._unit, stopped)

@@ -10,8 +10,11 @@ from collections import Counter
 from collections.abc import Mapping
 
 import msgspec
+import numpy as np
 
 from elastic_cp.model.exchange import Merge, Move, Plan, Report, Split
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.reseed import rank_splits
 
 PATIENCE = 4
 """A search ends after this many trials in a row that were not worth their time."""
@@ -25,18 +28,38 @@ POSSIBLE = 0.7
 """A move is tried only if its split's estimated gain is this many times its merge's cost."""
 LIKELY = 1.0
 """The same for every further move of a trial. After such a trial fails, the next makes half as many."""
+TANGLED = 3.0
+"""A merged pair whose split is worth this many times the merge's cost, and any other split, was badly cut."""
 RANK_PER_MOVE = 32
 """Sets the moves in a trial where the gains are not measured."""
 
 
+def choose_surveyors(problem: Problem, reports: Mapping[int, Report]) -> dict[int, int]:
+    """The busiest block of each layer of each shared mode, with its nonzeros, and the busiest of all first.
+
+    A block cannot tell that a component covers two patterns if one of them lies in another layer.
+    """
+    surveyors: dict[int, int] = {}
+    covered: set[tuple[int, int]] = set()
+    for block in sorted(reports, key=lambda block: -reports[block].entries):
+        place = map(int, np.unravel_index(block, problem.grid))
+        layers = {(mode, layer) for mode, layer in enumerate(place) if mode != problem.slice_mode}
+        if layers - covered:
+            surveyors[block] = reports[block].entries
+            covered |= layers
+    return surveyors
+
+
 class Search:
-    def __init__(self, rank: int, seed: int, periods: int, surveyor: int, now: float, limit_s: float) -> None:
+    def __init__(
+        self, rank: int, seed: int, periods: int, surveyors: Mapping[int, int], now: float, limit_s: float
+    ) -> None:
         self.ends_at = now + limit_s
         self.best_loss: float | None = None
         self.done = False
         self.at_best = True
         """Whether the center is the best one so far, and so may be saved."""
-        self._periods, self._surveyor = periods, surveyor
+        self._periods, self._surveyors = periods, surveyors
         self._random = random.Random(seed)
         self._at_once = rank
         self._unmeasured_at_once = max(1, rank // RANK_PER_MOVE)
@@ -49,7 +72,7 @@ class Search:
         self._periods_left = 0
 
     def assessment(self, training: Plan) -> Plan:
-        return msgspec.structs.replace(training, barrier=True, surveyor=self._surveyor, probe=True)
+        return msgspec.structs.replace(training, barrier=True, surveyors=tuple(self._surveyors), probe=True)
 
     def next_plan(self, reports: Mapping[int, Report], now: float, training: Plan) -> Plan:
         """The plan after a step. Once `done`, only its `undo` matters."""
@@ -59,7 +82,10 @@ class Search:
             self.at_best = False
             return training if self._periods_left else self.assessment(training)
         self._assess(reports)
-        moves = self._moves = self._choose_moves()
+        recuts = () if self.at_best else self._recuts(self._pooled_survey(reports))
+        if recuts:
+            self._failures = 0
+        moves = self._moves = recuts or self._choose_moves()
         self.done = not moves or self._failures >= self._patience(now) or now >= self.ends_at
         self._periods_left = self._periods
         return msgspec.structs.replace(training, moves=moves, mark=self.at_best, undo=not self.at_best)
@@ -77,13 +103,41 @@ class Search:
             worth = self.best_loss - loss > WORTH * abs(null - loss)
             self._failures = 0 if worth else self._failures + 1
         if self.at_best:
-            self.best_loss, self._survey = loss, reports[self._surveyor]
+            self.best_loss, self._survey = loss, self._pooled_survey(reports)
             self._merges.clear()
             for move in self._moves:
                 self._splits[move.split] = self._splits[move.drop] = 0
         elif len(self._moves) > 1:
             self._at_once = len(self._moves) // 2
             self._failures = 0
+
+    def _pooled_survey(self, reports: Mapping[int, Report]) -> Report:
+        """The first surveyor's merges, and each split's mean gain."""
+        first = reports[next(iter(self._surveyors))]
+        if not first.splits or first.splits[0].gain is None:
+            return first
+        gains = np.zeros(len(first.splits))
+        for block, entries in self._surveyors.items():
+            for split in reports[block].splits:
+                gains[split.component] += entries * (split.gain or 0.0)
+        return Report(merges=first.merges, splits=rank_splits(gains / max(1, sum(self._surveyors.values()))))
+
+    def _recuts(self, failed: Report) -> tuple[Move, ...]:
+        """Moves that merge a pair and split it again, from the survey of a trial that failed.
+
+        Two components can each hold both of two patterns, in different layers. Merging them reveals it.
+        """
+        gains = {split.component: split.gain or 0.0 for split in failed.splits}
+        if not gains:
+            return ()
+        costs = {(merge.keep, merge.drop): merge.cost for merge in self._survey.merges}
+        best_gain = self._survey.splits[0].gain or 0.0
+        return tuple(
+            Move(move.keep, move.drop, move.keep, self._random.getrandbits(32))
+            for move in self._moves
+            if move.split != move.keep
+            and gains[move.keep] > TANGLED * max(0.0, costs[move.keep, move.drop], best_gain)
+        )
 
     def _choose_moves(self) -> tuple[Move, ...]:
         """The best offers among those tried least. A failure is more often the split's fault."""

@@ -22,8 +22,10 @@ DAMPING = 1e-4
 class RedrawingSearch(Search):
     """A move names one component three times."""
 
-    def __init__(self, rank: int, seed: int, periods: int, surveyor: int, now: float, limit_s: float) -> None:
-        super().__init__(rank, seed, periods, surveyor, now, limit_s)
+    def __init__(
+        self, rank: int, seed: int, periods: int, surveyors: Mapping[int, int], now: float, limit_s: float
+    ) -> None:
+        super().__init__(rank, seed, periods, surveyors, now, limit_s)
         self._at_once = max(1, rank // RANK_PER_REDRAW)
         self._worth = np.zeros(rank)
 

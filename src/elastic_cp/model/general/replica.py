@@ -108,7 +108,7 @@ class GeneralReplica:
                     if plan.probe:
                         probed_rows = self._probed_rows(center)
                         probe = self._probe(plan, factors, probed_rows)
-                    if plan.surveyor is not None:
+                    if plan.surveyors:
                         worth = self._worth(probed_rows, center[1:])
                     elif plan.refit:
                         proposals = self._proposals(self._refit(center, budget, stopped), center)
