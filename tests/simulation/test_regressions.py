@@ -2,7 +2,10 @@
 
 import asyncio
 
-from elastic_cp.protocol import leader, packing
+import pytest
+from msgspec.structs import replace
+
+from elastic_cp.protocol import exporting, leader, packing, records
 from elastic_cp.protocol.messages import Epoch
 from tests.simulation import users
 from tests.simulation.checkers import rest
@@ -322,3 +325,24 @@ async def test_a_job_that_no_disk_has_room_for_is_refused_with_the_estimate(worl
     record = world.records[job]
     assert record.state == "failed" and "GB of disk" in record.reason and not record.layout
     await world.control.delete(job)
+
+
+@pytest.mark.parametrize("client_returns", [True, False])
+def test_a_cancelled_job_lets_go_of_a_version_when_its_export_ends(client_returns):
+    async def story(world):
+        job, go_on = await training(world, exchanges=200), asyncio.Event()
+        destination = exporting.Destination(lambda *_: go_on.wait())
+        if not client_returns:
+            hold = records.Hold(1, world.control.wall_clock() + exporting.HOLD_S)
+            await world.control.update(job, lambda record: replace(record, holds={"lost": hold}))
+        export = asyncio.create_task(exporting.export(world.control, job, 1, destination))
+        await world.when(written(lambda record: record.version == 4))
+        await world.control.cancel(job)
+        assert [each.version for each in world.records[job].manifests] == [1, 3, 4]
+        go_on.set()
+        await export
+        if not client_returns:
+            await asyncio.sleep(exporting.HOLD_S + leader.AUDIT_EVERY_S + 10)
+        assert [each.version for each in world.records[job].manifests] == [3, 4]
+
+    play(story, World(0, 4, 1))

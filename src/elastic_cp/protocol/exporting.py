@@ -78,12 +78,7 @@ async def export(
 
     def release(record: JobRecord) -> JobRecord:
         holds = {other: held for other, held in record.holds.items() if other != key}
-        if record.state in SUCCEEDED:  # No later commit will let go of the version.
-            wanted = {record.version, *(held.version for held in holds.values())}
-            record = replace(
-                record, manifests=tuple(each for each in record.manifests if each.version in wanted)
-            )
-        return replace(record, holds=holds)
+        return replace(record, holds=holds).pruned()
 
     record = await control.job(job)
     # The last version of a job that has succeeded is kept until the job is deleted.

@@ -259,7 +259,11 @@ class Leader:
         mended, complete = await inventory.repair(
             self._cluster.peers, record.files(), members.alive(), members.usable(), members.patience_s
         )
-        self._learn(
-            await self._cluster.book.update_job(record.id, lambda old: inventory.with_holders(old, mended))
-        )
+
+        def change(old: JobRecord) -> JobRecord:
+            new = inventory.with_holders(old, mended)
+            # A job that has ended commits nothing more, so nothing else would end a lost client's hold.
+            return new.pruned(self._cluster.host.wall_clock()) if new.ended else new
+
+        self._learn(await self._cluster.book.update_job(record.id, change))
         return complete

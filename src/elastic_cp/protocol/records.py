@@ -13,6 +13,8 @@ from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 State = Literal["queued", "loading", "running", "stalled", "converged", "stopped", "failed", "cancelled"]
 ACTIVE: tuple[State, ...] = ("loading", "running", "stalled")
 SUCCEEDED: tuple[State, ...] = ("converged", "stopped")
+KEPT_VERSIONS = 2
+"""A job that has succeeded keeps only its last."""
 
 
 class Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -237,6 +239,15 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
         return msgspec.structs.replace(self, state=state, reason=reason, bad_input=bad_input, layout=layout)
+
+    def pruned(self, wall_clock: float = 0.0) -> "JobRecord":
+        """Without the holds that have expired by then, and the old versions that no other hold names."""
+        holds = {key: hold for key, hold in self.holds.items() if hold.until > wall_clock}
+        newest = self.manifests[-1 if self.state in SUCCEEDED else -KEPT_VERSIONS :]
+        wanted = {each.version for each in newest} | {hold.version for hold in holds.values()}
+        manifests = tuple(each for each in self.manifests if each.version in wanted)
+        unchanged = (len(holds), len(manifests)) == (len(self.holds), len(self.manifests))
+        return self if unchanged else msgspec.structs.replace(self, holds=holds, manifests=manifests)
 
     def with_event(self, event: Event) -> "JobRecord":
         return msgspec.structs.replace(self, events=(*self.events[-MOST_EVENTS + 1 :], event))

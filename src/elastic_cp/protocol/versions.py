@@ -20,7 +20,6 @@ from elastic_cp.protocol.records import JobRecord, Layout, Manifest, Norms, Stat
 from elastic_cp.protocol.steps import Diverged, Pin, Steps
 from elastic_cp.protocol.tasks import Signal, abandon, every, first, now
 
-KEPT_VERSIONS = 2
 LONGEST_HISTORY = 2000
 FIRST_SAVE_AFTER_S = 0.5
 FIRST_SAVE_AT_STEP = 3
@@ -173,19 +172,16 @@ class Versions:
             manifest.version, loss, fit, record.fit_seconds, manifest.exchanges, manifest.bytes_exchanged
         )
         final = FINAL_STATES.get(pin.verdict)
-        holds = {
-            key: hold for key, hold in record.holds.items() if hold.until > crew.cluster.host.wall_clock()
-        }
-        newest = manifest.version - (1 if final else KEPT_VERSIONS)
-        held = {hold.version for hold in holds.values()}
-        kept = [old for old in record.manifests if old.version > newest or old.version in held]
         history = (*record.history[-LONGEST_HISTORY + 1 :], line)
-        record = replace(record, manifests=(*kept, manifest), history=history, holds=holds)
+        record = replace(record, manifests=(*record.manifests, manifest), history=history)
+        clock = crew.cluster.host.wall_clock()
         if final is None:
-            return record
+            return record.pruned(clock)
         assert record.layout is not None
         record = replace(record, state=final, reason=None, layout=replace(record.layout, blocks=None))
-        return crew.pen.noted(record, f"{final} at version {manifest.version}, with a fit of {fit:.5f}")
+        return crew.pen.noted(
+            record.pruned(clock), f"{final} at version {manifest.version}, with a fit of {fit:.5f}"
+        )
 
 
 def _add_norms(modes: int, saved: dict[int, m.SavedShard]) -> tuple[Norms, ...]:
