@@ -59,4 +59,5 @@ its blocks to the one disk; that was not built.
 
 The weak spot is the first save. It comes after one or two exchanges, keeps next to nothing, and puts off the next. Delaying it looks
 better above, but the kill fell just after that policy's commit and about at the default's, and a kill a few seconds earlier would find it
-with no version at all. With one time of failure and no clean gain, we left it. It is the thing to try next, with failures spread over the run.
+with no version at all. With one time of failure and no clean gain, we left it. It was then tried on 512 machines,
+and kept: see [512-machines.md](512-machines.md).

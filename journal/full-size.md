@@ -38,5 +38,5 @@ the run takes 124 s and 83 GB with no false stall.
 ## What is left
 
 Training is half of the time, and the shuffle a quarter: 190 core-nanoseconds a row, against about 90 for reading and building alone. The
-rest is sockets and page faults. `elastic-cp verify` at this size takes several times as long as the fit. Nothing here says what bounds
-512 separate machines, which could not be had; the export through one link and the owners' fan-in are the suspects.
+rest is sockets and page faults. The story goes on in [slow-disk.md](slow-disk.md), with a failure that this fast disk had hidden, and in
+[512-machines.md](512-machines.md).
