@@ -8,6 +8,7 @@ from typing import TypeVar
 import numpy as np
 
 ArrayT = TypeVar("ArrayT", bound=np.ndarray)
+CACHE_LINE_BYTES = 64
 
 
 @functools.cache
@@ -30,6 +31,13 @@ def call(library: ctypes.CDLL, name: str, *arguments: object) -> int:
 def plain(array: ArrayT) -> ArrayT:
     """The array, or a copy if C cannot read it in place, as may happen inside a network frame."""
     return array if array.flags.c_contiguous and array.flags.aligned else array.copy()
+
+
+def aligned_zeros(rows: int, width: int) -> np.ndarray:
+    """Float32 zeros that start at a cache line, so that no vector straddles two."""
+    room = np.zeros(rows * width + CACHE_LINE_BYTES // 4, np.float32)
+    skip = -room.ctypes.data % CACHE_LINE_BYTES // 4
+    return room[skip : skip + rows * width].reshape(rows, width)
 
 
 def address(array: np.ndarray | None) -> int:

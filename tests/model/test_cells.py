@@ -63,3 +63,10 @@ def test_weights_need_not_be_contiguous():
     rows, weights = np.ones((1, 2), np.float32), np.arange(128, dtype=np.float32)[::2]
     assert cells.sum_into_slices(weights, [rows]).tolist() == [[weights.sum()] * 2]
     assert cells.sum_into_others(weights, rows, [rows])[0].tolist() == [[weights.sum()] * 2]
+
+
+@pytest.mark.parametrize("weights", [np.ones(6), np.ones(12, np.float32)[::2], np.ones(5, np.float32)])
+def test_weights_that_cannot_be_changed_in_place_are_refused(weights):
+    cells = EveryCell([3]).cells(2)
+    with pytest.raises(ValueError, match="float32"):
+        drop_nonzeros(cells, weights, cells)

@@ -78,13 +78,6 @@ def column_sums(rows: Array) -> Array:
     return sums
 
 
-def _aligned(rows: int, width: int) -> Array:
-    """Zeros that start at a cache line, so that no vector straddles two."""
-    room = np.zeros(rows * width + 16, np.float32)
-    skip = -room.ctypes.data % 64 // 4
-    return room[skip : skip + rows * width].reshape(rows, width)
-
-
 class Kernel:
     """For one thread at a time. "Shared" rows are those of every mode but the slice mode, in order."""
 
@@ -112,12 +105,12 @@ class Kernel:
             starts=np.ascontiguousarray(block.starts, dtype=np.int64),
             indices=np.ascontiguousarray(block.indices),
             values=np.ascontiguousarray(block.values),
-            products=_aligned(self._state.buffered, width),
-            amounts=_aligned(self._state.buffered + lanes, 1),
-            ratios=_aligned(self._state.buffered + lanes, 1),
-            exposure=_aligned(1, width),
+            products=libraries.aligned_zeros(self._state.buffered, width),
+            amounts=libraries.aligned_zeros(self._state.buffered + lanes, 1),
+            ratios=libraries.aligned_zeros(self._state.buffered + lanes, 1),
+            exposure=libraries.aligned_zeros(1, width),
             **{
-                name: _aligned(self._first_row[-1], width)
+                name: libraries.aligned_zeros(self._first_row[-1], width)
                 for name in ("rows", "counts", "spilled", "average", "proposal", "prior")
             },
         )

@@ -5,7 +5,6 @@ semi-stratified sampling, but from a distribution that follows the model: an eve
 tensor hardly ever meets the cells where the model is large.
 """
 
-import ctypes
 from collections.abc import Sequence
 
 import numpy as np
@@ -51,10 +50,10 @@ class Sampler:
         cells = Cells(starts, np.empty((starts[-1], len(self._tables)), np.uint32))
         tables = np.array([table.ctypes.data for table in self._tables], np.uintp)
         lengths = np.array([table.shape[1] for table in self._tables], np.int64)
-        libraries.load("model", "cells").draw_cells(
-            *map(ctypes.c_int64, (*chances.shape, len(tables), int(self._random.integers(2**63)))),
-            *(ctypes.c_void_p(a.ctypes.data) for a in (starts, chances, tables, lengths, cells.indices)),
-        )
+        seed = int(self._random.integers(2**63))
+        arrays = starts, chances, tables, lengths, cells.indices
+        library = libraries.load("model", "cells")
+        libraries.call(library, "draw_cells", *chances.shape, len(tables), seed, *arrays)
         expected = cells.predict(chances * counts[:, None].astype(np.float32), self._chances)
         return cells, 1 / np.maximum(expected, 1e-30)
 
@@ -73,13 +72,13 @@ class Sampler:
 
 def drop_nonzeros(drawn: Cells, stands_for: Array, nonzeros: Cells) -> None:
     """Makes drawn cells stand for the absent cells alone, by setting the others' float32 weights to zero."""
+    in_place = stands_for.dtype == np.float32 and stands_for.flags.carray
+    if not in_place or stands_for.shape != (len(drawn.indices),):
+        raise ValueError("the weights must be a plain, writable float32 array with a number for each cell")
     table = np.empty(8 * int(np.diff(nonzeros.starts).max()) + 2, np.uint64)
     arrays = nonzeros.starts, nonzeros.indices, drawn.starts, drawn.indices, stands_for, table
-    libraries.load("model", "cells").drop_nonzeros(
-        ctypes.c_int64(len(drawn.starts) - 1),
-        ctypes.c_int64(drawn.indices.shape[1]),
-        *(ctypes.c_void_p(array.ctypes.data) for array in arrays),
-    )
+    slices, modes = len(drawn.starts) - 1, drawn.indices.shape[1]
+    libraries.call(libraries.load("model", "cells"), "drop_nonzeros", slices, modes, *arrays)
 
 
 def _chances(guide: Array, axis: int) -> Array:

@@ -14,7 +14,6 @@ from elastic_cp import libraries
 from elastic_cp.model.block import Array, Block
 
 LANES = 8
-CACHE_LINE_BYTES = 64
 
 
 class _Task(enum.IntEnum):
@@ -64,7 +63,7 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
     def sum_into_others(self, weights: Array, rows: Array, others: Sequence[Array]) -> list[Array]:
         """The gradient of `weights @ predict(rows, others)` with respect to each of `others`."""
         rank = rows.shape[1]
-        sums = [_aligned_zeros(len(other), _width(rank)) for other in others]
+        sums = [libraries.aligned_zeros(len(other), _width(rank)) for other in others]
         self._run(_Task.SUM_INTO_OTHERS, np.ascontiguousarray(weights, np.float32), rows, others, sums)
         return [part[:, :rank] for part in sums]
 
@@ -97,23 +96,17 @@ def padded(rows: Array) -> Array:
     count, rank = rows.shape
     if rank % LANES == 0:
         return np.ascontiguousarray(rows, dtype=np.float32)
-    result = _aligned_zeros(count, _width(rank))
+    result = libraries.aligned_zeros(count, _width(rank))
     result[:, :rank] = rows
     return result
 
 
 def aligned(rows: Array) -> Array:
     """A float32 copy that starts on a cache line, so that no vector straddles two."""
-    result = _aligned_zeros(*rows.shape)
+    result = libraries.aligned_zeros(*rows.shape)
     result[:] = rows
     return result
 
 
 def _width(rank: int) -> int:
     return -(-rank // LANES) * LANES
-
-
-def _aligned_zeros(count: int, width: int) -> Array:
-    store = np.zeros(count * width + CACHE_LINE_BYTES // 4, np.float32)
-    skip = -store.ctypes.data % CACHE_LINE_BYTES // 4
-    return store[skip : skip + count * width].reshape(count, width)
