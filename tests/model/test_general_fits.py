@@ -164,6 +164,24 @@ def test_a_gaussian_fit_gives_up_weak_components_for_strong_ones(grid):
     assert np.median(fits["elastic"]) > max(fits["sync"])
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("apart", [0.8, 1.7])
+def test_a_gaussian_fit_frees_one_of_two_components_that_share_a_pattern(seed, apart):
+    """Each is worth more than the weakest, and the loss is flat as they turn against each other."""
+    truth, data = boxes(np.geomspace(3, 1, 6))
+    start = [rows[:, [0, 1, 2, 3, 4, 0]].astype(np.float32) for rows in truth]
+    start[0][:, [0, 5]] /= 2
+    start[1][:2, [0, 5]] += np.outer([apart, -apart], [1, -1])
+    tensor = partitioned(data, (2, 1, 1))
+    job = Job(tensor, Settings(rank=6, loss="gaussian", seed=seed), entry_s=1e-5)
+    center = [[rows[layer] for layer in layers] for rows, layers in zip(start, tensor.rows, strict=True)]
+    job.saved = (center, None)
+    job.restore()
+    assert job.fit() < 0.97
+    assert job.run().verdict is Verdict.CONVERGED
+    assert job.fit() > 0.999
+
+
 @pytest.mark.parametrize("name", ["bernoulli-odds", "beta"])
 def test_blocks_that_share_slices_reach_the_optimum_of_one_block(name):
     truth, data = planted(name, SHAPE, 3)

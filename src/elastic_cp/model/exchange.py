@@ -109,7 +109,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     splits: tuple[Split, ...] = ()
     """Components that may gain most by being split, best first."""
     worth: np.ndarray | None = None
-    """Gaussian: what the probe would lose without each component. Every block reports it to a survey."""
+    """Gaussian: what the probe would lose without each component, after refitting the slice mode (row 0),
+    the mode that makes up for most (row 1), or none (row 2). Every block reports it to a survey."""
 
 
 class Rule(msgspec.Struct, frozen=True, kw_only=True):
