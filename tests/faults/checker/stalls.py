@@ -9,6 +9,7 @@ def check(record, ledger, findings, clock_error_s, limit_s):
     for event in record["status"]:
         if event["reply"]:
             statuses[event["job"]].append(event)
+    deleted_at = {event["job"]: event["t"] for event in reversed(record["delete"]) if event["reply"]}
     for event in record["start"]:
         owners[event["job"], event["epoch"]].add(event["node"])
     for event in record["step"]:
@@ -34,12 +35,12 @@ def check(record, ledger, findings, clock_error_s, limit_s):
                 # A call that was under way can show the stall too, unless it may be showing an earlier one.
                 since = ledger.running_since(job, fault["t"])
                 later = [each for each in statuses[job] if each["began"] > since and each["t"] > fault["t"]]
-                _check_shown(fault, then, later, findings, limit_s)
+                _check_shown(fault, then, later, deleted_at.get(job, math.inf), findings, limit_s)
         if "lost" in fault:
             _check_total_loss(fault, statuses[fault["lost"]], record["export"], findings)
 
 
-def _check_shown(fault, then, later, findings, limit_s):
+def _check_shown(fault, then, later, deleted_at, findings, limit_s):
     """Measures until a client is told anything but that the broken epoch is running."""
 
     def misleads(event):
@@ -52,6 +53,8 @@ def _check_shown(fault, then, later, findings, limit_s):
         findings.measured[f"seconds until a stall shows ({fault['what']})"].append(shown["t"] - fault["t"])
     if limit_s is not None and later:
         end = fault["until"] if ended_first else (shown or later[-1])["t"]
+        # A client that is told of the job's deletion has been told that it is not running.
+        end = min(end, max([deleted_at, *(event["t"] for event in later if misleads(event))]))
         detail = f"job {then['job']}: {end - fault['t']:.1f} s after {fault['what']} at {fault['t']:.3f}"
         findings.require(end - fault["t"] <= limit_s, f"P4 a stall shows within {limit_s:g} s", detail)
         # One early answer must not excuse the rest.
