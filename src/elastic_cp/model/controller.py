@@ -27,7 +27,7 @@ from elastic_cp.model.general.center import in_unit
 from elastic_cp.model.general.redrawing import RedrawingSearch
 from elastic_cp.model.pacing import Pacing
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.progress import Progress
+from elastic_cp.model.progress import GROWING_ROUNDS, Progress
 from elastic_cp.model.schedule import Schedule
 from elastic_cp.model.search import CHEAP_S, Search, choose_surveyors
 from elastic_cp.model.tuning import redraws, starts_as_poisson
@@ -85,7 +85,9 @@ class Controller:
         if setbacks != self._state.setbacks:
             # The saved version may itself be worse than the rounds before it, and would diverge for ever.
             self._state.setbacks, self._state.losses, self._state.steady_since = setbacks, [], 0
-        self._progress = Progress(problem.blocks, self._state.losses)
+        # A step of `elastic` may miss the blocks in which a component grows, and so break a run of rises.
+        growing_rounds = 1 if self._settings.method == "elastic" else GROWING_ROUNDS
+        self._progress = Progress(problem.blocks, self._state.losses, growing_rounds)
         self._start_pacing()
         self._search: Search | None = None
         self._check: Check | None = None

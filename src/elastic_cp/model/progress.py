@@ -31,13 +31,13 @@ MOST_WINDOW = 60
 
 
 class Progress:
-    def __init__(self, blocks: int, losses: list[float]) -> None:
+    def __init__(self, blocks: int, losses: list[float], growing_rounds: int = GROWING_ROUNDS) -> None:
         self.losses = losses
         """Of the rounds so far."""
         self._latest = np.full((blocks, 2), np.nan)
         self._probed_in = np.full(blocks, -1)
         self._null = math.nan
-        self._masses: deque[Array] = deque(maxlen=GROWING_ROUNDS + 1)
+        self._masses: deque[Array] = deque(maxlen=growing_rounds + 1)
 
     def record(self, reports: Mapping[int, Report]) -> bool:
         """Returns whether these reports end a round."""
