@@ -33,6 +33,52 @@ used for any of this (seed 7), through the command:
 | `elastic` | 0.719, 0.721, 0.722, 0.724, 0.724 | 2.6 |
 
 The search is also what made "converged" right. Before it, two of four fits left over 25% to gain on some 512th of the slices, taken
-by activity. Now one of nine does: its search ended at a fit 0.8% below the others'.
+by activity. With the weakest alone redrawn, one of nine still did, for the reason below.
 
 It costs about 25 exchanges, behind barriers. Huber has no search, and its seeds differ by 1% or more.
+
+## Tangled components
+
+The ninth fit (`signed` of seed 0, job seed 3) left 117% to gain on a 512th of the slices. There were three suspects.
+
+- **Rows not refitted:** no. Five more passes gained 46 of the 4.07 million explained.
+- **A denominator near zero:** yes. The group's null loss was 250, the fit explained 0.19 of it, and one slice then gained 0.22.
+- **A flat direction:** yes, and this was the product's fault. The gain was 53 after 50 passes, 4,877 after 100 and 9,128 after 200.
+
+Two components had the same hours (cosine 0.99997) and shared one planted pattern. Such a pair can turn against each other at no
+cost. Each had squares of 147,000, where the weakest had 36,000, so the search never redrew either. No stopping rule would wait
+for a loss that gains 7 in 45 passes. The small denominator makes the audit a sensitive detector of this, so the audit was left as it is.
+
+The first cure was to price each pair by the best single component that could replace it (`experiments/merging_pairs.patch`,
+against `7d0ce1d`). We guessed that all tangles were pairs. Traces of those that it missed showed three components on two patterns,
+where no pair can merge. The second cure prices nothing: after a trial that fails, redraw the component that the others
+could best make up for. Two such trials may fail, and they don't count against the search's patience. At first only a refit of the
+slices measured the overlap. That missed a pair which was alike in slices and hours and orthogonal in products, so now any mode may be refitted.
+
+Fits in one process (`experiments/gaussian_tangles.py`). A fit is tangled if two whole components have a cosine over 0.05; clean
+ones have about 0.002. Only tangled fits were audited, except in the last row, where all were.
+
+| Tensor's seed | Search | Fits | Tangled | Over the limit | Mean fit | Mean exchanges |
+|---|---|---|---|---|---|---|
+| 0 | Weakest only | 96 | 7 | 4 | 0.7066 | 48.2 |
+| | Pairs priced | 96 | 4 | 2 | 0.7068 | 47.9 |
+| | Overlap by slices | 96 | 0 | 0 | 0.7071 | 48.6 |
+| | Overlap by any mode | 96 | 0 | 0 | 0.7070 | 48.3 |
+| 7 | Weakest only | 60 | 10 | 4 | 0.7223 | 46.7 |
+| | Overlap by slices | 60 | 1 | 1 | 0.7233 | 47.3 |
+| | Overlap by any mode | 60 | 0 | 0 | 0.7233 | 47.2 |
+| 11, not tuned on | Weakest only | 60 | 8 | 5 | 0.7105 | 48.3 |
+| | Overlap by any mode | 60 | 1 | 1 | 0.7114 | 50.2 |
+
+The cost falls on data whose patterns do overlap. Fitting counts with `gaussian` (five seeds), the median exchanges rose from 81 to 94
+on the stand-in and from 114 to 148 on commuters, where one seed took 290. The median fits rose by 0.0001.
+
+Two things remain.
+
+- The one failure on seed 11 is a tangle of three. Both of its trials were judged worse after two periods. Longer trials, or redrawing
+  the whole tangle at once, were not tried.
+- On the grid 64×8×1, two of three fits through the command break the limit (70% and 360%). The one examined ended with a tangled
+  pair. Exploring there leaves many tangles, and a trial takes seven exchanges. We guessed that the time ran out before any was tried, and
+  gave them every other trial in the search's second half. One seed's result did not change at all, and the other still left 66%,
+  so that was dropped. In one process the same seed's search ran for over 130 exchanges and freed every tangle, where the command's whole
+  fit took 93. So the patience of one trial, which applies after two seconds, is the next suspect.

@@ -1,0 +1,49 @@
+"""Counts the Gaussian fits that end with tangled components, over many seeds in one process.
+
+    python -m experiments.gaussian_tangles DATA/signed-3m FIRST_SEED SEEDS [--audit-all]
+
+Without `--audit-all`, only the tangled fits are audited.
+"""
+
+import argparse
+import json
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.every_loss import RANK, Model, Problem, audit
+from elastic_cp.model.problem import Settings
+from tests.model.inprocess import Job, Partitioned
+
+BLOCKS = 6
+TANGLED_COSINE = 0.05
+
+
+def largest_cosine(factors: list[np.ndarray]) -> float:
+    units = [rows / np.linalg.norm(rows, axis=0) for rows in factors]
+    return float(np.abs(np.triu(np.prod([rows.T @ rows for rows in units], axis=0), 1)).max())
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("data", type=Path)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("seeds", type=int)
+    parser.add_argument("--audit-all", action="store_true")
+    args = parser.parse_args()
+    problem = Problem(args.data, "gaussian")
+    grid = [BLOCKS] + [1] * (len(problem.shape) - 1)
+    tensor = Partitioned(problem.coords, problem.values, problem.shape, grid)
+    for seed in range(args.first_seed, args.first_seed + args.seeds):
+        settings = Settings(rank=RANK, loss="gaussian", seed=seed)
+        job = Job(tensor, settings, entry_s=4e-8, exchange_s=0.005).run()
+        factors = [rows.astype(np.float64) for rows in job.factors()]
+        line = {"seed": seed, "verdict": job.verdict.name, "fit": job.fit(), "exchanges": job.exchanges}
+        line["cosine"] = largest_cosine(factors)
+        if args.audit_all or line["cosine"] > TANGLED_COSINE:
+            line["gain_percent"] = audit(problem, Model(np.ones(RANK), factors))
+        print(json.dumps(line), flush=True)
+
+
+if __name__ == "__main__":
+    main()
