@@ -39,7 +39,8 @@ It costs about 25 exchanges, behind barriers. Huber has no search, and its seeds
 
 ## Tangled components
 
-The ninth fit (`signed` of seed 0, job seed 3) left 117% to gain on a 512th of the slices. There were three suspects.
+The ninth fit (`signed` of seed 0, job seed 3) left 117% to gain on a 512th of the slices, and 115% in the rerun examined here.
+There were three suspects.
 
 - **Rows not refitted:** no. Five more passes gained 46 of the 4.07 million explained.
 - **A denominator near zero:** yes. The group's null loss was 250, the fit explained 0.19 of it, and one slice then gained 0.22.
