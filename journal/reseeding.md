@@ -73,6 +73,28 @@ What it costs: every other worker waits while one trains the twins. On 226 milli
 three alternating pairs trained for 6.3 to 6.5 s in 19 to 22 exchanges, against 6.9 to 8.4 s and 22 to 32 before. The kernel holds
 256 components, so above rank 128 splits are still guessed. Three large modes still vary by 2%.
 
+## Grids that cut a shared mode
+
+On the tests' planted tensor (3,000 × 60 × 24 × 5, rank 6), some seeds reported convergence 12 to 21% short. The first guess was a fault
+in the stopping rule. But on 2×2×2×7, 200 more passes gained at most 0.2%: these were local optima, and the search had missed the way out.
+
+| Runs that ended over 1% short | 2×2×2×7 | 2×1×1×5 | 1×3×1×1 |
+|---|---|---|---|
+| One block surveys, by its own counts | 5 of 32 | 6 of 32 | 1 of 32 |
+| Merges are priced by the components' whole counts | 2 of 32 | 2 of 32 | |
+| One block in each layer measures the splits | 0 of 64 | 0 of 64 | 5 of 192 |
+| A tangled pair is split afresh | 0 of 64 new seeds | 0 of 64 new seeds | 0 of 448 |
+
+- A component that lies in other layers has almost no counts in the surveying block, so merging it with anything looked free.
+- A component that covers two patterns looks pure in a block that holds only one of them.
+- The failures on 1×3×1×1 were false stops, with 13% to gain. Two components shared two patterns, and held different layers of them.
+  For the first ten passes of `sync` the fit barely moved. The search merged the right pair but split a third component, and failed.
+  The survey of that failed trial, which used to be thrown away, priced the merged pair's split at 0.17 to 0.38, against 0.02 for any other.
+
+At rank 32, in one process, the mean fit and exchanges of 16 seeds went from 3282 and 40 to 3304 and 44 on the stand-in at 8×2, and from
+3149 and 52 to 3156 and 62 with a heavy label. On 16×1 they did not change (3303 and 24, then 3302 and 23). Where workers share cores,
+more surveyors also cost more time.
+
 ## Versions from the sample
 
 A version saved before Train has no private rows worth the name: a job cancelled at its first version exported a fit of 0.056,

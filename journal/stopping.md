@@ -41,6 +41,28 @@ The guess was that `elastic` would never need the wait. A cluster run on 8×2 di
 512th. With private rows it bought nothing, and steps that miss blocks make the counts jitter, so there it is off. The baselines pay
 for it in time to their own stop, which flatters `elastic` in comparisons of whole fits. Times to 1% do not change.
 
+### Noise counted as growth
+
+That rule looked at one round. With mini-batches, noise lifts one of 32 components in nearly every round, and `sync --batch 120000`
+never stopped. Long runs were recorded in one process, and each rule was replayed on the same records. Each cell is the mean exchanges,
+and the largest gain that the probes showed in the rest of the record (110 to 300 exchanges in all).
+
+| The wait lasts while a component | `sync --batch 120000`, 30 million, 5 seeds | `sync`, the same | `sync`, heavy label, 16 seeds | `sync`, stand-in of 3 million, 16 seeds |
+|---|---|---|---|---|
+| (No wait) | 68, 0.01% | 27, 0.01% | 30, 0.82% | 26, 1.65% |
+| Rose 0.15% in the last round | never | 42, 0.01% | 48, 0.09% | 52, 1.63% |
+| Rose 0.5% in the last round | never | | 30, 0.82% | 26, 1.65% |
+| Rose 0.15%, and faster than before | never | 27, 0.01% | 38, 0.82% | 28, 1.65% |
+| Rose 0.15% a round over the window, net | 105, 0.02% | | 52, 0.09% | 57, 1.63% |
+| Rose 0.15% in each round of the window | 74, 0.02% | 42, 0.01% | 48, 0.09% | 52, 1.63% |
+| Rose 0.15% in each of the last three (kept) | 71, 0.00% | 33, 0.01% | 48, 0.09% | 52, 1.63% |
+
+So on the small tensors the growth is real, and the wait is as long as it was. No rule caught the run with 1.63% to gain, nor one of 16
+runs of `average` (heavy label, 8×2) with 1.04%.
+
+`elastic` keeps the rule of one round. On the heavy label, 8×2, with uneven speeds, three rounds saved nothing (62 exchanges against 61),
+and left over 25% to gain on some 512th in 4 of 48 runs. **One round still does in 2 of 48** (28% and 29%, with 0.26% overall).
+
 ## The tied rule
 
 It reported convergence 14 to 20% short, and was taken to be hopeless. It was under-tuned. Its least step was 1/16 for any number
