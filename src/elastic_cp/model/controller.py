@@ -41,6 +41,8 @@ SCOUTINGS = 2
 """The first period has a deadline that was set without a measurement, and may be cut short."""
 TRIAL_PERIODS = 2
 REPLICATED_TRIAL_PERIODS = 6
+REPLICATED_REDRAW_PERIODS = 12
+"""A component that is drawn afresh has further to go than one that is split."""
 MOST_TRIAL_PERIODS = 100
 SEARCH_TIME = 2
 """A search may take this many times as long as exploring did."""
@@ -235,7 +237,8 @@ class Controller:
             )
 
     def _new_search(self, reports: Mapping[int, Report], now: float) -> Search:
-        periods = TRIAL_PERIODS if self._private else REPLICATED_TRIAL_PERIODS
+        replicated = REPLICATED_REDRAW_PERIODS if redraws(self._problem) else REPLICATED_TRIAL_PERIODS
+        periods = TRIAL_PERIODS if self._private else replicated
         passes = min(1.0, max(report.passes for report in reports.values()))  # A given period may be short.
         kind = RedrawingSearch if redraws(self._problem) else Search
         return kind(

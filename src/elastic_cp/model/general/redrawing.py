@@ -8,6 +8,7 @@ much, and the loss is flat for dozens of passes before the spare one drifts off.
 overlaps most with the others is drawn afresh too.
 """
 
+import math
 from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
@@ -18,7 +19,7 @@ from elastic_cp.model.general.center import random_signed_rows, rescaled
 from elastic_cp.model.general.newton import moment
 from elastic_cp.model.general.replica import GeneralReplica
 from elastic_cp.model.general.steps import all_but_each
-from elastic_cp.model.search import Search
+from elastic_cp.model.search import PATIENCE, Search
 
 RANK_PER_REDRAW = 8
 DAMPING = 1e-4
@@ -34,7 +35,8 @@ class RedrawingSearch(Search):
     def __init__(
         self, rank: int, seed: int, periods: int, surveyors: Mapping[int, int], now: float, limit_s: float
     ) -> None:
-        super().__init__(rank, seed, periods, surveyors, now, limit_s)
+        # A tangle that is left makes a false convergence, so slow exchanges must not end the search early.
+        super().__init__(rank, seed, periods, surveyors, now, math.inf)
         self._at_once = max(1, rank // RANK_PER_REDRAW)
         self._worth = np.zeros(rank)
         self._overlap = np.zeros(rank)
@@ -68,8 +70,8 @@ class RedrawingSearch(Search):
         return int(overlap.argmax())
 
     def _patience(self, now: float) -> int:
-        """Only the time limit ends a search before a tangle has been tried."""
-        return super()._patience(now) if self._untangling is None else self._failures + 1
+        """Only the user's time limit ends a search before a tangle has been tried."""
+        return PATIENCE if self._untangling is None else self._failures + 1
 
 
 class RedrawingReplica(GeneralReplica):
