@@ -328,8 +328,11 @@ async def test_a_job_that_no_disk_has_room_for_is_refused_with_the_estimate(worl
 
 
 @pytest.mark.parametrize("client_returns", [True, False])
-def test_a_cancelled_job_lets_go_of_a_version_when_its_export_ends(client_returns):
+@pytest.mark.parametrize("client_ahead_s", [0, -86400, 86400])
+def test_a_cancelled_job_lets_go_of_a_version_when_its_export_ends(client_returns, client_ahead_s):
     async def story(world):
+        clock = world.control.wall_clock
+        world.control.wall_clock = lambda: clock() + client_ahead_s
         job, go_on = await training(world, exchanges=200), asyncio.Event()
         destination = exporting.Destination(lambda *_: go_on.wait())
         if not client_returns:

@@ -18,11 +18,10 @@ from elastic_cp.protocol.control import Control
 from elastic_cp.protocol.crew import some
 from elastic_cp.protocol.inventory import Inventory
 from elastic_cp.protocol.ports import LedgerUnavailable, Member, Refused, Unreachable
-from elastic_cp.protocol.records import SUCCEEDED, Hold, JobRecord, Layout, Manifest
+from elastic_cp.protocol.records import HOLD_S, SUCCEEDED, Hold, JobRecord, Layout, Manifest
 from elastic_cp.protocol.tasks import Signal, every, first, now
 from elastic_cp.tensor.factor_files import mode_folder
 
-HOLD_S = 600.0
 RENEW_HOLD_S = 60.0
 SHARDS_AT_ONCE = 64
 INVENTORY_TIMEOUT_S = 5.0

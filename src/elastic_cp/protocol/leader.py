@@ -15,7 +15,7 @@ from elastic_cp.protocol.membership import TICK_S, Membership
 from elastic_cp.protocol.numerics import Numerics
 from elastic_cp.protocol.peers import Peers
 from elastic_cp.protocol.ports import Host, Member, Refused, Request, Unreachable
-from elastic_cp.protocol.records import ACTIVE, SUCCEEDED, JobRecord, Roster, Seat
+from elastic_cp.protocol.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord, Roster, Seat
 from elastic_cp.protocol.tasks import Scope, Signal, every, now
 from elastic_cp.protocol.turns import Turns
 
@@ -58,6 +58,8 @@ class Leader:
         self._scope = Scope()
         self._records: dict[str, JobRecord] = {}
         self._retentions: dict[str, m.Retention] = {}
+        self._holds_seen: dict[str, dict[tuple[str, Hold], float]] = {}
+        """For each job, since when its holds have been as they are."""
         self._catalog = 0
         self._coordinators: dict[str, Coordinator] = {}
         self._jobs_changed = Signal()
@@ -136,6 +138,10 @@ class Leader:
         if known is not None and known.serial >= record.serial:
             return
         self._records[record.id] = record
+        seen = self._holds_seen.get(record.id, {})
+        self._holds_seen[record.id] = {
+            hold: seen.get(hold, self._members.clock) for hold in record.holds.items()
+        }
         if (kept := retention(record)) != self._retentions.get(record.id):
             self._retentions[record.id] = kept
             self._catalog += 1
@@ -261,9 +267,9 @@ class Leader:
         )
 
         def change(old: JobRecord) -> JobRecord:
-            new = inventory.with_holders(old, mended)
-            # A job that has ended commits nothing more, so nothing else would end a lost client's hold.
-            return new.pruned(self._cluster.host.wall_clock()) if new.ended else new
+            seen = self._holds_seen.get(old.id, {})
+            expired = [hold for hold, since in seen.items() if members.clock - since >= HOLD_S]
+            return inventory.with_holders(old, mended).pruned(expired)
 
         self._learn(await self._cluster.book.update_job(record.id, change))
         return complete

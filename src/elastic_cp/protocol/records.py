@@ -1,5 +1,6 @@
 """What the ledger holds: one record a job, each job's list of inputs, the leader's seat and the roster."""
 
+from collections.abc import Collection
 from typing import Literal
 
 import msgspec
@@ -13,6 +14,8 @@ from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 State = Literal["queued", "loading", "running", "stalled", "converged", "stopped", "failed", "cancelled"]
 ACTIVE: tuple[State, ...] = ("loading", "running", "stalled")
 SUCCEEDED: tuple[State, ...] = ("converged", "stopped")
+HOLD_S = 600.0
+"""A hold ends when one leader has seen it go unrenewed for this long, by its own clock."""
 KEPT_VERSIONS = 2
 """A job that has succeeded keeps only its last."""
 
@@ -157,6 +160,7 @@ class Hold(msgspec.Struct, frozen=True):
 
     version: int
     until: float
+    """By the client's clock, so it only tells one renewal from the next."""
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -240,9 +244,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
         return msgspec.structs.replace(self, state=state, reason=reason, bad_input=bad_input, layout=layout)
 
-    def pruned(self, wall_clock: float = 0.0) -> "JobRecord":
-        """Without the holds that have expired by then, and the old versions that no other hold names."""
-        holds = {key: hold for key, hold in self.holds.items() if hold.until > wall_clock}
+    def pruned(self, expired: Collection[tuple[str, Hold]] = ()) -> "JobRecord":
+        """Without the expired holds, and the old versions that no other hold names."""
+        holds = {key: hold for key, hold in self.holds.items() if (key, hold) not in expired}
         newest = self.manifests[-1 if self.state in SUCCEEDED else -KEPT_VERSIONS :]
         wanted = {each.version for each in newest} | {hold.version for hold in holds.values()}
         manifests = tuple(each for each in self.manifests if each.version in wanted)

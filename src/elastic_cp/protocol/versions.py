@@ -174,13 +174,12 @@ class Versions:
         final = FINAL_STATES.get(pin.verdict)
         history = (*record.history[-LONGEST_HISTORY + 1 :], line)
         record = replace(record, manifests=(*record.manifests, manifest), history=history)
-        clock = crew.cluster.host.wall_clock()
         if final is None:
-            return record.pruned(clock)
+            return record.pruned()
         assert record.layout is not None
         record = replace(record, state=final, reason=None, layout=replace(record.layout, blocks=None))
         return crew.pen.noted(
-            record.pruned(clock), f"{final} at version {manifest.version}, with a fit of {fit:.5f}"
+            record.pruned(), f"{final} at version {manifest.version}, with a fit of {fit:.5f}"
         )
 
 
