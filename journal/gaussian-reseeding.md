@@ -74,7 +74,7 @@ ones have about 0.002. Only tangled fits were audited, except in the last row, w
 The cost falls on data whose patterns do overlap. Fitting counts with `gaussian` (five seeds), the median exchanges rose from 81 to 94
 on the stand-in and from 114 to 148 on commuters, where one seed took 290. The median fits rose by 0.0001.
 
-Two things remain.
+Two things remained.
 
 - The one failure on seed 11 is a tangle of three. Both of its trials were judged worse after two periods. Longer trials, or redrawing
   the whole tangle at once, were not tried.
@@ -82,4 +82,22 @@ Two things remain.
   pair. Exploring there leaves many tangles, and a trial takes seven exchanges. We guessed that the time ran out before any was tried, and
   gave them every other trial in the search's second half. One seed's result did not change at all, and the other still left 66%,
   so that was dropped. In one process the same seed's search ran for over 130 exchanges and freed every tangle, where the command's whole
-  fit took 93. So the patience of one trial, which applies after two seconds, is the next suspect.
+  fit took 93. So the patience of one trial, which applies after two seconds, was the next suspect.
+
+## The clock must not end this search
+
+That suspect was half right. Job seeds on the 64×8×1 grid, through the command:
+
+| Search | Seeds | Over the limit | Exchanges |
+|---|---|---|---|
+| Ended by the clock, trials of 6 periods | 3 | 2 (70%, 360%) | 93 in the one examined |
+| No limit but the user's, trials of 6 | 0 to 5 | 1 (seed 0: 66%) | 112 to 200 |
+| No limit but the user's, trials of 12 | 0, 1, 2, 4, 6 | 0 (worst 5.0%) | 184 to 330 |
+
+Where slices are replicated, their rows take one step an exchange, so we suppose that six periods did not let a fresh component win. Five seeds
+are thin evidence for the last row, and seed 0 still ends 1.7% below the others. We took it all the same, at two to three times the exchanges on such
+grids: a wrong "converged" is worse than a slow one. With private rows the trials are unchanged, but a large job's search now also
+waits for four failures; what that costs at full size was not measured.
+
+In the fit with 360%, all 20,000 slices had a null loss of 5,810,000, of which the fit explained 4,050,000 and 200 more passes 9,100. Its worst
+512th had a null loss of 111, of which the fit explained 0.060, and one slice then gained 0.215.
