@@ -2,8 +2,9 @@
 
 import asyncio
 
+from elastic_cp.client.job import status_of
 from tests.simulation import users
-from tests.simulation.scenarios import finished, followers, holders, scenario, stalled, training
+from tests.simulation.scenarios import finished, followers, holders, scenario, stalled, training, written
 
 
 async def resumed(world, job, within_s):
@@ -83,3 +84,14 @@ async def test_a_load_that_finds_the_disks_full_is_repeated_ever_more_rarely(wor
     assert (await stalled(world, job, "No space left")).epoch < 12
     world.leader.platter.full = False
     await finished(world, job, within_s=80)
+
+
+@scenario()
+async def test_status_does_not_say_running_before_a_new_coordinator_has_written_the_stall(world):
+    job = await training(world)
+    before, lost = world.records[job], world.leader
+    lost.kill()
+    await world.when(written(lambda record: record.epoch > before.epoch))
+    status = await status_of(world.control, before)
+    assert (status.state, status.reason) == ("stalled", "the coordinator was lost")
+    lost.start()

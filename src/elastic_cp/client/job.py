@@ -182,6 +182,8 @@ async def status_of(control: Control, record: JobRecord) -> Status:
     if progress := await control.progress(record.id):
         if record.state == "queued":
             return status
+        if record.state == "running" and progress.failure:
+            status = replace(status, state="stalled", reason=progress.failure)
         return replace(
             status,
             phase=progress.phase,

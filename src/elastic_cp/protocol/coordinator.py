@@ -55,6 +55,8 @@ class Coordinator:
         self._learned = Signal()
         self._crew: Crew | None = None
         self._fit: tuple[Controller, Steps, Versions] | None = None
+        self._failure = None if record.state == "queued" else "the coordinator was lost"
+        """Why the last epoch ended, unless that was planned."""
         self._errors = 0
         self._stalled_in: int | None = None
         self._stalls = Stalls()
@@ -85,7 +87,8 @@ class Coordinator:
         if self._pen.phase == QUEUE_PHASE:
             return None
         if self._crew is None or self._fit is None:
-            return m.Progress(phase=self._pen.phase, done=self._pen.done)
+            failure = self._failure if self._pen.phase == "recover" else None
+            return m.Progress(phase=self._pen.phase, done=self._pen.done, failure=failure)
         controller, steps, _ = self._fit
         return m.Progress(
             phase=self._pen.phase,
@@ -112,8 +115,9 @@ class Coordinator:
 
     async def _run_epochs(self) -> None:
         pen, members = self._pen, self._cluster.members
-        reason = None if pen.record.state == "queued" else "the coordinator was lost"
+        reason = self._failure
         while True:
+            self._failure = reason
             self._cluster.turns.join(pen.record)
             try:
                 await self._raise_epoch(reason)

@@ -121,6 +121,8 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     controller: dict[str, float] = {}
     stragglers: tuple[str, ...] = ()
     """Node ids."""
+    failure: str | None = None
+    """What the job is recovering from. The record that the client has read may not show it yet."""
 
 
 class GetProgress(Request[Progress | None], frozen=True):
