@@ -85,6 +85,7 @@ class EtcdMember:
                 failures = failures + 1 if gave_up_at_once else 0
             except OSError as error:
                 log.error("etcd cannot start: %s", error)
+                failures = 0
             await asyncio.sleep(backoff.after_end_s())
 
     async def _prepare(self) -> tuple[Sequence[LedgerHost], str | None]:
@@ -140,6 +141,10 @@ class EtcdMember:
     def _set_data_aside(self) -> None:
         folder = self._etcd.folder
         aside = folder.with_name(f"{folder.name}.old")
+        # First, since whatever fails later, a host without its log must never pass for the founder it was.
+        # On a full disk this raises, and the log, which is not at fault, stays.
+        founding.store(folder, standing := founding.fresh(is_blank=False))
+        self._standing = standing
         log.warning("etcd keeps failing, so it is replaced; its last log is kept in %s", aside)
         if founding.has_log(folder):
             shutil.rmtree(aside, ignore_errors=True)

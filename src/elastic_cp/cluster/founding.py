@@ -33,10 +33,15 @@ class AskStanding(Request[Standing], frozen=True):
     pass
 
 
+def fresh(*, is_blank: bool) -> Standing:
+    """With a mark that no founding names."""
+    return Standing(FORMAT, secrets.token_hex(16), is_blank=is_blank)
+
+
 def load(folder: Path) -> Standing:
     path = folder / "standing.json"
     if not path.exists():
-        store(folder, Standing(FORMAT, secrets.token_hex(16), is_blank=not has_log(folder)))
+        store(folder, fresh(is_blank=not has_log(folder)))
     return json_files.read(path, Standing, FORMAT, "is damaged, so delete it and start again")
 
 
