@@ -52,3 +52,11 @@ disk, a lagging second member and a dead third can then lose writes. The manual 
 With 1,000 processes each reading and swapping at the same instant, all succeeded: the median took 1.6 s and the slowest
 6.7 s, against a limit of 10 s (one run, 12 busy cores). A process paused in the middle of its own commit blocks other writers,
 though not readers, until it resumes or dies. That is why fault tests use etcd.
+
+## A full disk is not a bad log
+
+On separate machines, filling one ledger host's disk made etcd fail three times, so its good log was set aside. Writing the new standing then
+failed too, and the process kept its founder's mark in memory. When the others did not answer for a moment, it started etcd under its first
+identity with no log: a voter that has forgotten its votes. Only etcd's own check stopped it. The new mark is now written first, into the old
+folder. That fails on a full disk before anything is moved, and otherwise retires the old mark whatever happens next. A unit test covers both
+cases; the run on separate machines has not been repeated with this fix. The wait before etcd is started again can still reach 30 s.

@@ -127,3 +127,14 @@ The former include the seeds that found the bugs above.
 - In an even split where both sides reach the ledger and neither hears half of the nodes, the seat keeps changing hands.
 - Listing cannot wait for a machine that has never joined the roster, and takes files that are identical, times included, on all
   machines that answer for a shared folder.
+
+## Open: seed 94689
+
+Both nodes of one machine restart every 2.5 s, for ever. After ten fruitless epochs the job rests for 5 s and gives up its turn. The leader
+takes that for "all jobs are stalled", and offers its seat to the nodes that it has set aside, which are the crashing ones. Each new leader
+has forgotten who kept failing, so the round repeats.
+
+The first guess was that the machine's two nodes passed the seat between them. Making nodes of the old leader's machine wait longer did not cure
+it. Not counting a rest as a stall did, but of seeds 92,000 to 97,999 it broke 93918: there a node that reaches only the leader complains of one
+peer at a time, the leader sets aside the wrong end each time, and only the change of leader ended that. Neither change was kept. The
+blame for such cuts has to be mended first, or the nodes that are set aside have to be kept in the roster.
