@@ -19,6 +19,16 @@ part, both with correct sequence numbers, were each caught.
 Jobs on such small tensors end in under a second. Sleeping until a fault was due would make the tests depend on the machine's speed. So
 a *brake* holds the workers after 8 exchanges, and a *trap* kills the first node that gets a chosen request.
 
+## How to make every loss meet a fault
+
+With a fixed mix of jobs and a fixed time, one Poisson job met the first 19 faults of a 256-node run, and most losses met none. A longer
+run would only have made that less likely. So the long form begins with trials, which are repeated until each loss and method has
+stalled with a version and saved another. The checker works out the same from the ledger, and fails a run that missed one. That took
+260 to 430 s on one host. It costs convergence: most trials are cancelled or deleted, so few jobs of a run end by themselves.
+
+Exports of these tensors took a fraction of a second, so cleanup never met one. A quarter are now delayed by 8 s. Findings 6 and 8
+came from that, in the first runs.
+
 ## What was found
 
 | | Finding | Fix |
@@ -28,16 +38,18 @@ a *brake* holds the workers after 8 exchanges, and a *trap* kills the first node
 | 3 | When the silent machine also led etcd, a read waited 2 s and then 3 s. On separate machines the stall showed after 5.9 and 6.2 s. | Reads also ask the next member after 0.8 s. On loopback, 8 trials each: 2.8–6.2 s before, three of them over 5 s; 2.6–4.6 s after. |
 | 4 | Damage to a finished job's file was never found, and counted as a copy. With two copies, corrupting one disk and wiping another lost versions. | Ended jobs' files are now read every 12 hours. Within that time the risk remains. |
 | 5 | By reading: that scrub passed over queued and stalled jobs, whose files can lie as long. | It reads every job's files. |
+| 6 | A job that ended while an export held an older version kept that version for good. Only a commit pruned. | The end of a hold prunes too. |
+| 7 | A new coordinator answered `status` before it had written its stall. One answer said `running`, 7.2 s into a pause and between two that said `stalled`. | `status` keeps the stall shown during the takeover. With ledger writes slowed to 0.7 s, such answers went from 15 to 0. |
+| 8 | A hold was dated by the client's clock and expired by the coordinator's. With that a day ahead, cleanup removed versions under running exports, which failed: 18 delayed reads in one run. No answer was wrong. | A hold expires by the leader's own monotonic clock. |
+| 9 | A full disk killed a ledger host's etcd, and its good log was set aside. Writing a new mark failed, so the host later took itself for a founder, and started etcd with its old identity and no log. etcd refused. Meanwhile the leader was paused: there was no majority, and `status` hung for 9.6 s. It came in one of three runs with the same faults. | A host whose log is aside never passes for a founder (`610ac2a`). **Not repeated** on separate machines. |
 
 Seen, and open when this was written:
 
 - A native library that was older than the Python code crashed every worker: nothing checks that they match. Such a job blocked the
   queue then, and now lets it pass.
-- Each new coordinator starts the scrub's 12 hours again, so a cluster that changes it more often never scrubs.
 - Full disks stall a new job only if they report no room at all. With a few KB left on the emptiest, it is refused as too large.
-- A job that is stalled for good raises its epoch every 5 s.
 - On 256 nodes of an overloaded host, a paused coordinator was replaced after about 11 s.
-- A ledger host whose disk is full tries to replace its etcd member, since etcd keeps failing. It succeeded once there was room.
+- A ledger host's restarts back off up to 30 s. In finding 9, the member stayed out for 52 s after its disk had room again.
 
 ## Where the tests were wrong
 
@@ -50,7 +62,8 @@ Seen, and open when this was written:
 | With the wipe, the long form passed whether or not damage was ever found. The scrub alone could not replace it, since no run lasts 12 hours. | The damage stays, the scrub runs every 4 s, and a new rule allows no damaged copy of a latest version or its labels at the end. With the scrub switched off, the named scenario breaks that rule and fails. The machine is restarted, so that the repair need not wait two minutes. |
 | On separate machines, 19 reads of one shard missed the replay by up to 2e-6. With `OPENBLAS_CORETYPE=Haswell`, that job's replay was exact to the last bit. | The same BLAS kernels on both sides. The tolerance is unchanged. |
 | The time until a stall shows counted only calls begun after the fault. It gave 5.2 and 5.3 s where clients had been told at 2.4 and 2.5 s. | The first answer received after the fault. The limit is unchanged, and finding 3's record still fails. |
-| Filling two machines' disks once left 76 KB free, and the nodes never noticed. | Small file systems on one host, filled continuously. |
+| Filling two machines' disks once left 76 KB free, and the nodes never noticed. | Disks are filled continuously, and failed writes are recorded, which shows that the fault had its effect. |
+| A job that was deleted 0.11 s into a fault had no status to show, and was charged the fault's whole 8 s. | The clock stops when a delete succeeds, unless a later answer says `running`. The limit is unchanged; `test_stall_rule.py` has the cases. |
 
 ## Runs
 
@@ -81,3 +94,22 @@ after fix 3: no machines could be had for `d34388c`.
 
 After the last fixes to the election and the shuffle, the 256-node run was made once more, on `3668dc2` with seed 1630 and 300 s of faults. It broke
 no rule, and the slowest stall showed after 4.1 s.
+
+With the trials, every run below met every loss and method. The 256-node runs had 20 vCPUs.
+
+| Cluster | Commit | Jobs | Reads replayed | Versions recomputed | Slowest stall | Broken |
+|---|---|---|---|---|---|---|
+| 16 nodes, seed 11 | `da2bcc0` | 25 | 106,122 | 72 | 3.1 s | Finding 6; the deleted job's 8 s |
+| 256 nodes, seed 1834 | `74aa283` | 15 | 1,126,507 | 110 | 4.2 s | Finding 7 |
+| 10 separate machines | `74aa283` | 32 | 116,610 | 184 | 4.4 s | Finding 8 |
+| 256 nodes, seed 1902 | `18430a1` | 18 | 1,256,862 | 106 | 3.2 s | None, though finding 7 was still there |
+| 10 separate machines | `18430a1` | 27 | | 218 | Over 9 s | Finding 9 |
+| 256 nodes, seed 1916 | `000ca14` | 21 | 948,221 | 79 | 3.2 s | None |
+| 10 separate machines | `000ca14` | 30 | 120,211 | 204 | 3.5 s | Two removals that the cleanup rule took to be early |
+
+Those two were under 0.05 s before the end of a delayed read, by different machines' clocks, and both exports succeeded. The rule
+made no allowance for the clocks' error of 0.1 s. The run also shows that a pass clears no race: findings 7 and 9 each had a run
+without them before they were fixed.
+
+These separate machines met the faults above, and four pauses of whichever machine led etcd. Their disks were really full. With two of
+ten full, saving went on elsewhere. With nine, the job stalled by name, and saved again 0.3 s after there was room.
