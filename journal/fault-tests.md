@@ -103,7 +103,7 @@ With the trials, every run below met every loss and method. The 256-node runs ha
 | 256 nodes, seed 1834 | `74aa283` | 15 | 1,126,507 | 110 | 4.2 s | Finding 7 |
 | 10 separate machines | `74aa283` | 32 | 116,610 | 184 | 4.4 s | Finding 8 |
 | 256 nodes, seed 1902 | `18430a1` | 18 | 1,256,862 | 106 | 3.2 s | None, though finding 7 was still there |
-| 10 separate machines | `18430a1` | 27 | | 218 | Over 9 s | Finding 9 |
+| 10 separate machines | `18430a1` | 27 | 129,640 | 218 | Over 9 s | Finding 9 |
 | 256 nodes, seed 1916 | `000ca14` | 21 | 948,221 | 79 | 3.2 s | None |
 | 10 separate machines | `000ca14` | 30 | 120,211 | 204 | 3.5 s | Two removals that the cleanup rule took to be early |
 
