@@ -108,7 +108,7 @@ With the trials, every run below met every loss and method. The 256-node runs ha
 | 10 separate machines | `000ca14` | 30 | 120,211 | 204 | 3.5 s | Two removals that the cleanup rule took to be early |
 
 Those two were under 0.05 s before the end of a delayed read, by different machines' clocks, and both exports succeeded. The rule
-made no allowance for the clocks' error of 0.1 s. The run also shows that a pass clears no race: findings 7 and 9 each had a run
+made no allowance for the clocks' error of 0.1 s. It does now, after a second reader checked the change, and that record passes. The run also shows that a pass clears no race: findings 7 and 9 each had a run
 without them before they were fixed.
 
 These separate machines met the faults above, and four pauses of whichever machine led etcd. Their disks were really full. With two of

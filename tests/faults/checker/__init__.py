@@ -19,7 +19,7 @@ def check(folder, *, clock_error_s=0.0, stall_limit_s=None, is_long=False):
     readers.check(record, ledger, findings)
     answers.check(record, centers, findings)
     stalls.check(record, ledger, findings, clock_error_s, stall_limit_s)
-    service.check(record, ledger, findings)
+    service.check(record, ledger, findings, clock_error_s)
     if is_long and ledger.histories:
         coverage.check(record, ledger, findings)
     for crash in record["crash"]:

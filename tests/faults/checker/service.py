@@ -5,11 +5,11 @@ import numpy as np
 KEPT_VERSIONS = 2
 
 
-def check(record, ledger, findings):
+def check(record, ledger, findings, clock_error_s):
     submits = {event["reply"]: event for event in record["submit"] if event["reply"]}
     _check_queue(record, ledger, submits, findings)
     _check_warm_starts(record, submits, findings)
-    _check_slow_exports(record, ledger, findings)
+    _check_slow_exports(record, ledger, findings, clock_error_s)
 
 
 def _check_queue(record, ledger, submits, findings):
@@ -62,7 +62,7 @@ def _cosines(first, second, mode):
     return left.T @ right
 
 
-def _check_slow_exports(record, ledger, findings):
+def _check_slow_exports(record, ledger, findings, clock_error_s):
     """An export that a node has kept waiting must still find its version, however many have followed it."""
     versions = {name: key for key, commit in ledger.commits.items() for name in commit["latest"]["files"]}
     for wait in record["slow render"]:
@@ -85,7 +85,7 @@ def _check_slow_exports(record, ledger, findings):
                     event["node"]
                     for event in record["deleted"]
                     if event["name"] == wait["name"].rpartition("/")[0]
-                    and wait["began"] < event["t"] < wait["t"]
+                    and wait["began"] < event["t"] < wait["t"] - clock_error_s
                 ]
                 restarted = any(e["job"] == job and e["began"] < export["t"] for e in record["restart"])
                 findings.require(
