@@ -81,6 +81,25 @@ def holders(world, name):
     return [place for place in world.places if name in place.platter.files]
 
 
+def spoil_files(flaw):
+    """For `world.when`: makes all files of the place that was seen "damaged" or "unreadable"."""
+
+    def spoil(seen):
+        for file in seen.place.platter.files.values():
+            setattr(file, flaw, True)
+
+    return spoil
+
+
+async def spoil_a_copy_at_rest(world, flaw):
+    """Gives one copy of a finished job's shard the flaw, and returns the file's name."""
+    record = await finished(world, await users.submit(world))
+    await asyncio.sleep(10)
+    name = record.latest.shards.name(0)
+    setattr(holders(world, name)[0].platter.files[name], flaw, True)
+    return name
+
+
 async def lose_a_holder_before_the_commit(world):
     """The holder falls silent after its last answer, so only asking again shows that its copies are gone."""
     job, (holder, late) = await training(world, grid=(1, 1, 1), owners=3), followers(world)

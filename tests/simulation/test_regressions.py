@@ -18,6 +18,8 @@ from tests.simulation.scenarios import (
     reply,
     request,
     scenario,
+    spoil_a_copy_at_rest,
+    spoil_files,
     stalled,
     training,
     written,
@@ -127,11 +129,7 @@ async def test_a_failed_disk_fails_no_job(world):
 
 @scenario()
 async def test_an_upload_that_is_damaged_after_its_check_is_not_bad_input(world):
-    def damage(seen):
-        for file in seen.place.platter.files.values():
-            file.damaged = True
-
-    world.when(reply("SurveyPiece"), damage)
+    world.when(reply("SurveyPiece"), spoil_files("damaged"))
     await finished(world, await users.submit(world, upload=True))
 
 
@@ -228,10 +226,7 @@ def test_a_copy_that_rots_unread_is_replaced(monkeypatch):
     monkeypatch.setattr(leader, "SCRUB_EVERY_S", 30.0)
 
     async def story(world):
-        record = await finished(world, await users.submit(world))
-        await asyncio.sleep(10)
-        name = record.latest.shards.name(0)
-        holders(world, name)[0].platter.files[name].damaged = True
+        name = await spoil_a_copy_at_rest(world, "damaged")
         await asyncio.sleep(leader.SCRUB_EVERY_S + leader.AUDIT_EVERY_S + 10)
         assert [place.platter.files[name].damaged for place in holders(world, name)] == [False] * 3
 
@@ -242,10 +237,7 @@ def test_a_copy_that_rots_is_found_although_no_leader_lasts(monkeypatch):
     monkeypatch.setattr(leader, "SCRUB_EVERY_S", 200.0)
 
     async def story(world):
-        record = await finished(world, await users.submit(world))
-        await asyncio.sleep(10)
-        name = record.latest.shards.name(0)
-        holders(world, name)[0].platter.files[name].damaged = True
+        name = await spoil_a_copy_at_rest(world, "damaged")
         for _ in range(5):
             await asyncio.sleep(50)
             (deposed := world.leader).kill()

@@ -12,6 +12,8 @@ from tests.simulation.scenarios import (
     play,
     request,
     scenario,
+    spoil_a_copy_at_rest,
+    spoil_files,
     stalled,
     training,
 )
@@ -84,11 +86,7 @@ async def test_a_node_with_a_failed_disk_lets_go_of_a_finished_jobs_memory(world
 
 @scenario()
 async def test_an_upload_on_a_bad_sector_is_read_from_its_other_holder(world):
-    def spoil(seen):
-        for file in seen.place.platter.files.values():
-            file.unreadable = True
-
-    world.when(request("Describe"), spoil)
+    world.when(request("Describe"), spoil_files("unreadable"))
     await finished(world, await users.submit(world, upload=True))
 
 
@@ -96,10 +94,7 @@ def test_a_copy_on_a_bad_sector_is_replaced(monkeypatch):
     monkeypatch.setattr(leader, "SCRUB_EVERY_S", 30.0)
 
     async def story(world):
-        record = await finished(world, await users.submit(world))
-        await asyncio.sleep(10)
-        name = record.latest.shards.name(0)
-        holders(world, name)[0].platter.files[name].unreadable = True
+        name = await spoil_a_copy_at_rest(world, "unreadable")
         await asyncio.sleep(leader.SCRUB_EVERY_S + leader.AUDIT_EVERY_S + 10)
         assert sum(not place.platter.files[name].unreadable for place in holders(world, name)) == 3
 
