@@ -59,4 +59,4 @@ On separate machines, filling one ledger host's disk made etcd fail three times,
 failed too, and the process kept its founder's mark in memory. When the others did not answer for a moment, it started etcd under its first
 identity with no log: a voter that has forgotten its votes. Only etcd's own check stopped it. The new mark is now written first, into the old
 folder. That fails on a full disk before anything is moved, and otherwise retires the old mark whatever happens next. A unit test covers both
-cases; the run on separate machines has not been repeated with this fix. The wait before etcd is started again can still reach 30 s.
+cases; the run on separate machines has not been repeated with this fix. The wait before etcd is started again could reach 30 s, and once kept a member out for 52 s after its disk had room; it is now 4 s at most.

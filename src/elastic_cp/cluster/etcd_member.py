@@ -29,6 +29,8 @@ from elastic_cp.protocol.ports import LedgerUnavailable, Request
 FAILURES_BEFORE_REPLACING = 3
 OTHERS_S = 6.0
 RETRY_S = 0.25
+LONGEST_WAIT_S = 4.0
+"""Between starts. While this member is out, one more failure may stop the ledger."""
 
 log = logging.getLogger(__name__)
 
@@ -69,7 +71,7 @@ class EtcdMember:
         return self._standing
 
     async def _supervise(self) -> None:
-        backoff = Backoff()
+        backoff = Backoff(LONGEST_WAIT_S)
         failures = 0
         while True:
             try:
@@ -134,7 +136,9 @@ class EtcdMember:
         return [host for host in self._hosts if host.peer_url in urls]
 
     def _commit_to(self, marks: tuple[str, ...]) -> None:
-        standing = msgspec.structs.replace(self._standing, founding=marks, is_blank=False)
+        self._take(msgspec.structs.replace(self._standing, founding=marks, is_blank=False))
+
+    def _take(self, standing: founding.Standing) -> None:
         founding.store(self._etcd.folder, standing)
         self._standing = standing
 
@@ -143,8 +147,7 @@ class EtcdMember:
         aside = folder.with_name(f"{folder.name}.old")
         # First, since whatever fails later, a host without its log must never pass for the founder it was.
         # On a full disk this raises, and the log, which is not at fault, stays.
-        founding.store(folder, standing := founding.fresh(is_blank=False))
-        self._standing = standing
+        self._take(founding.fresh(is_blank=False))
         log.warning("etcd keeps failing, so it is replaced; its last log is kept in %s", aside)
         if founding.has_log(folder):
             shutil.rmtree(aside, ignore_errors=True)

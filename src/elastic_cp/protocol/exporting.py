@@ -18,7 +18,7 @@ from elastic_cp.protocol.control import Control
 from elastic_cp.protocol.crew import some
 from elastic_cp.protocol.inventory import Inventory
 from elastic_cp.protocol.ports import LedgerUnavailable, Member, Refused, Unreachable
-from elastic_cp.protocol.records import HOLD_S, SUCCEEDED, Hold, JobRecord, Layout, Manifest
+from elastic_cp.protocol.records import SUCCEEDED, Hold, JobRecord, Layout, Manifest
 from elastic_cp.protocol.tasks import Signal, every, first, now
 from elastic_cp.tensor.factor_files import mode_folder
 
@@ -63,7 +63,7 @@ async def export(
     async def hold() -> JobRecord:
         def change(record: JobRecord) -> JobRecord:
             wanted = record.holds[key].version if key in record.holds else version
-            held = Hold(_manifest(record, wanted).version, control.wall_clock() + HOLD_S)
+            held = Hold(_manifest(record, wanted).version, control.wall_clock())
             return replace(record, holds=record.holds | {key: held})
 
         return await control.update(job, change)

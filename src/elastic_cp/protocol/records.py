@@ -159,7 +159,7 @@ class Hold(msgspec.Struct, frozen=True):
     """Keeps a version's files while it is exported."""
 
     version: int
-    until: float
+    renewed_at: float = msgspec.field(name="until")
     """By the client's clock, so it only tells one renewal from the next."""
 
 
