@@ -128,7 +128,7 @@ The former include the seeds that found the bugs above.
 - Listing cannot wait for a machine that has never joined the roster, and takes files that are identical, times included, on all
   machines that answer for a shared folder.
 
-## Open: seed 94689
+## A machine that keeps crashing
 
 Both nodes of one machine restart every 2.5 s, for ever. After ten fruitless epochs the job rests for 5 s and gives up its turn. The leader
 takes that for "all jobs are stalled", and offers its seat to the nodes that it has set aside, which are the crashing ones. Each new leader
@@ -136,5 +136,20 @@ has forgotten who kept failing, so the round repeats.
 
 The first guess was that the machine's two nodes passed the seat between them. Making nodes of the old leader's machine wait longer did not cure
 it. Not counting a rest as a stall did, but of seeds 92,000 to 97,999 it broke 93918: there a node that reaches only the leader complains of one
-peer at a time, the leader sets aside the wrong end each time, and only the change of leader ended that. Neither change was kept. The
-blame for such cuts has to be mended first, or the nodes that are set aside have to be kept in the roster.
+peer at a time, the leader sets aside the wrong end each time, and only the change of leader ended that.
+
+The two seeds differ in why a node was set aside. One that was blamed for a cut may be innocent and lead better. One that keeps being lost
+cannot. So only the first kind is now offered the seat.
+
+One seed in 100,000 (94689) had made this look rare. It is not, once a job has had ten fruitless epochs. We set that state up directly, on three
+machines with 1, 2 or 4 nodes each, of which one machine restarts every 1 to 8 s:
+
+| | Runs of 120 that had not ended after 300 s | The slowest |
+|---|---|---|
+| Before | 18 | Over 300 s |
+| The seat is offered only after a cut | 0 | 38 s |
+| And the old leader's machine waits one more lease | 0 | 39 s |
+
+The first guess does pay where the crashing machine starts as the leader and its nodes restart out of step: a node that has just started looks at the
+seat sooner than one that must first miss a heartbeat. With 2 and 4 nodes a machine, 100 runs each, the median job fell from 24 and 30 s to 19 and 22 s.
+Both changes were kept. The second costs 1.25 s when no other machine can take the seat.

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol import exporting, leader, packing, records
+from elastic_cp.protocol import coordinator, exporting, leader, packing, records
 from elastic_cp.protocol.messages import Epoch
 from tests.simulation import users
 from tests.simulation.checkers import rest
@@ -63,6 +63,31 @@ async def test_a_leader_that_keeps_crashing_loses_its_seat(world):
         crashing.start()
         await asyncio.sleep(1)
     assert world.records[job].state == "converged"
+
+
+@pytest.mark.parametrize("period_s", [2.5, 5.5, 6.0, 6.5, 7.0])
+def test_a_job_that_rests_gets_past_a_machine_that_keeps_crashing(period_s):
+    """A resting job has left the line, as a stalled one has. That is no reason to let that machine lead."""
+
+    async def story(world):
+        job = await users.submit(world, exchanges=6, period_ms=1200)
+        while world.records[job].epoch < coordinator.MOST_FRUITLESS_EPOCHS:
+            await world.when(request("Work"))
+            restart([world.leader])
+            await asyncio.sleep(0.5)
+        await asyncio.sleep(3)
+        crashing, deadline = world.on(world.leader.machine), world.now + 90
+        while world.records[job].state != "converged" and world.now < deadline:
+            restart(crashing)
+            await asyncio.sleep(period_s)
+        assert world.records[job].state == "converged"
+
+    def restart(places):
+        for place in places:
+            place.kill()
+            place.start()
+
+    play(story, World(0, machines=3, nodes_a_machine=2))
 
 
 @scenario()
@@ -328,7 +353,7 @@ def test_a_cancelled_job_lets_go_of_a_version_when_its_export_ends(client_return
         job, go_on = await training(world, exchanges=200), asyncio.Event()
         destination = exporting.Destination(lambda *_: go_on.wait())
         if not client_returns:
-            hold = records.Hold(1, world.control.wall_clock() + exporting.HOLD_S)
+            hold = records.Hold(1, world.control.wall_clock())
             await world.control.update(job, lambda record: replace(record, holds={"lost": hold}))
         export = asyncio.create_task(exporting.export(world.control, job, 1, destination))
         await world.when(written(lambda record: record.version == 4))
@@ -337,7 +362,7 @@ def test_a_cancelled_job_lets_go_of_a_version_when_its_export_ends(client_return
         go_on.set()
         await export
         if not client_returns:
-            await asyncio.sleep(exporting.HOLD_S + leader.AUDIT_EVERY_S + 10)
+            await asyncio.sleep(records.HOLD_S + leader.AUDIT_EVERY_S + 10)
         assert [each.version for each in world.records[job].manifests] == [3, 4]
 
     play(story, World(0, 4, 1))

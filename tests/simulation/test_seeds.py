@@ -37,6 +37,8 @@ RARE = {
     "a leader that cannot reach the only holder gives way to it": 12367,
     "two nodes of a machine that is cut off do not keep the seat between them": 81016,
     "nor do the two ends of a one-way cut": 82565,
+    "a node that reaches only the leader does not hold the job up": 93918,
+    "a machine that keeps crashing is not offered the seat": 94689,
 }
 
 

@@ -68,6 +68,9 @@ class Election:
                 continue
             lease_s = await self._follow(self.seat)
             await self._follow_callers()
+            if self.seat is not None and self.seat.leader.machine == self._me.machine:
+                # Other machines go first, or one that keeps crashing would keep leading.
+                lease_s += LEASE_IF_GONE_S
             if now() - led_until < DEPOSED_S:
                 # Others go first, or two nodes that are cut off would pass the seat between them for ever.
                 lease_s += self._pulse.patience_s
@@ -82,8 +85,7 @@ class Election:
         if seat is None:
             return 0.0
         if seat.leader.id == self._me.id:
-            # Others go first, or a node that keeps crashing would keep leading.
-            return 2 * LEASE_IF_GONE_S
+            return LEASE_IF_GONE_S
         try:
             while (await self._beat(seat.leader)).fit_to_lead:
                 await self._prompted.wait(self._pulse.interval_s)

@@ -108,7 +108,8 @@ class Leader:
         members, me = self._members, self._cluster.host.me
         members.hear(heartbeat.member, heartbeat.unreachable)
         # A node that was set aside for a cut may hold what the stalled jobs need, and lead better.
-        may_do_better = members.is_aside(me) or (self._all_stalled() and members.is_aside(heartbeat.member))
+        may_hold_more = self._all_stalled() and members.is_aside_for_cut(heartbeat.member)
+        may_do_better = members.is_aside(me) or may_hold_more
         return m.Pulse(
             interval_s=members.interval_s,
             patience_s=members.patience_s,

@@ -35,6 +35,8 @@ class Presence:
     losses: list[float] = field(default_factory=list)
     aside_until: float = 0.0
     aside_for_s: float = 0.0
+    blamed_for_cut: bool = False
+    """Why it was last set aside. The other reason is that it keeps being lost."""
     retired: set[str] = field(default_factory=set)
     """Earlier incarnations, whose late heartbeats mean nothing."""
 
@@ -126,6 +128,9 @@ class Membership:
     def is_aside(self, member: Member) -> bool:
         return member.id in self.nodes and self.nodes[member.id].aside_until > 0
 
+    def is_aside_for_cut(self, member: Member) -> bool:
+        return self.is_aside(member) and self.nodes[member.id].blamed_for_cut
+
     def alive(self) -> list[Member]:
         return [self.nodes[node].member for node in sorted(self.nodes) if self.nodes[node].alive]
 
@@ -167,7 +172,7 @@ class Membership:
                 if self.clock - self._set_aside_at > 2 * self.patience_s:  # By now every cut has shown.
                     self._judge_again(worst, cut_from)
                 return
-            self._set_aside(self.nodes[worst.id])
+            self._set_aside(self.nodes[worst.id], for_cut=True)
 
     def _judge_again(self, worst: Member, cut_from: dict[Member, int]) -> None:
         """Too many were set aside, so all are in use again. Their cuts now show who was wrongly blamed."""
@@ -177,7 +182,7 @@ class Membership:
             self.nodes[member.id].aside_until = self.nodes[member.id].aside_for_s = 0.0
             self._change()
         if better == others and not self.is_aside(worst):
-            self._set_aside(self.nodes[worst.id])
+            self._set_aside(self.nodes[worst.id], for_cut=True)
 
     def _cut_from(self, lasting_s: float) -> dict[Member, int]:
         """The ends of cuts between usable nodes, and how many machines each is cut off from."""
@@ -190,11 +195,12 @@ class Membership:
                 machines[caller].add(callee.machine)
         return {end: len(far) for end, far in machines.items()}
 
-    def _set_aside(self, presence: Presence) -> None:
+    def _set_aside(self, presence: Presence, *, for_cut: bool) -> None:
         """The time doubles for each second chance that the node has wasted."""
         if not presence.aside_until:
             presence.aside_for_s = min(2 * presence.aside_for_s or SET_ASIDE_S, LONGEST_SET_ASIDE_S)
         presence.aside_until = self.clock + presence.aside_for_s
+        presence.blamed_for_cut = for_cut
         self._set_aside_at = self.clock
         self._change()
 
@@ -205,7 +211,7 @@ class Membership:
             recent = [time for time in presence.losses if self.clock - time < FLAKY_WINDOW_S]
             presence.losses = [*recent, self.clock]
             if len(presence.losses) >= FLAKY_LOSSES:
-                self._set_aside(presence)
+                self._set_aside(presence, for_cut=False)
         presence.alive = False
         presence.unreachable = {}
         self._change()
