@@ -17,6 +17,9 @@ class Move(msgspec.Struct, frozen=True):
     drop: int
     split: int
     seed: int = 0
+    heirs: tuple[int, ...] = ()
+    mixtures: np.ndarray | None = None
+    """Gaussian: for each mode, the new columns of `heirs` in terms of the old ones of `drop` and `heirs`."""
 
 
 class Merge(msgspec.Struct, frozen=True, array_like=True):
@@ -108,9 +111,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Pairs of components that would lose least by being merged, best first."""
     splits: tuple[Split, ...] = ()
     """Components that may gain most by being split, best first."""
-    worth: np.ndarray | None = None
-    """Gaussian: what the probe would lose without each component, after refitting the slice mode (row 0),
-    the mode that makes up for most (row 1), or none (row 2). Every block reports it to a survey."""
+    grams: tuple[np.ndarray | None, ...] = ()
+    """Gaussian, in a survey: for each mode, the Gram matrix of the layer, if this block answers for it."""
 
 
 class Rule(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,11 +1,10 @@
-"""Reseeding for the Gaussian loss: the components that are worth least are drawn afresh.
+"""Reseeding for the Gaussian loss: the components that can best be spared are drawn afresh.
 
 Least squares leads a random component to a strong pattern in what the others leave unexplained. Counts
 merge and split instead (`model/reseed.py`), but signed components that are alike may cancel.
 
-Alike components can also be tangled: two share one pattern, or three share two. Each then seems to be worth
-much, and the loss is flat for dozens of passes before the spare one drifts off. So the component that
-overlaps most with the others is drawn afresh too.
+A component first hands its part over to the others (`sparing.py`). The gap that it left would otherwise be
+the strongest pattern, and it would fall straight back.
 """
 
 import math
@@ -15,18 +14,14 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Move, Plan, Proposal, Report
+from elastic_cp.model.general import sparing
 from elastic_cp.model.general.center import random_signed_rows, rescaled
-from elastic_cp.model.general.newton import moment
 from elastic_cp.model.general.replica import GeneralReplica
-from elastic_cp.model.general.steps import all_but_each
 from elastic_cp.model.search import PATIENCE, Search
 
 RANK_PER_REDRAW = 8
-DAMPING = 1e-4
-TANGLED = 0.05
-"""A component may be tangled if refitting one mode would make up for this part of its squares."""
-MOST_FAILED_UNTANGLINGS = 2
-"""The data's own patterns may overlap, and then every such trial fails."""
+MOST_GRAM_NUMBERS = 1 << 21
+"""In a survey, for each mode. Beyond this, some layers stand for the rest."""
 
 
 class RedrawingSearch(Search):
@@ -38,40 +33,23 @@ class RedrawingSearch(Search):
         # A tangle that is left makes a false convergence, so slow exchanges must not end the search early.
         super().__init__(rank, seed, periods, surveyors, now, math.inf)
         self._at_once = max(1, rank // RANK_PER_REDRAW)
-        self._worth = np.zeros(rank)
-        self._overlap = np.zeros(rank)
-        self._untangling: int | None = None
-        """The component that this trial draws afresh for its overlap."""
-        self._failed_untanglings: list[int] = []
+        self._grams: list[Array] = []
 
     def _assess(self, reports: Mapping[int, Report]) -> None:
-        failures = self._failures
         super()._assess(reports)
-        if self._untangling is not None and self._failures:
-            # That says nothing of the weakest components, whose trials go on as they would have.
-            self._failed_untanglings.append(self._untangling)
-            self._failures = failures
         if self.at_best:
-            surveys = [report.worth for report in reports.values() if report.worth is not None]
-            self._worth, least, squares = np.sum(surveys, axis=0)
-            self._overlap = (squares - least) / (squares + 1e-300)
+            by_mode = zip(*(report.grams for report in reports.values()), strict=True)
+            self._grams = [sum(gram for gram in grams if gram is not None) for grams in by_mode]
 
     def _choose_moves(self) -> tuple[Move, ...]:
-        self._untangling = self._most_tangled() if self._failures or not self.at_best else None
-        weakest = np.argsort(self._worth)[: self._at_once].tolist()
-        chosen = weakest if self._untangling is None else [self._untangling]
-        return tuple(Move(each, each, each, self._random.getrandbits(32)) for each in chosen)
-
-    def _most_tangled(self) -> int | None:
-        overlap = self._overlap.copy()
-        overlap[self._failed_untanglings] = 0
-        if overlap.max() < TANGLED or len(self._failed_untanglings) >= MOST_FAILED_UNTANGLINGS:
-            return None
-        return int(overlap.argmax())
+        _, members, mixtures = sparing.cheapest(self._grams, self._at_once)
+        return tuple(
+            Move(each, each, each, self._random.getrandbits(32), tuple(heirs), mixtures[:, place].copy())
+            for place, (each, *heirs) in enumerate(members.tolist())
+        )
 
     def _patience(self, now: float) -> int:
-        """Only the user's time limit ends a search before a tangle has been tried."""
-        return PATIENCE if self._untangling is None else self._failures + 1
+        return PATIENCE
 
 
 class RedrawingReplica(GeneralReplica):
@@ -95,6 +73,8 @@ class RedrawingReplica(GeneralReplica):
         rows = rows.copy()
         layer = int(np.unravel_index(self._index, self._problem.grid)[mode])
         for move in moves:
+            assert move.mixtures is not None
+            rows[:, move.heirs] = rows[:, (move.drop, *move.heirs)] @ move.mixtures[mode]
             if mode == self._block.slice_mode or not len(rows):
                 rows[:, move.drop] = 0
             else:
@@ -103,16 +83,14 @@ class RedrawingReplica(GeneralReplica):
                 rows[:, move.drop] = rescaled(self._problem, mode, column)[:, 0]
         return rows
 
-    def _worth(self, rows: Array, others: Sequence[Array]) -> Array:
-        """See `Report.worth`."""
-        grams = [len(part) * moment(part, None) for part in (rows, *others)]
-        squares = np.prod([np.diag(gram) for gram in grams], axis=0)
-        by_mode = np.array([squares * _unshared(gram) for gram in all_but_each(grams)])
-        return np.array([by_mode[0], by_mode.min(axis=0), squares])
-
-
-def _unshared(gram: Array) -> Array:
-    """For each vector, the part of its squares that no combination of the others can supply."""
-    lengths = np.sqrt(np.diag(gram) + 1e-300)
-    cosines = gram / lengths[:, None] / lengths
-    return np.asarray(1 / np.diag(np.linalg.inv(cosines + DAMPING * np.eye(len(gram)))))
+    def _grams(self, factors: Sequence[Array]) -> tuple[Array | None, ...]:
+        """The first block of each layer answers for it."""
+        grid, rank = self._problem.grid, self._problem.settings.rank
+        place = np.unravel_index(self._index, grid)
+        grams: list[Array | None] = [None] * len(grid)
+        for mode, layer in enumerate(place):
+            stride = math.ceil(grid[mode] * rank**2 / MOST_GRAM_NUMBERS) if mode == self._block.slice_mode else 1
+            if sum(place) == layer and layer % stride == 0:
+                rows = factors[mode].astype(np.float64)
+                grams[mode] = rows.T @ rows
+        return tuple(grams)

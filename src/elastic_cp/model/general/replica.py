@@ -99,20 +99,17 @@ class GeneralReplica:
         budget = Budget(self._problem.settings, plan, entries, self._default_batch(entries), stopped)
         proposals: list[Proposal | None] = [None] * len(factors)
         probe, finite = Probe(0.0, 0.0) if plan.probe else None, True
-        worth = None
         if all(self._block.sizes):
             # Overflow ends in a proposal that is not finite, which the controller answers by backing off.
             with np.errstate(all="ignore"):
                 try:
                     center = self._working_copy(factors)
                     if plan.probe:
-                        probed_rows = self._probed_rows(center)
-                        probe = self._probe(plan, factors, probed_rows)
-                    if plan.surveyors:
-                        worth = self._worth(probed_rows, center[1:])
-                    elif plan.refit:
+                        factors = self._probed(factors, center)
+                        probe = self._probe(plan, factors)
+                    if plan.refit:
                         proposals = self._proposals(self._refit(center, budget, stopped), center)
-                    else:
+                    elif not plan.surveyors:
                         center[0] = center[0][:slices]
                         proposals = self._proposals(self._period(plan, center, budget), center)
                         if plan.sample < 1:
@@ -126,7 +123,7 @@ class GeneralReplica:
             passes=budget.passes,
             finite=finite,
             probe=probe,
-            worth=worth,
+            grams=self._grams(factors) if plan.surveyors else (),
         )
 
     def _default_batch(self, entries: int) -> int:
@@ -135,7 +132,7 @@ class GeneralReplica:
         affordable = entries / max(1, min(LEAST_BATCH, self._problem.totals.nnz // 64))
         return math.ceil(entries / max(1, round(min(wanted, affordable))))
 
-    def _worth(self, rows: Array, others: Sequence[Array]) -> Array:
+    def _grams(self, factors: Sequence[Array]) -> tuple[Array | None, ...]:
         """Answers a survey, in a replica that takes part in a search."""
         raise NotImplementedError
 
@@ -173,19 +170,19 @@ class GeneralReplica:
             proposals[mode] = Proposal(rows, share)
         return proposals
 
-    def _probed_rows(self, center: list[Array]) -> Array:
+    def _probed(self, factors: list[Array], center: list[Array]) -> list[Array]:
+        """Private rows were fitted to this replica's own rows, and that would hide the center's progress."""
+        if not self._private:
+            return factors
         rows = center[0][: self._prober.slices].copy()
-        if self._private:
-            # Private rows were fitted to this replica's own rows, and that would hide the center's progress.
-            self._steps.begin(center[1:])
-            for run, chunk in self._chunks(0, len(rows), math.inf):
-                rows[run] = self._steps.refit(chunk, rows[run], self._last_step)
-        return rows
+        self._steps.begin(center[1:])
+        for run, chunk in self._chunks(0, len(rows), math.inf):
+            rows[run] = self._steps.refit(chunk, rows[run], self._last_step)
+        factors = list(factors)
+        factors[self._block.slice_mode] = scaled(rows, self._scales[0])
+        return factors
 
-    def _probe(self, plan: Plan, factors: list[Array], rows: Array) -> Probe:
-        if self._private:
-            factors = list(factors)
-            factors[self._block.slice_mode] = scaled(rows, self._scales[0])
+    def _probe(self, plan: Plan, factors: list[Array]) -> Probe:
         probe = self._prober.probe(factors)
         worse = probe.loss > self._last_loss + MARKED_LOSS * abs(probe.null - self._last_loss)
         self._steps.adapt(worse, plan.caution)
