@@ -10,8 +10,7 @@ import sys
 import numpy as np
 
 from elastic_cp.model import controller, replica
-from elastic_cp.model.general import log_link, multiplicative, squares, steps
-from elastic_cp.model.general import replica as general_replica
+from elastic_cp.model.general import choice, log_link, multiplicative, squares, steps
 from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
 
@@ -35,7 +34,7 @@ def with_nonzeros_in_the_sample():
 
 
 def without_pools():
-    general_replica.PooledLogLinkSteps = log_link.SampledLogLinkSteps
+    choice.PooledLogLinkSteps = log_link.SampledLogLinkSteps
 
 
 VARIANTS = {

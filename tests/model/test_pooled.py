@@ -5,7 +5,8 @@ import pytest
 
 from elastic_cp.model.general import steps
 from elastic_cp.model.general.absent import Sampler
-from elastic_cp.model.general.pooled import Pool, conjugate_gradients
+from elastic_cp.model.general.pool import Pool
+from elastic_cp.model.general.solvers import conjugate_gradients
 from elastic_cp.model.losses import loss_named
 from tests.model.planted import full, planted
 from tests.model.test_general_fits import fitted

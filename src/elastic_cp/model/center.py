@@ -7,7 +7,7 @@ import numpy as np
 from elastic_cp.model import matching
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal, Rule
-from elastic_cp.model.general import center as general
+from elastic_cp.model.general import first_rows, merging, units
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
 
@@ -31,14 +31,14 @@ def initial_rows(problem: Problem, mode: int, margins: Array, hashes: Array, ear
         return _nonnegative_rows(problem, mode, margins, hashes, earlier)
     loss = loss_named(problem.settings.loss)
     if not loss.nonnegative:
-        rows = general.signed_rows(problem, mode, margins, _noise(problem, mode, hashes), earlier)
+        rows = first_rows.signed_rows(problem, mode, margins, _noise(problem, mode, hashes), earlier)
     elif mode == problem.slice_mode:
         rows = loss.model_for(
             np.repeat(margins[:, None] / problem.settings.rank, problem.settings.rank, axis=1)
         )
     else:
         rows = _nonnegative_rows(problem, mode, margins, hashes, earlier)
-    return general.rescaled(problem, mode, rows)
+    return units.rescaled(problem, mode, rows)
 
 
 def _noise(problem: Problem, mode: int, hashes: Array) -> Array:
@@ -67,15 +67,15 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
     if problem.settings.loss == "poisson":
         return _merge_counts(problem, rule, mode, center, proposals)
     if rule.mass is not None:
-        scale = general.poisson_scale(problem, mode)
-        center = center if scale == 1 else general.scaled(center, 1 / scale)
-        counts = _merge_counts(general.in_unit(problem), rule, mode, center, proposals)
-        return counts if scale == 1 else general.scaled(counts, scale)
+        scale = units.poisson_scale(problem, mode)
+        center = center if scale == 1 else units.scaled(center, 1 / scale)
+        counts = _merge_counts(units.in_unit(problem), rule, mode, center, proposals)
+        return counts if scale == 1 else units.scaled(counts, scale)
     if problem.is_private(mode):
         return proposals[0].rows
     if proposals[0].rows.shape[1] > center.shape[1]:
-        return general.merge_by_entry(center, proposals, rule.rate)
-    return general.merge_by_curvature(center, proposals, rule.rate)
+        return merging.merge_by_entry(center, proposals, rule.rate)
+    return merging.merge_by_curvature(center, proposals, rule.rate)
 
 
 def _merge_counts(

@@ -23,8 +23,8 @@ from elastic_cp.model import matching
 from elastic_cp.model.block import Array
 from elastic_cp.model.check import Check
 from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
-from elastic_cp.model.general.center import in_unit
 from elastic_cp.model.general.redrawing import RedrawingSearch
+from elastic_cp.model.general.units import in_unit
 from elastic_cp.model.pacing import Pacing
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.progress import GROWING_ROUNDS, Progress

@@ -1,7 +1,4 @@
-"""Cells grouped by slice, and the native loops over them.
-
-Throughout this package `rows` are rows of the slice mode, and `others` holds the rows of each other mode.
-"""
+"""Cells grouped by slice, and the native loops over them."""
 
 import ctypes
 import enum

@@ -10,8 +10,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.general.arithmetic import all_but_each
+from elastic_cp.model.general.chunks import Chunk
 from elastic_cp.model.general.newton import NewtonSteps, Term
-from elastic_cp.model.general.steps import Chunk, all_but_each
 from elastic_cp.model.losses import FreeLoss
 from elastic_cp.model.zeros import row_chances
 

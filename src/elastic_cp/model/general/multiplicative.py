@@ -11,8 +11,10 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.general.absent import drop_nonzeros
+from elastic_cp.model.general.arithmetic import all_but_each, blend, column_sums, row_dots
 from elastic_cp.model.general.cells import Cells
-from elastic_cp.model.general.steps import Chunk, Steps, all_but_each, blend, column_sums
+from elastic_cp.model.general.chunks import Chunk
+from elastic_cp.model.general.steps import Steps
 from elastic_cp.model.losses import NonnegativeLoss
 
 LEAST_MODEL = np.float32(1e-25)
@@ -37,10 +39,18 @@ class MultiplicativeSteps(Steps):
     pace = 1.0
 
     def __init__(
-        self, loss: NonnegativeLoss, ridge: float, block: Block, blocks: int, random: np.random.Generator
+        self,
+        loss: NonnegativeLoss,
+        ridge: float,
+        block: Block,
+        blocks: int,
+        random: np.random.Generator,
+        replicated: bool,
     ) -> None:
+        """Where slices are `replicated`, the blocks' steps are averaged, so each must be linear."""
         super().__init__(ridge, block, blocks, random)
         self._loss = loss
+        self._replicated = replicated
         # A ridge makes the rise grow with the row, so the plain ratio would overshoot.
         self._damping = 1 / (1 / loss.damping + bool(ridge))
         self._power = loss.degree or 1.0
@@ -75,7 +85,7 @@ class MultiplicativeSteps(Steps):
             rise += _narrow(2 * self._ridge * np.prod(self._squares, axis=0)) * rows
         rise += TINY
         self.slice_weights = rise
-        ratio = 1 + self._damping * (fall / rise - 1) if self.shares_slices else self._damped(fall / rise)
+        ratio = 1 + self._damping * (fall / rise - 1) if self._replicated else self._damped(fall / rise)
         if self._many_draws:
             ratio = 1 + max(step, LEAST_SLICE_STEP) * (ratio - 1)
         return _revived(rows * ratio, rise)
@@ -181,7 +191,7 @@ class MultiplicativeSteps(Steps):
 
 
 def _revived(rows: Array, rise: Array) -> Array:
-    totals = np.einsum("ij,ij->i", rows, rise)[:, None]
+    totals = row_dots(rows, rise)[:, None]
     # A component that is all but absent from this block must not be inflated to fill its share.
     return np.asarray(np.maximum(rows, LEAST_SHARE * totals / (rise + 1e-6 * rise.max())))
 

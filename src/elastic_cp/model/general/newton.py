@@ -11,8 +11,11 @@ from typing import NamedTuple
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.general.arithmetic import all_but_each, blend, column_sums, moment, row_dots
 from elastic_cp.model.general.cells import Cells
-from elastic_cp.model.general.steps import NO_VALUE, Chunk, Steps, all_but_each, blend, column_sums
+from elastic_cp.model.general.chunks import Chunk
+from elastic_cp.model.general.solvers import Hessian
+from elastic_cp.model.general.steps import NO_VALUE, Steps
 from elastic_cp.model.losses import FreeLoss
 
 LARGEST_GROWTH = 0.5
@@ -25,33 +28,6 @@ class Term(NamedTuple):
     cells: Cells
     slope: Array
     curvature: Array
-
-
-class Hessian:
-    """Solves with `curvature * moments + 2 * ridge * diag(squares)`, where the curvature varies by row.
-
-    `damping`, a part of the largest eigenvalue, keeps alike components from huge steps that cancel.
-    """
-
-    def __init__(self, moments: Array, squares: Array, ridge: float, damping: float) -> None:
-        self.moments = moments
-        self.penalty = (2 * ridge * squares).astype(np.float32)
-        self._ridge = ridge
-        lengths = np.sqrt(squares if ridge else np.diag(moments))
-        lengths = np.maximum(lengths, 1e-9 * lengths.max() + 1e-18)
-        values, vectors = np.linalg.eigh(moments / np.outer(lengths, lengths))
-        self._values = (np.maximum(values, 0) + damping * values[-1]).astype(np.float32)
-        self._vectors = (vectors / lengths[:, None]).astype(np.float32)
-        self._damped = (moments + np.diag(damping * values[-1] * lengths**2)).astype(np.float32)
-
-    def times(self, move: Array, curvature: Array) -> Array:
-        return np.asarray(curvature[:, None] * (move @ self._damped) + self.penalty * move)
-
-    def solve(self, gradient: Array, curvature: Array) -> Array:
-        """`curvature` has a number for each row, or one for all."""
-        along = gradient @ self._vectors
-        along /= curvature[:, None] * self._values + np.float32(2 * self._ridge + 1e-30)
-        return np.asarray(along @ self._vectors.T)
 
 
 class System(NamedTuple):
@@ -103,7 +79,7 @@ class NewtonSteps(Steps):
         if self._ridge:
             bend += (move * move) @ self._slice_hessian.penalty
         # The Hessian is only an estimate, so each slice's step is held against its true curvature.
-        best = np.einsum("ij,ij->i", gradient, move) / np.maximum(bend, 1e-30)
+        best = row_dots(gradient, move) / np.maximum(bend, 1e-30)
         return np.asarray(
             rows - move * self._step_lengths(np.maximum(best, 0), terms, changes, step)[:, None]
         )
@@ -219,10 +195,3 @@ class NewtonSteps(Steps):
     def _row_weights(self, mode: int) -> Array | None:
         """How much each row counts in its mode's moments."""
         return self._mean_curvatures[mode]
-
-
-def moment(rows: Array, weights: Array | None) -> Array:
-    """The weighted mean of each row's outer product with itself."""
-    if weights is not None:
-        rows = rows * np.sqrt(weights / (weights.mean() + 1e-30))[:, None].astype(np.float32)
-    return np.asarray((rows.T @ rows).astype(np.float64) / max(len(rows), 1))

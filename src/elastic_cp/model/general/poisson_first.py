@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report
-from elastic_cp.model.general.center import in_unit, poisson_scale, scaled
 from elastic_cp.model.general.replica import GeneralReplica
+from elastic_cp.model.general.units import in_unit, poisson_scale, scaled
 from elastic_cp.model.poisson import PoissonReplica
 from elastic_cp.model.problem import Problem
 

@@ -6,15 +6,18 @@ Hessian is taken from the nonzeros, which lie where the rates do, and solved wit
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.general.cells import Cells
+from elastic_cp.model.general.arithmetic import row_dots
+from elastic_cp.model.general.chunks import Chunk
 from elastic_cp.model.general.log_link import SampledLogLinkSteps
 from elastic_cp.model.general.newton import System, Term
-from elastic_cp.model.general.steps import NO_VALUE, Chunk
+from elastic_cp.model.general.pool import Pool
+from elastic_cp.model.general.solvers import conjugate_gradients
+from elastic_cp.model.general.steps import NO_VALUE
 from elastic_cp.model.losses import PoissonLog
 
 POOL_SLICES = 128
@@ -23,8 +26,6 @@ POOL_DRAWS_PER_ENTRY = 48
 LEAST_POOL_DRAWS = 256
 MOST_POOL_NUMBERS = 1 << 21
 """Bounds draws times rank."""
-TILE_CELLS = 1 << 17
-"""Slices times cells of the pool that are modelled at once, which stay in the cache."""
 SLICE_ITERATIONS, OTHERS_ITERATIONS = 4, 3
 SLICE_PRIOR, OTHERS_PRIOR = 0.1, 1.0
 """The weight of the Hessian that all rows share, which covers the directions that the nonzeros do not."""
@@ -36,43 +37,6 @@ COOLING = 0.15
 MOST_COOLINGS = 20
 LARGEST_ODDS_COST = 4.0
 """For each 1 in a slice: a cell that is nearly sure to be 1 would cost much if it were absent."""
-KEY_MULTIPLIERS = np.random.default_rng(0).integers(0, 2**64, 7, dtype=np.uint64)
-
-
-class Pool:
-    """Distinct cells that stand for all the cells of any slice."""
-
-    def __init__(self, drawn: Cells, stands_for: Array, others: Sequence[Array], loss: PoissonLog) -> None:
-        keys = drawn.indices.astype(np.uint64) @ KEY_MULTIPLIERS[: len(others)]
-        kept = np.unique(keys, return_index=True)[1]
-        self._indices = drawn.indices[kept]
-        # One over the chance of being drawn at all, so that a cell that is always drawn adds no noise.
-        self._weights = -1 / np.expm1(-1 / stands_for[kept])
-        products = math.prod(other[rows] for other, rows in zip(others, self._indices.T, strict=True))
-        self._columns = np.ascontiguousarray(np.transpose(products))
-        self._weighted = products * self._weights[:, None]
-        self._loss = loss
-        self._sums = np.zeros_like(self._weighted)
-
-    def tiles(self, run: range) -> Iterator[Array]:
-        size = max(8, TILE_CELLS // len(self._indices))
-        return (np.arange(first, min(first + size, run.stop)) for first in run[::size])
-
-    def evaluate(self, rows: Array) -> tuple[Array, Array]:
-        """What each slice would cost if it were empty, and its slope at each cell."""
-        costs, slopes = self._loss.absent_terms(rows @ self._columns)
-        return costs @ self._weights, slopes
-
-    def slice_gradient(self, slopes: Array) -> Array:
-        return np.asarray(slopes @ self._weighted)
-
-    def add(self, slopes: Array, rows: Array) -> None:
-        self._sums += slopes.T @ rows
-
-    def other_gradients(self, others: Sequence[Array]) -> list[Array]:
-        """Of the slices that have been added."""
-        each_alone = Cells(np.arange(len(self._indices) + 1), self._indices)
-        return each_alone.sum_into_others(self._weights, self._sums, others)
 
 
 class PooledLogLinkSteps(SampledLogLinkSteps):
@@ -112,7 +76,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         move = max(step, LEAST_SLICE_STEP) * self._slice_move(chunk, rows, gradient + rest)
         # The nonzeros understate the curvature of a slice whose rates are too high.
         move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
-        return self._backtracked(tiles, rows, move, costs, _dots(rest - penalty * move / 2, move))
+        return self._backtracked(tiles, rows, move, costs, row_dots(rest - penalty * move / 2, move))
 
     def _draw_pool(self, chunk: Chunk, rows: Array, run: range) -> Pool:
         sampler = self._current_sampler(int(np.ptp(chunk.nonzeros.starts[[run.start, run.stop]])))
@@ -132,7 +96,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
             return np.asarray(own + hessian.times(move, SLICE_PRIOR * curvatures))
 
         return conjugate_gradients(
-            times_hessian, lambda rest: hessian.solve(rest, curvatures), gradient, SLICE_ITERATIONS, _dots
+            times_hessian, lambda rest: hessian.solve(rest, curvatures), gradient, SLICE_ITERATIONS, row_dots
         )
 
     def _backtracked(
@@ -191,30 +155,5 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         return np.split(move, cuts)
 
 
-def conjugate_gradients(
-    times_matrix: Callable[[Array], Array],
-    precondition: Callable[[Array], Array],
-    target: Array,
-    iterations: int,
-    dots: Callable[[Array, Array], Array],
-) -> Array:
-    """Solves a system for each row, or one for all rows, according to what `dots` sums over."""
-    solution, direction, rest = np.zeros_like(target), np.zeros_like(target), target
-    last_size: Array | float = 1.0
-    for _ in range(iterations):
-        preconditioned = precondition(rest)
-        size = dots(rest, preconditioned)
-        direction = preconditioned + (size / (last_size + 1e-30))[:, None] * direction
-        image = times_matrix(direction)
-        length = (size / (dots(direction, image) + 1e-30))[:, None]
-        solution += length * direction
-        rest, last_size = rest - length * image, size
-    return solution
-
-
-def _dots(first: Array, second: Array) -> Array:
-    return np.asarray(np.einsum("ij,ij->i", first, second))
-
-
 def _whole_dot(first: Array, second: Array) -> Array:
-    return np.asarray(_dots(first, second).sum(keepdims=True))
+    return np.asarray(row_dots(first, second).sum(keepdims=True))

@@ -11,17 +11,19 @@ import math
 from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Move, Plan, Proposal, Report
 from elastic_cp.model.general import sparing
-from elastic_cp.model.general.center import random_signed_rows, rescaled
+from elastic_cp.model.general.first_rows import random_signed_rows
 from elastic_cp.model.general.replica import GeneralReplica
+from elastic_cp.model.general.units import rescaled
 from elastic_cp.model.search import PATIENCE, Search
 
 RANK_PER_REDRAW = 8
 MOST_GRAM_NUMBERS = 1 << 21
-"""In a survey, for each mode. Beyond this, some layers stand for the rest."""
+"""From the slice mode in a survey. Beyond this, some of its layers stand for the rest."""
 
 
 class RedrawingSearch(Search):
@@ -39,7 +41,7 @@ class RedrawingSearch(Search):
         super()._assess(reports)
         if self.at_best:
             by_mode = zip(*(report.grams for report in reports.values()), strict=True)
-            self._grams = [sum(gram for gram in grams if gram is not None) for grams in by_mode]
+            self._grams = [np.sum([gram for gram in each if gram is not None], axis=0) for each in by_mode]
 
     def _choose_moves(self) -> tuple[Move, ...]:
         _, members, mixtures = sparing.cheapest(self._grams, self._at_once)
@@ -83,14 +85,17 @@ class RedrawingReplica(GeneralReplica):
                 rows[:, move.drop] = rescaled(self._problem, mode, column)[:, 0]
         return rows
 
+    def _completed(self, report: Report, plan: Plan, probed: Sequence[Array]) -> Report:
+        return replace(report, grams=self._grams(probed)) if plan.surveyors else report
+
     def _grams(self, factors: Sequence[Array]) -> tuple[Array | None, ...]:
         """The first block of each layer answers for it."""
         grid, rank = self._problem.grid, self._problem.settings.rank
         place = np.unravel_index(self._index, grid)
+        stride = math.ceil(grid[self._block.slice_mode] * rank**2 / MOST_GRAM_NUMBERS)
         grams: list[Array | None] = [None] * len(grid)
         for mode, layer in enumerate(place):
-            stride = math.ceil(grid[mode] * rank**2 / MOST_GRAM_NUMBERS) if mode == self._block.slice_mode else 1
-            if sum(place) == layer and layer % stride == 0:
+            if sum(place) == layer and (mode != self._block.slice_mode or layer % stride == 0):
                 rows = factors[mode].astype(np.float64)
                 grams[mode] = rows.T @ rows
         return tuple(grams)

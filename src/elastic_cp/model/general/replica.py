@@ -3,7 +3,7 @@
 import functools
 import math
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -11,21 +11,16 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.budget import Budget
 from elastic_cp.model.exchange import Plan, Probe, Proposal, Report, Score
 from elastic_cp.model.general import scoring
-from elastic_cp.model.general.cells import Cells, aligned
-from elastic_cp.model.general.center import pack_share, scaled, unit_of
-from elastic_cp.model.general.log_link import LogLinkSteps, SampledLogLinkSteps
-from elastic_cp.model.general.multiplicative import MultiplicativeSteps
-from elastic_cp.model.general.newton import NewtonSteps
-from elastic_cp.model.general.pooled import PooledLogLinkSteps
-from elastic_cp.model.general.squares import GaussianSteps, SparseHuberSteps
-from elastic_cp.model.general.steps import Chunk, Steps, lists_its_cells
-from elastic_cp.model.losses import FreeLoss, Gaussian, NonnegativeLoss, loss_named
+from elastic_cp.model.general.cells import aligned
+from elastic_cp.model.general.choice import steps_for
+from elastic_cp.model.general.chunks import Chunker, other_sizes
+from elastic_cp.model.general.merging import pack_share
+from elastic_cp.model.general.momentum import Momentum
+from elastic_cp.model.general.units import scaled, unit_of
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.zeros import AllCells
 
-CHUNK_ENTRIES = 1 << 16
-CHUNK_NUMBERS = 1 << 18
-"""Bounds slices times rank in a chunk."""
 ENTRIES_PER_ROW = 40
 """A full local step rests on at least this many entries for each row that it moves."""
 MOST_STEPS_PER_PASS = 8
@@ -51,10 +46,11 @@ class GeneralReplica:
         self._modes = [block.slice_mode, *(n for n in range(len(block.sizes)) if n != block.slice_mode)]
         self._private = problem.is_private(block.slice_mode)
 
-        self._unit = unit_of(self._loss, problem)
+        self._unit = unit_of(problem)
         self._scales: list[float] = []
         """What each of `_modes` is divided by. Their product is the unit."""
-        self._steps = self._make_steps()
+        self._steps = steps_for(problem, index, block, margins)
+        self._chunker = Chunker(block, problem.settings.rank, self._unit, self._steps.listed)
         self._slice_weights: Array | None = None
         """Blocks that share slices are unlike, so only a weight for each entry merges them without bias."""
         if not self._private and self._loss.nonnegative:
@@ -63,23 +59,16 @@ class GeneralReplica:
         # Whole modes leave a component's scale to the slice mode. Split ones have a scale for each layer.
         split = [problem.grid[mode] > 1 for mode in self._modes[1:]]
         self._scale_shares = [is_split / (1 + sum(split)) for is_split in split]
-        other_rows = sum(block.sizes[mode] for mode in self._modes[1:])
+        other_rows = sum(other_sizes(block))
         self._steps_per_pass = min(
             max(len(block.values) / (ENTRIES_PER_ROW * other_rows + 1), 1), MOST_STEPS_PER_PASS
         )
-        self._chunk_entries = max(CHUNK_ENTRIES, 8 * other_rows)
-        self._chunk_slices = max(CHUNK_NUMBERS // problem.settings.rank, other_rows)
-        if self._steps.listed:
-            slice_cells = math.prod(block.sizes[mode] for mode in self._modes[1:])
-            self._chunk_slices = min(self._chunk_slices, self._chunk_entries // (slice_cells or 1) + 1)
 
         self._next_slice = 0
         self._tied: list[Array] = []
-        self._last_center: list[Array] = []
+        self._momentum = Momentum(self._private)
         self._last_loss = math.inf
         self._last_step = 1.0
-        self._periods = 0
-        """Since the momentum was last dropped."""
 
     def score(self, factors: list[Array]) -> Score:
         with _TURNS:
@@ -117,14 +106,14 @@ class GeneralReplica:
                 except np.linalg.LinAlgError:
                     finite = False
         finite &= all(np.isfinite(part).all() for p in proposals if p for part in (p.rows, p.share))
-        return proposals, Report(
-            seconds=budget.seconds,
-            entries=budget.done,
-            passes=budget.passes,
-            finite=finite,
-            probe=probe,
-            grams=self._grams(factors) if plan.surveyors else (),
+        report = Report(
+            seconds=budget.seconds, entries=budget.done, passes=budget.passes, finite=finite, probe=probe
         )
+        return proposals, self._completed(report, plan, factors) if finite else report
+
+    def _completed(self, report: Report, plan: Plan, probed: Sequence[Array]) -> Report:
+        """Adds what a kind of replica sees in the center. Of private rows, `probed` has the probe's alone."""
+        return report
 
     def _default_batch(self, entries: int) -> int:
         """Divides a pass evenly, so that a period of one pass visits no slice twice."""
@@ -132,14 +121,10 @@ class GeneralReplica:
         affordable = entries / max(1, min(LEAST_BATCH, self._problem.totals.nnz // 64))
         return math.ceil(entries / max(1, round(min(wanted, affordable))))
 
-    def _grams(self, factors: Sequence[Array]) -> tuple[Array | None, ...]:
-        """Answers a survey, in a replica that takes part in a search."""
-        raise NotImplementedError
-
     def _forget_history(self) -> None:
         """For a center that does not follow from the last one."""
-        self._steps = self._make_steps()
-        self._periods, self._last_loss = 0, math.inf
+        self._steps = steps_for(self._problem, self._index, self._block, self._margins)
+        self._momentum.periods, self._last_loss = 0, math.inf
 
     def _working_copy(self, factors: list[Array]) -> list[Array]:
         """The slice mode's rows and then the others', rescaled."""
@@ -176,7 +161,7 @@ class GeneralReplica:
             return factors
         rows = center[0][: self._prober.slices].copy()
         self._steps.begin(center[1:])
-        for run, chunk in self._chunks(0, len(rows), math.inf):
+        for run, chunk in self._chunker.chunks(len(rows)):
             rows[run] = self._steps.refit(chunk, rows[run], self._last_step)
         factors = list(factors)
         factors[self._block.slice_mode] = scaled(rows, self._scales[0])
@@ -188,7 +173,7 @@ class GeneralReplica:
         self._steps.adapt(worse, plan.caution)
         # Where steps on shared slices rest on sampled zeros, a block's own probe often rises by chance.
         if worse or (probe.loss > self._last_loss and self._slice_weights is None):
-            self._periods = 0 if worse else self._periods // 2
+            self._momentum.periods = 0 if worse else self._momentum.periods // 2
         self._last_loss = probe.loss
         return probe
 
@@ -196,8 +181,8 @@ class GeneralReplica:
         """Moves the slice mode's rows alone."""
         rows = center[0].copy()
         self._steps.begin(center[1:])
-        self._periods = 0
-        for run, chunk in self._chunks(0, len(rows), math.inf):
+        self._momentum.periods = 0
+        for run, chunk in self._chunker.chunks(len(rows)):
             if stopped():
                 break
             for _ in range(self._steps.full_refits if self._private else 1):
@@ -213,7 +198,7 @@ class GeneralReplica:
     def _period(self, plan: Plan, center: list[Array], budget: Budget) -> list[Array]:
         steps, method = self._steps, self._problem.settings.method
         pull = plan.pull if method == "elastic" else 0.0
-        start, *seen = center if method == "tied" else self._ahead_of(center, plan)
+        start, *seen = center if method == "tied" else self._momentum.ahead_of(center, steps, plan.caution)
         rows, others = start.copy(), self._tied or seen
         self._last_step = plan.step
         while True:
@@ -247,31 +232,15 @@ class GeneralReplica:
             rate = max(rate, plan.caution * fraction)
         if not self._private and self._loss.signed and self._problem.settings.method != "tied":
             # Far from the optimum, the slice mode's step and the others' would multiply into an overshoot.
-            rate *= min(self._periods / RAMP_PERIODS, 1)
+            rate *= min(self._momentum.periods / RAMP_PERIODS, 1)
         return min(steps.pace * rate, 1)
-
-    def _ahead_of(self, center: list[Array], plan: Plan) -> list[Array]:
-        """Where a period starts: Nesterov's momentum, with the exchanges as its steps."""
-        before, self._last_center = (
-            self._last_center,
-            center if not self._private else [center[0][:0], *center[1:]],
-        )
-        self._periods += 1
-        part = min(self._steps.momentum * plan.caution, (self._periods - 2) / (self._periods + 2))
-        if part <= 0:
-            return center
-        ahead = [
-            self._steps.extrapolate(now, then, part) if len(then) else now
-            for now, then in zip(center, before, strict=True)
-        ]
-        return [ahead[0], *map(aligned, ahead[1:])]
 
     def _visit_batch(self, rows: Array, start: Array, plan: Plan, budget: Budget) -> float:
         """Refits the next slices' `rows` and adds up their gradients. Returns their part of the block."""
         steps, visited = self._steps, 0
         entries = math.inf if budget.batch >= self._block.starts[len(rows)] else budget.batch
         self._next_slice %= len(rows)
-        for run, chunk in self._chunks(self._next_slice, len(rows), entries):
+        for run, chunk in self._chunker.chunks(len(rows), self._next_slice, entries):
             if self._private:
                 rows[run] = steps.refit(chunk, rows[run].copy(), plan.step)
                 steps.add(chunk, rows[run])
@@ -286,39 +255,6 @@ class GeneralReplica:
             visited += run.stop - run.start
         self._next_slice = (self._next_slice + visited) % len(rows)
         return visited / len(rows)
-
-    def _chunks(self, first: int, count: int, entries: float) -> Iterator[tuple[slice, Chunk]]:
-        """The leading `count` slices, going round from `first`, until all are seen or hold `entries`."""
-        block, end = self._block, count
-        while count and entries > 0:
-            last = scoring.slices_holding(block, first, int(min(entries, self._chunk_entries)))
-            last = min(last, first + self._chunk_slices, first + count, end)
-            values = block.values[block.starts[first] : block.starts[last]]
-            x = values.astype(np.float32) if self._unit == 1 else scaled(values, 1 / self._unit)
-            yield slice(first, last), Chunk(Cells.of_slices(block, first, last), x)
-            entries -= len(x)
-            count -= last - first
-            first = last % end
-
-    def _make_steps(self) -> Steps:
-        settings, loss = self._problem.settings, self._loss.in_units(self._unit)
-        random = np.random.default_rng([settings.seed % 2**64, self._index, 1])
-        ridge = min(settings.ridge * self._unit ** (2 - (loss.degree or 0)), 1e20)
-        common = ridge, self._block, self._problem.blocks, random
-        if isinstance(loss, NonnegativeLoss):
-            steps = MultiplicativeSteps(loss, *common)
-            steps.shares_slices = not self._private
-            return steps
-        assert isinstance(loss, FreeLoss)
-        listed = lists_its_cells(self._block, self._problem.blocks)
-        if isinstance(loss, Gaussian):
-            return GaussianSteps(loss, *common)
-        if loss.signed:
-            return NewtonSteps(loss, *common) if listed else SparseHuberSteps(loss, *common)
-        if listed:
-            return LogLinkSteps(loss, *common)
-        kind = PooledLogLinkSteps if self._private else SampledLogLinkSteps
-        return kind(loss, *common, [self._margins[mode] for mode in self._modes[1:]])
 
     @functools.cached_property
     def _prober(self) -> scoring.Prober:

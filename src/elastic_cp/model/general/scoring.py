@@ -9,6 +9,7 @@ from elastic_cp.model.baseline import null_loss
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Probe, Score
 from elastic_cp.model.general.cells import Cells, padded
+from elastic_cp.model.general.chunks import slices_holding
 from elastic_cp.model.losses import Loss
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.zeros import LEAST_BLOCK_SAMPLE, AllCells, beyond_absent
@@ -43,12 +44,6 @@ def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array
         terms.append(beyond_absent(loss, x, m, dense))
         first = last
     return Score(sum(terms), absent.variance)
-
-
-def slices_holding(block: Block, first: int, entries: int) -> int:
-    """The end of the shortest run of slices from `first` with that many entries, or of all the slices."""
-    last = int(np.searchsorted(block.starts, block.starts[first] + max(entries, 1)))
-    return min(last, len(block.starts) - 1)
 
 
 class Prober:

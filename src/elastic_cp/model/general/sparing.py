@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.general.steps import all_but_each
+from elastic_cp.model.general.arithmetic import all_but_each
 
 MOST_HEIRS = 7
 MOST_SWEEPS = 30

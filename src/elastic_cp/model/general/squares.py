@@ -6,8 +6,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.general.arithmetic import row_dots
+from elastic_cp.model.general.chunks import Chunk
 from elastic_cp.model.general.newton import NewtonSteps, Term
-from elastic_cp.model.general.steps import NO_VALUE, Chunk
+from elastic_cp.model.general.steps import NO_VALUE
 
 
 class GaussianSteps(NewtonSteps):
@@ -64,7 +66,7 @@ class SparseHuberSteps(GaussianSteps):
         cells, stands_for = self._all_cells(chunk, rows, self.draws_per_entry)
         m = cells.predict(rows, self.others)
         gram = (math.prod(map(len, self.others)) * self._slice_hessian.moments).astype(np.float32)
-        squares = np.einsum("ij,ij->i", rows @ gram, rows)
+        squares = row_dots(rows @ gram, rows)
         # A slice whose sample overstates its squares would otherwise seem to gain by growing without end.
         correction = np.minimum(squares / (cells.per_slice(stands_for * m * m) + 1e-30), 2)
         stands_for *= np.repeat(correction, np.diff(cells.starts))

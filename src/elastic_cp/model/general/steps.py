@@ -1,26 +1,19 @@
-"""What the two kinds of local step have in common."""
+"""What a replica asks of a kind of local step, and the absent cells that every kind visits or draws."""
 
 import math
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.general.absent import EveryCell, Sampler
 from elastic_cp.model.general.cells import Cells
+from elastic_cp.model.general.chunks import Chunk, other_sizes
 
 LISTED_CELLS_PER_ENTRY = 8
 LISTED_TENSOR_CELLS = 1 << 17
 """A block that is this dense, or part of a tensor this small, visits all its cells and samples none."""
 NO_VALUE = np.zeros(1, np.float32)
-
-
-class Chunk(msgspec.Struct, frozen=True, eq=False):
-    """A run of slices. A mini-batch is one or more chunks."""
-
-    nonzeros: Cells
-    x: Array
 
 
 class Steps:
@@ -43,12 +36,10 @@ class Steps:
     """The same for the other modes' last step."""
 
     def __init__(self, ridge: float, block: Block, blocks: int, random: np.random.Generator) -> None:
-        sizes = [size for mode, size in enumerate(block.sizes) if mode != block.slice_mode]
+        sizes = other_sizes(block)
         entries = len(block.values)
         self.dense = entries == math.prod(block.sizes)
         self.listed = lists_its_cells(block, blocks)
-        self.shares_slices = False
-        """Whether other blocks hold the slices too. Their steps are averaged, so each must be linear."""
         self._ridge = ridge
         self._every_cell = EveryCell(sizes) if self.listed and not self.dense and entries else None
         self._mean_entries = entries / max(block.sizes[block.slice_mode], 1)
@@ -129,20 +120,3 @@ class Steps:
 def lists_its_cells(block: Block, blocks: int) -> bool:
     cells = math.prod(block.sizes)
     return cells <= max(LISTED_CELLS_PER_ENTRY * len(block.values), LISTED_TENSOR_CELLS // blocks)
-
-
-def all_but_each(parts: Sequence[Array]) -> list[Array]:
-    """For each part, the elementwise product of the rest."""
-    one = np.ones_like(parts[0])
-    return [math.prod((*parts[:skip], *parts[skip + 1 :]), start=one) for skip in range(len(parts))]
-
-
-def column_sums(rows: Array) -> Array:
-    """In float64. Summing a run of rows at a time through BLAS is several times faster than `sum`."""
-    runs = [rows[start : start + 4096] for start in range(0, len(rows), 4096)]
-    return sum((np.ones(len(run), rows.dtype) @ run for run in runs), np.zeros(rows.shape[1]))
-
-
-def blend(old: Array | None, new: Array, rate: float) -> Array:
-    """A running mean that forgets at `rate`."""
-    return new if old is None else old + rate * (new - old)

@@ -1,0 +1,55 @@
+"""Solves the linear systems of Newton steps, for many rows at once."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+
+
+class Hessian:
+    """Solves with `curvature * moments + 2 * ridge * diag(squares)`, where the curvature varies by row.
+
+    `damping`, a part of the largest eigenvalue, keeps alike components from huge steps that cancel.
+    """
+
+    def __init__(self, moments: Array, squares: Array, ridge: float, damping: float) -> None:
+        self.moments = moments
+        self.penalty = (2 * ridge * squares).astype(np.float32)
+        self._ridge = ridge
+        lengths = np.sqrt(squares if ridge else np.diag(moments))
+        lengths = np.maximum(lengths, 1e-9 * lengths.max() + 1e-18)
+        values, vectors = np.linalg.eigh(moments / np.outer(lengths, lengths))
+        self._values = (np.maximum(values, 0) + damping * values[-1]).astype(np.float32)
+        self._vectors = (vectors / lengths[:, None]).astype(np.float32)
+        self._damped = (moments + np.diag(damping * values[-1] * lengths**2)).astype(np.float32)
+
+    def times(self, move: Array, curvature: Array) -> Array:
+        return np.asarray(curvature[:, None] * (move @ self._damped) + self.penalty * move)
+
+    def solve(self, gradient: Array, curvature: Array) -> Array:
+        """`curvature` has a number for each row, or one for all."""
+        along = gradient @ self._vectors
+        along /= curvature[:, None] * self._values + np.float32(2 * self._ridge + 1e-30)
+        return np.asarray(along @ self._vectors.T)
+
+
+def conjugate_gradients(
+    times_matrix: Callable[[Array], Array],
+    precondition: Callable[[Array], Array],
+    target: Array,
+    iterations: int,
+    dots: Callable[[Array, Array], Array],
+) -> Array:
+    """Solves a system for each row, or one for all rows, according to what `dots` sums over."""
+    solution, direction, rest = np.zeros_like(target), np.zeros_like(target), target
+    last_size: Array | float = 1.0
+    for _ in range(iterations):
+        preconditioned = precondition(rest)
+        size = dots(rest, preconditioned)
+        direction = preconditioned + (size / (last_size + 1e-30))[:, None] * direction
+        image = times_matrix(direction)
+        length = (size / (dots(direction, image) + 1e-30))[:, None]
+        solution += length * direction
+        rest, last_size = rest - length * image, size
+    return solution
