@@ -19,13 +19,13 @@ from elastic_cp.protocol.crew import some
 from elastic_cp.protocol.inventory import Inventory
 from elastic_cp.protocol.ports import LedgerUnavailable, Member, Refused, Unreachable
 from elastic_cp.protocol.records import SUCCEEDED, Hold, JobRecord, Layout, Manifest
-from elastic_cp.protocol.tasks import Signal, every, first, now
+from elastic_cp.protocol.roll_call import RollCall
+from elastic_cp.protocol.tasks import every, first, now
 from elastic_cp.tensor.factor_files import mode_folder
 
 RENEW_HOLD_S = 60.0
 SHARDS_AT_ONCE = 64
 INVENTORY_TIMEOUT_S = 5.0
-CHECK_NODES_S = 2.0
 
 
 class ExportStalled(ElasticError):
@@ -140,8 +140,6 @@ class _Rendering:
         self._folders = {
             mode: mode_folder(name) for mode, name in enumerate(names) if name not in destination.omit
         }
-        self._alive: list[Member] = []
-        self._alive_changed = Signal()
 
     async def run(self, stall_timeout_s: float) -> None:
         self._destination.prepare(list(self._folders.values()))
@@ -150,10 +148,10 @@ class _Rendering:
         total, moved_at = len(left), now()
         while True:
             before = len(left)
-            self._alive = await self._control.alive()
+            alive = await self._control.alive()
             paths = [folder.path for folder in folders]
-            inventory = await Inventory.take(self._control.network, self._alive, paths, INVENTORY_TIMEOUT_S)
-            await first(self._render_all(inventory, left, total), self._watch_nodes())
+            inventory = await Inventory.take(self._control.network, alive, paths, INVENTORY_TIMEOUT_S)
+            await self._render_all(inventory, left, total)
             if not left:
                 return
             _manifest(await self._control.job(self._job), self._manifest.version)
@@ -168,6 +166,7 @@ class _Rendering:
         """One try for each shard at each of its holders."""
         turns = asyncio.Semaphore(SHARDS_AT_ONCE)
         given: Counter[Member] = Counter()
+        roll_call = RollCall(self._control.alive)
 
         async def render(shard: int) -> None:
             holders = list(inventory.of(self._manifest.shards.name(shard)))
@@ -176,7 +175,8 @@ class _Rendering:
                 holders.remove(holder)
                 given[holder] += 1
                 async with turns:
-                    files = await first(self._ask(holder, inventory, shard), self._until_lost(holder))
+                    lost = roll_call.until_lost(holder.incarnation)
+                    files = await first(self._ask(holder, inventory, shard), lost)
                     if files is None:
                         continue
                     for path, data in files.items():
@@ -212,13 +212,3 @@ class _Rendering:
             if refusal.code == "internal":
                 raise ElasticError(f"{holder.id} could not export shard {shard}: {refusal}") from None
             return None
-
-    async def _until_lost(self, holder: Member) -> None:
-        await self._alive_changed.until(lambda: holder not in self._alive)
-
-    async def _watch_nodes(self) -> None:
-        """A paused node never answers, so its shards go to another holder once the leader has given it up."""
-        while True:
-            await asyncio.sleep(CHECK_NODES_S)
-            self._alive = await self._control.alive()
-            self._alive_changed.notify()

@@ -1,7 +1,6 @@
 """A client's side of an upload: input that the nodes cannot see, and a warm start's rows."""
 
 import asyncio
-import contextlib
 import itertools
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
@@ -12,13 +11,13 @@ from elastic_cp.protocol import packing, placement
 from elastic_cp.protocol.messages import Keeper, Put
 from elastic_cp.protocol.ports import LedgerUnavailable, Member, Network, Refused
 from elastic_cp.protocol.records import Folder, Stored, Upload, WarmStart
+from elastic_cp.protocol.roll_call import RollCall
 from elastic_cp.protocol.store import SAVED_AT_COPIES, replicate
 from elastic_cp.protocol.tasks import Scope, first
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
 
 PUT_TIMEOUT_S = 600.0
-CHECK_NODES_S = 2.0
 
 
 class Uploader:
@@ -30,7 +29,7 @@ class Uploader:
         if not members:
             raise ElasticError("no node of the cluster is running")
         self._network = network
-        self._alive = alive
+        self._members, self._alive = list(members), alive
         self._keepers = placement.keepers(members)
         self._rota = itertools.cycle(placement.spread(members))
 
@@ -50,10 +49,15 @@ class Uploader:
 
     async def _send(self, name: str, data: Array) -> Stored:
         checksum, member, scope = packing.checksum(data), next(self._rota), Scope()
+        roll_call = RollCall(self._presumed_alive)
+
+        async def give_up_on(keeper: Keeper) -> None:
+            await first(roll_call.until_lost(keeper.incarnation), asyncio.sleep(PUT_TIMEOUT_S))
+            raise Refused("disk", "no answer")
 
         async def put(keeper: Keeper) -> None:
             request = Put(keeper.incarnation, name, checksum, data)
-            await first(self._network.call(keeper.address, request), self._give_up_on(keeper))
+            await first(self._network.call(keeper.address, request), give_up_on(keeper))
 
         keepers = list(map(Keeper.of, [member, *self._keepers[member.id]]))
         try:
@@ -64,13 +68,9 @@ class Uploader:
             scope.close()
         return Stored(checksum, len(data), holders)
 
-    async def _give_up_on(self, keeper: Keeper) -> None:
-        """A paused node never answers, so its copy goes elsewhere once the leader has given it up."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(PUT_TIMEOUT_S):
-                while True:
-                    await asyncio.sleep(CHECK_NODES_S)
-                    with contextlib.suppress(LedgerUnavailable):
-                        if keeper not in map(Keeper.of, await self._alive()):
-                            break
-        raise Refused("disk", "no answer")
+    async def _presumed_alive(self) -> list[Member]:
+        """An upload can outlast an outage of the ledger."""
+        try:
+            return await self._alive()
+        except LedgerUnavailable:
+            return self._members
