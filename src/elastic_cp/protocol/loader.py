@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
+from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol import messages as m
@@ -21,7 +22,7 @@ from elastic_cp.protocol.records import Source
 from elastic_cp.protocol.session import HeldBlock, Session, Span
 from elastic_cp.protocol.tasks import every
 from elastic_cp.tensor import shuffle
-from elastic_cp.tensor.builder import BlockBuilder
+from elastic_cp.tensor.builder import BlockBuilder, content_hash
 from elastic_cp.tensor.dictionary import Dictionary, Offer, merge_offers
 from elastic_cp.tensor.grid import Sharding
 from elastic_cp.tensor.source import Batch
@@ -171,8 +172,16 @@ class Loader:
             builder = self._builders.pop(index)
             own = {shard: dictionaries[shard] for shard in request.sharding.shards_of(index)}
             built = await session.threads.compute(lambda: builder.finish(own, request.sharding))
+            hashed = await session.threads.compute(lambda: content_hash(built.block))
+            # Checked before the block is held, since the next epoch takes over whatever is.
+            if hashed != request.expected.get(index, hashed):
+                raise InputError(
+                    f"the input has changed since it was first read: block {index} was lost, and reading it "
+                    "again gave other entries. A file was rewritten, or its copies on two machines differ; "
+                    "`restart` fits the input as it is now"
+                )
             session.blocks[index] = HeldBlock(built.block, *_layers(request.sharding, index, own))
-            return m.BuiltBlock(built.totals, built.repeats)
+            return m.BuiltBlock(index, hashed, built.totals, built.repeats)
 
         return [await build_one(index) for index in list(self._builders)]
 

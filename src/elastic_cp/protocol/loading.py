@@ -54,7 +54,7 @@ async def load(crew: Crew, inputs: Inputs) -> None:
     layer_sizes = _layer_sizes(sharding, saved)
 
     pen.enter("build")
-    built = await _build(crew, sharding, dictionaries, range(grid.blocks))
+    built = await _build(crew, sharding, dictionaries, range(grid.blocks), {})
     problem = Problem(
         settings=spec.settings,
         shape=tuple(map(sum, layer_sizes)),
@@ -79,6 +79,7 @@ async def load(crew: Crew, inputs: Inputs) -> None:
         dropped=dropped,
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
+        content_hashes=tuple(block.content_hash for block in built),
     )
 
     def commit(record: JobRecord) -> JobRecord:
@@ -93,7 +94,8 @@ async def load(crew: Crew, inputs: Inputs) -> None:
 async def rebuild(crew: Crew, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:
     """Reads the whole input again for blocks of which no copy is left."""
     await _shuffle(crew, inputs, layout.grid, blocks)
-    await _build(crew, layout.sharding, layout.dictionaries, blocks)
+    expected = dict(enumerate(layout.content_hashes))
+    await _build(crew, layout.sharding, layout.dictionaries, blocks, expected)
 
 
 def shortage(crew: Crew, sizes: Sequence[int], rows: int, grid: Grid) -> str | None:
@@ -216,17 +218,17 @@ async def _plan_shards(crew: Crew, grid: Grid, entries: int) -> Sharding:
 
 
 async def _build(
-    crew: Crew, sharding: Sharding, dictionaries: Folder, blocks: Sequence[int]
+    crew: Crew, sharding: Sharding, dictionaries: Folder, blocks: Sequence[int], expected: dict[int, int]
 ) -> list[m.BuiltBlock]:
     located = [crew.inventory.locate(dictionaries, shard) for shard in range(sharding.count)]
     placed = by_node(crew.blocks, blocks)
 
     def request(node: Member) -> m.Build:
-        return m.Build(
-            crew.epoch, sharding, {shard: located[shard] for shard in crew.owners_of(placed[node])}
-        )
+        own = {shard: located[shard] for shard in crew.owners_of(placed[node])}
+        return m.Build(crew.epoch, sharding, own, {b: expected[b] for b in placed[node] if b in expected})
 
-    return list(itertools.chain(*(await crew.each(placed, request)).values()))
+    built = itertools.chain(*(await crew.each(placed, request)).values())
+    return sorted(built, key=lambda each: each.block)
 
 
 def _host_memory(crew: Crew) -> Counter[str]:

@@ -286,6 +286,8 @@ class SaveDictionaries(Request[dict[int, SavedDictionary]], frozen=True):
 
 
 class BuiltBlock(msgspec.Struct, frozen=True):
+    block: int
+    content_hash: int
     totals: Totals
     repeats: int
 
@@ -294,6 +296,8 @@ class Build(Request[list[BuiltBlock]], frozen=True):
     epoch: Epoch
     sharding: Sharding
     dictionaries: dict[int, Located]
+    expected: dict[int, int]
+    """The content hash of each block that was built before."""
 
 
 class MeasureBaseline(Request[list[Baseline]], frozen=True):

@@ -105,6 +105,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     layer_sizes: tuple[tuple[int, ...], ...]
     """By mode, then layer."""
     dictionaries: Folder
+    content_hashes: tuple[int, ...] = ()
+    """By block, to know a rebuilt one by. Empty in a record from before they were kept."""
     blocks: Folder | None = None
     """Absent until the copies are made, and always where the nodes share one host."""
 

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 
 import msgspec
 import numpy as np
+import xxhash
 
 from elastic_cp.errors import InputError
 from elastic_cp.libraries import address, plain
@@ -197,6 +198,15 @@ class BlockBuilder:
         block = Block(sizes, self._slice_mode, offsets_of(lengths), indices[: cells.count], values)
         totals = Totals(cells.count, cells.total, cells.absolute, cells.squares, cells.largest)
         return _Draft(Built(block, totals, cells.repeats), labels, margins)
+
+
+def content_hash(block: Block) -> int:
+    """Tells a block from any other. Ledgers keep it, so it must not change between releases."""
+    shape = [*block.sizes, block.slice_mode, block.indices.itemsize, block.values.itemsize]
+    digest = xxhash.xxh3_64()
+    for array in (np.array(shape, np.int64), block.starts, block.indices, block.values):
+        digest.update(array.ravel().data)
+    return digest.intdigest()
 
 
 def _extent(buffer: Array | None) -> tuple[int, int]:
