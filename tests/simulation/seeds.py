@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol import loader
+from elastic_cp.protocol import loader, standby
 from tests.simulation import inputs, users
 from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults
@@ -31,6 +31,8 @@ def make_world(seed, log=None):
     if draw.random() < 0.3:
         for place in world.places:
             place.clock_rate, place.wall_skew_s = draw.uniform(0.8, 1.25), draw.uniform(-3600, 3600)
+    if seed % 4 == 2:
+        world.limits.append((standby, "MOST_NODES_WITHOUT", 0))
     return world
 
 

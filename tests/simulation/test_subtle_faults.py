@@ -153,8 +153,8 @@ async def test_a_large_cluster_changes_its_leader_without_a_rush_on_the_ledger(w
 async def test_a_large_cluster_outlives_its_leader_and_all_successors(world):
     job = await users.submit(world, exchanges=2)
     await finished(world, job)
-    successors = placement.spread([place.member for place in followers(world)])[: leader.SUCCESSORS]
-    lost = [world.leader, *(world.place(member.id) for member in successors)]
+    lost = [world.leader, *(place for place in followers(world) if place.node._election.pulse.successor)]
+    assert len(lost) == 1 + leader.SUCCESSORS
     for place in lost:
         place.kill()
     await finished(world, await users.submit(world, exchanges=2), within_s=30)

@@ -83,6 +83,9 @@ class Coordinator:
                     roles[node.id].add("owner")
         return roles
 
+    def spare_owners(self) -> list[Member]:
+        return self._crew.spare_owners if self._crew else []
+
     def progress(self) -> m.Progress | None:
         if self._pen.phase == QUEUE_PHASE:
             return None
@@ -96,6 +99,7 @@ class Coordinator:
             bytes_exchanged=steps.bytes_exchanged,
             controller=controller.status(),
             stragglers=tuple(sorted({self._crew.blocks[block].id for block in controller.stragglers()})),
+            failure=self._holdup(self._crew),
         )
 
     async def run(self) -> None:

@@ -9,7 +9,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.protocol import messages as m
-from elastic_cp.protocol import placement
+from elastic_cp.protocol import placement, standby
 from elastic_cp.protocol.book import Book
 from elastic_cp.protocol.inventory import Inventory
 from elastic_cp.protocol.membership import Membership
@@ -155,6 +155,7 @@ class Crew:
         """Each block's node, once placed."""
         self.owners: list[Member] = []
         """Each shard's node, once placed."""
+        self.spare_owners: list[Member] = []
         self.sharding: Sharding | None = None
         self.state: State = pen.record.state
         self.obstacle: str | None = pen.record.reason
@@ -201,7 +202,11 @@ class Crew:
 
     def place_shards(self, sharding: Sharding) -> None:
         self.sharding = sharding
-        self.owners = placement.place_shards(sharding, self.blocks, self.workers, self.cluster.host.me)
+        rota = placement.owner_rota(self.blocks, self.workers, self.cluster.host.me)
+        self.owners = placement.place_shards(sharding, self.blocks, rota)
+        if standby.is_needed(self.members):
+            shared = sum(not sharding.is_private(shard) for shard in range(sharding.count))
+            self.spare_owners = rota[shared : shared + standby.SPARE_OWNERS]
 
     def owners_of(self, blocks: Iterable[int]) -> dict[int, str]:
         """The address of every shard that the blocks touch."""

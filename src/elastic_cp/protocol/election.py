@@ -23,6 +23,8 @@ LEASE_IF_GONE_S = 1.25
 """When the leader's process is known to be gone, the lease only has to rule out a misleading refusal."""
 LOOK_EVERY_S = 0.25
 DEPOSED_S = 60.0
+HEIRS_HEAD_START = 2.0
+"""In heartbeat intervals. The heir may be the last to miss the leader, by up to one."""
 WAIT_FOR_CALL = 1.5
 """In patiences, from the last answer. A successor replaces a silent leader within one."""
 SLOW_ANSWERS_ALLOWED = 4
@@ -49,8 +51,9 @@ class Election:
         self._answered_at = -math.inf
 
     @property
-    def catalog(self) -> str:
-        return self._pulse.catalog
+    def pulse(self) -> Pulse:
+        """The latest from any leader."""
+        return self._pulse
 
     def look_again(self, caller: Seat | None) -> None:
         self._caller = caller or self._caller
@@ -74,6 +77,8 @@ class Election:
             if now() - led_until < DEPOSED_S:
                 # Others go first, or two nodes that are cut off would pass the seat between them for ever.
                 lease_s += self._pulse.patience_s
+            if self._pulse.heir not in (None, self._me.address):
+                lease_s += HEIRS_HEAD_START * self._pulse.interval_s
             if now() - watched_since >= lease_s:
                 await self._book.claim_seat(Seat(self._me, self.seat.term + 1 if self.seat else 1), revision)
             else:

@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol import inventory, packing, placement
+from elastic_cp.protocol import inventory, packing, placement, standby
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol.book import Book
 from elastic_cp.protocol.coordinator import Coordinator
@@ -64,6 +64,7 @@ class Leader:
         self._coordinators: dict[str, Coordinator] = {}
         self._jobs_changed = Signal()
         self._successors: set[str] = set()
+        self._heir: Member | None = None
         self._repaired_generation = -1
 
     def defends_seat(self) -> bool:
@@ -116,6 +117,10 @@ class Leader:
             successor=len(members.nodes) <= 32 or heartbeat.member.id in self._successors,
             fit_to_lead=now() - self.renewal_due_at < members.patience_s and not may_do_better,
             catalog=f"{self._cluster.term}.{self._catalog}",
+            heir=self._heir.address if self._heir else None,
+            spare_owners=tuple(
+                node.address for each in self._coordinators.values() for node in each.spare_owners()
+            ),
         )
 
     def _list_nodes(self) -> list[m.NodeStatus]:
@@ -183,7 +188,9 @@ class Leader:
         while True:
             generation, alive = self._members.generation, self._members.alive()
             others = [member for member in alive if member.machine != self._cluster.host.me.machine]
-            self._successors = {member.id for member in placement.spread(others)[:SUCCESSORS]}
+            self._heir = standby.choose_heir(self._members.usable(), self._cluster.host.me)
+            in_line = sorted(placement.spread(others), key=lambda member: member != self._heir)
+            self._successors = {member.id for member in in_line[:SUCCESSORS]}
 
             def enrol(roster: Roster, alive: list[Member] = alive) -> Roster:
                 members = roster.members | {member.id: member for member in alive}

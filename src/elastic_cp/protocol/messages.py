@@ -57,6 +57,10 @@ class Pulse(msgspec.Struct, frozen=True):
     """Whether the leader reaches the ledger, and the receiver should not take its seat over a cut."""
     catalog: str
     """Changes whenever a node should `Sweep` again."""
+    heir: str | None = None
+    """The address of the successor that goes first, and keeps its connections with every node open."""
+    spare_owners: tuple[str, ...] = ()
+    """The addresses of the nodes that would be the next to own shared rows."""
 
 
 class Heartbeat(Request[Pulse], frozen=True):
@@ -71,6 +75,19 @@ class Probe(Request[Member], frozen=True):
 
     seat: Seat | None = None
     """The caller's, if it leads."""
+    urgent = True
+
+
+class Greet(Request[None], frozen=True):
+    """Opens a connection, or keeps it from falling idle."""
+
+    back: str | None = None
+    """The caller's address, if it is to be greeted in turn."""
+
+
+class GreetUrgently(Request[None], frozen=True):
+    """The same for the connection of urgent requests."""
+
     urgent = True
 
 
@@ -122,7 +139,7 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     stragglers: tuple[str, ...] = ()
     """Node ids."""
     failure: str | None = None
-    """What the job is recovering from. The record that the client has read may not show it yet."""
+    """What holds the job up. The record that the client has read may not show it yet."""
 
 
 class GetProgress(Request[Progress | None], frozen=True):

@@ -21,6 +21,7 @@ from elastic_cp.protocol.reader import Reader
 from elastic_cp.protocol.records import Seat
 from elastic_cp.protocol.serving import Serving
 from elastic_cp.protocol.session import HeldBlock, Session
+from elastic_cp.protocol.standby import Standby
 from elastic_cp.protocol.store import Store
 from elastic_cp.protocol.tasks import every
 from elastic_cp.protocol.watched_disk import WatchedDisk
@@ -94,10 +95,13 @@ class Node:
         self._store = Store(host, self._peers)
         self._reader = Reader(host, self._store)
         self._election = Election(host.me, self._book, self._peers, self._make_leader)
+        self._standby = Standby(host.me, self._peers, lambda: self._election.pulse)
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
         self._handlers: dict[type, Handler] = {
             m.Probe: self._probe,
+            m.Greet: self._standby.answer,
+            m.GreetUrgently: self._standby.answer,
             m.Open: self._open,
             m.StageAndRead: self._stage_and_read,
             m.Put: self._store.put,
@@ -113,7 +117,7 @@ class Node:
 
     async def run(self) -> None:
         try:
-            await every([self._election.run(), self._keep_sweeping()])
+            await every([self._election.run(), self._keep_sweeping(), self._standby.keep_greeting()])
         finally:
             for roles in self._roles.values():
                 roles.session.scope.close()
@@ -166,9 +170,9 @@ class Node:
     async def _keep_sweeping(self) -> None:
         swept = None
         while True:
-            if swept == self._election.catalog:
+            if swept == self._election.pulse.catalog:
                 await self._election.catalog_changed.wait(SWEEP_EVERY_S)
-            catalog = self._election.catalog
+            catalog = self._election.pulse.catalog
             try:
                 await self._sweep()
                 swept = catalog

@@ -107,13 +107,16 @@ def place_blocks(
     return [placed[block] for block in range(count)]
 
 
-def place_shards(
-    sharding: Sharding, blocks: Sequence[Member], workers: Sequence[Member], coordinator: Member
-) -> list[Member]:
-    """Private rows stay with their block. Shared rows go round the least busy nodes, the coordinator last."""
+def owner_rota(blocks: Sequence[Member], workers: Sequence[Member], coordinator: Member) -> list[Member]:
+    """The order in which nodes are given shared rows: the least busy first, the coordinator last."""
     load = Counter(blocks)
-    rota = itertools.cycle(sorted(spread(workers), key=lambda node: (node == coordinator, load[node])))
+    return sorted(spread(workers), key=lambda node: (node == coordinator, load[node]))
+
+
+def place_shards(sharding: Sharding, blocks: Sequence[Member], rota: Sequence[Member]) -> list[Member]:
+    """Private rows stay with their block. Shared rows go round the rota."""
+    turns = itertools.cycle(rota)
     return [
-        blocks[sharding.blocks_of(shard)[0]] if sharding.is_private(shard) else next(rota)
+        blocks[sharding.blocks_of(shard)[0]] if sharding.is_private(shard) else next(turns)
         for shard in range(sharding.count)
     ]
