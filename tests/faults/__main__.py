@@ -20,7 +20,7 @@ from tests.faults.chaos import Chaos
 from tests.faults.checker import check
 from tests.faults.clients import Clients
 from tests.faults.local_testbed import LocalTestbed
-from tests.faults.record import Recorder
+from tests.faults.record import Record, Recorder
 from tests.faults.scenario import audit
 from tests.faults.testbed import LONG_FORM, Testbed, until
 from tests.faults.workload import Workload
@@ -92,7 +92,7 @@ def main():
                 Chaos(bed, clients, options.seed, options.gap).run(is_over)
             audit(bed, thorough=True)
     findings = check(
-        record, clock_error_s=options.clock_error, stall_limit_s=options.stall_limit, is_long=True
+        Record(record), clock_error_s=options.clock_error, stall_limit_s=options.stall_limit, is_long=True
     )
     print(findings)
     return 1 if findings.broken or not findings.checked else 0

@@ -103,7 +103,7 @@ def scenario(folder, machines=5, *, planted=False, kind=Testbed, **options):
             yield (played := Scenario(bed, clients))
         if not planted:
             audit(bed)
-    played.findings = findings = check(bed.record)
+    played.findings = findings = check(Record(bed.record))
     print(findings)
     assert findings.seen["epochs with several owners of shared rows"]
     if not planted:

@@ -7,12 +7,11 @@ which shard, and every loss, it works out for itself.
 from tests.faults.checker import answers, center, coverage, files, readers, service, stalls
 from tests.faults.checker.findings import Findings
 from tests.faults.checker.ledger import Ledger
-from tests.faults.record import Record
 
 
-def check(folder, *, clock_error_s=0.0, stall_limit_s=None, is_long=False):
+def check(record, *, clock_error_s=0.0, stall_limit_s=None, is_long=False):
     """`clock_error_s` is how far the recording hosts' clocks may differ. A long run must cover every case."""
-    record, findings = Record(folder), Findings()
+    findings = Findings()
     ledger = Ledger(record, findings)
     centers = center.check(record, ledger, findings)
     files.check(record, ledger, findings, clock_error_s)

@@ -14,7 +14,8 @@ def check(record, ledger, findings):
     for submit in record["submit"]:
         job, options = submit["reply"], submit["options"]
         if any((job, version) in recomputed for version in _after_recovery(ledger.histories.get(job, ()))):
-            cases = [options["loss"], options["method"], *(key for key in ("upload", "warm") if options[key])]
+            cases = [options["loss"], options.get("method", "elastic")]
+            cases += [key for key in ("upload", "warm") if options[key]]
             met.update(cases)
             findings.seen.update(f"{case}, recovered" for case in cases)
     for case in (*KIND_FOR_LOSS, *METHODS, "upload", "warm"):

@@ -1,0 +1,330 @@
+"""For each rule of the checker, a change to a sound record that the rule must catch."""
+
+import copy
+import math
+
+from tests.faults.checker import Ledger
+from tests.faults.checker.findings import Findings
+
+FORGERIES = []
+"""Pairs of a rule, and a function that changes a `Story`."""
+
+
+def breaks(*rules):
+    def register(forge):
+        FORGERIES.extend((rule, forge) for rule in rules)
+        return forge
+
+    return register
+
+
+class Story:
+    """A private copy of a record of three jobs: one that recovered, a warm start, and a deleted one."""
+
+    def __init__(self, record):
+        self._record, self._copies = record, {}
+        self.job, self.warm, self.deleted = (submit["reply"] for submit in record["submit"])
+        # A fault's real timing must decide nothing here.
+        self["fault"].clear()
+        ledger = Ledger(self, Findings())
+        self.history = ledger.histories[self.job]
+        self.first, *_, self.last = (event for (job, _), event in ledger.commits.items() if job == self.job)
+        self.file = next(iter(self.last["latest"]["files"]))
+
+    def __getitem__(self, kind):
+        if kind not in self._copies:
+            self._copies[kind] = copy.deepcopy(self._record[kind])
+        return self._copies[kind]
+
+    def where(self, kind, **fields):
+        return [event for event in self[kind] if fields.items() <= event.items()]
+
+    def answer(self, kind, job=None):
+        """The last that a client got."""
+        return self.where(kind, job=job or self.job, error=None)[-1]
+
+    def results(self, job=None):
+        return [event["reply"] for event in self.where("export", job=job or self.job, error=None)]
+
+    def repeat(self, event, **changes):
+        """Adds a copy of the event, by default an hour later."""
+        later = {key: event[key] + 3600 for key in ("t", "began") if key in event}
+        self[event["kind"]].append(added := copy.deepcopy(event) | later | changes)
+        return added
+
+    def revise(self, **changes):
+        """Adds a revision after the job's last, and returns its manifest."""
+        return self.repeat(self.history[-1], revision=self.history[-1]["revision"] + 1, **changes)["latest"]
+
+    def in_first_epoch(self, kind):
+        return self.where(kind, job=self.job, epoch=self.first["latest"]["epoch"])
+
+    def silence_owners(self, began, until):
+        silent = [event["node"] for event in self.in_first_epoch("start")]
+        self["fault"].append({"what": "pause", "t": began, "until": until, "silent": silent})
+
+    def disks(self):
+        return list({event["machine"]: event["files"] for event in self["audit"]}.values())
+
+
+def doubled(rows):
+    return {mode: 2 * each for mode, each in rows.items()}
+
+
+@breaks("P5 a revision of the ledger has one value")
+def two_ledgers(story):
+    story.repeat(story.last, state="failed")
+
+
+@breaks("P5 epochs never go back")
+def an_earlier_epoch(story):
+    story.revise(epoch=0)
+
+
+@breaks("P1 the latest version never goes back")
+def an_earlier_version_in_the_ledger(story):
+    story.revise(latest=story.first["latest"])
+
+
+@breaks("P5 an ended epoch saves nothing")
+def a_late_commit(story):
+    story.revise(latest=story.first["latest"] | {"version": 1000})
+
+
+@breaks("P4 every block exchanges afresh before convergence")
+def convergence_with_a_silent_block(story):
+    latest = story.revise()
+    latest["version"] += 1
+    latest["sequences"][1:] = [sequence + 1 for sequence in latest["sequences"][1:]]
+
+
+@breaks("P1 recovery resumes from the latest saved version")
+def a_recovery_from_other_rows(story):
+    start = story.where("start", job=story.job, epoch=story.last["latest"]["epoch"])[-1]
+    start["rows"] = doubled(start["rows"])
+
+
+@breaks("P2 every owner gets the same weights")
+def other_weights_for_one_owner(story):
+    story.repeat(story.in_first_epoch("step")[0], rule={})
+
+
+@breaks("P2 no exchange is in two steps")
+def an_exchange_in_a_second_step(story):
+    story.repeat(story.in_first_epoch("step")[0], step=1000)
+
+
+@breaks("P2 a version is the center as of one step")
+def a_saved_shard_with_other_rows(story):
+    for stored in story.where("stored", name=story.file):
+        stored["sketch"] = doubled(stored["sketch"])
+
+
+@breaks("P2 a version is the center as of one step")
+def a_version_of_a_step_that_never_was(story):
+    story.last["latest"]["step"] += 1000
+
+
+@breaks("P2 rows are read as of a step")
+def a_read_before_its_step(story):
+    story.repeat(story.in_first_epoch("read")[-1], sequence=1000)
+
+
+@breaks("P2 rows that are read hold each exchange once")
+def a_read_of_other_rows(story):
+    read = story.in_first_epoch("read")[0]
+    read["sketch"] = doubled(read["sketch"])
+
+
+@breaks("P2 a retry repeats its part")
+def a_retry_with_another_part(story):
+    story.repeat(story.in_first_epoch("staged")[0], part={})
+
+
+@breaks("P2 a part arrives as it was sent")
+def a_part_that_changes_on_its_way(story):
+    sent = story.in_first_epoch("sent")[0]
+    sent["sketch"] = doubled(sent["sketch"])
+
+
+@breaks("P1 a saved version is on two machines")
+def a_commit_before_the_second_copy(story):
+    for stored in story.where("stored", name=story.file)[1:]:
+        stored["t"] = story.last["t"] + 1
+
+
+@breaks("P1 the latest version is not cleaned up")
+def a_sweep_of_the_latest_version(story):
+    folder = story.file.rpartition("/")[0]
+    for stored in story.where("stored", name=story.file):
+        story["deleted"].append({"node": stored["node"], "name": folder, "t": stored["t"] + 1e-6})
+
+
+@breaks("P1 lost copies are replaced")
+def one_copy_in_the_end(story):
+    for files in story.disks()[1:]:
+        del files[story.file]
+
+
+@breaks("P1 a third copy follows")
+def two_copies_in_the_end(story):
+    del story.disks()[0][story.file]
+
+
+@breaks("P1 no damaged copy is left")
+def a_damaged_copy_in_the_end(story):
+    story.disks()[0][story.file] += 1
+
+
+@breaks("cleanup leaves only the kept versions")
+def an_old_version_in_the_end(story):
+    story.disks()[0].update(story.first["latest"]["files"])
+    story.history[-1]["is_held"] = False
+
+
+@breaks("a deleted job leaves no file")
+def a_file_of_the_deleted_job(story):
+    story.disks()[0][f"{story.deleted}/left"] = 0
+
+
+@breaks("P3 versions never go back", "P3 a result is final")
+def an_earlier_version_in_a_status(story):
+    story.repeat(story.answer("status"))["reply"]["version"] -= 1
+
+
+@breaks("P3 versions are listed in order")
+def a_version_listed_twice(story):
+    story.answer("versions")["reply"] *= 2
+
+
+@breaks("P3 an export is the version asked")
+def an_export_of_another_version(story):
+    story.answer("export")["version"] = 1000
+
+
+@breaks("P3 readers see only saved versions")
+def an_unsaved_version_in_a_status(story):
+    story.repeat(story.answer("status"))["reply"]["version"] += 1
+
+
+@breaks("a fit is finite")
+def an_infinite_fit(story):
+    story.repeat(story.answer("status"))["reply"].update(version=1000, fit=-math.inf)
+
+
+@breaks("P3 a version has one fit")
+def a_second_fit(story):
+    story.repeat(story.answer("status"))["reply"]["fit"] += 1e-9
+
+
+@breaks("P5 faults fail no job")
+def a_failed_job(story):
+    story.answer("status")["reply"]["state"] = "failed"
+
+
+@breaks("P5 an accepted job is never lost")
+def a_forgotten_job(story):
+    story.repeat(story.answer("status"), reply=None, error=f"InputError: there is no job {story.job}")
+
+
+@breaks("a deleted job is gone")
+def an_answer_about_the_deleted_job(story):
+    story.repeat(story.answer("status", story.deleted))
+
+
+@breaks("P4 only the last version converged")
+def an_earlier_version_that_converged(story):
+    story.repeat(story.answer("export"))["reply"].update(version=1, converged=True)
+
+
+@breaks("P5 every job ends once the faults stop")
+def a_job_that_never_ends(story):
+    story["gave up"].append({"job": story.job, "last": None})
+
+
+@breaks("P5 no internal error")
+def a_traceback(story):
+    story["crash"].append({"request": "Stage", "trace": "KeyError"})
+
+
+@breaks("P4 a version always exports the same")
+def a_second_export_with_other_rows(story):
+    story.repeat(story.answer("export"))["reply"]["factors"][1] *= 2
+
+
+@breaks("a partial tensor is never fitted")
+def a_missing_entry(story):
+    for result in story.results():
+        result["nnz"] -= 1
+
+
+@breaks("P4 an export is one version's rows")
+def one_row_of_another_version(story):
+    for result in story.results():
+        result["factors"][1][0] += 1e-3
+
+
+@breaks("P3 the loss matches a recomputation")
+def a_loss_that_is_slightly_off(story):
+    for result in story.results():
+        result["loss"] *= 1.00001
+
+
+@breaks("P3 the fit matches a recomputation", "P3 the fit follows from the recomputed loss")
+def fits_that_are_slightly_off(story):
+    for result in story.results() + story.results(story.deleted):
+        result["fit"] += 1e-4
+
+
+@breaks("P5 a converged fit is good")
+def a_converged_fit_without_its_first_component(story):
+    for result in story.results():
+        result["weights"][0] = 0.0
+
+
+@breaks("jobs start in order")
+def a_later_job_that_starts_first(story):
+    for event in story.where("ledger", job=story.warm):
+        event["t"] -= 3600
+
+
+@breaks("a warm start names its origin")
+def a_warm_start_without_its_origin(story):
+    for result in story.results(story.warm):
+        result["warm_start"] = None
+
+
+@breaks("a warm start keeps the components' order")
+def a_warm_start_with_other_numbers(story):
+    """Each component gets the number of the one that is least like it."""
+    for result in story.results(story.warm):
+        likeness = math.prod(rows.T @ rows for rows in result["factors"][1:])
+        result["factors"] = [rows[:, likeness.argmin(axis=0)] for rows in result["factors"]]
+
+
+@breaks("cleanup spares a version that is being exported")
+def a_sweep_during_an_export(story):
+    t = story.last["t"] + 3600
+    story.repeat(story.answer("export"), began=t, t=t + 4, version=story.last["latest"]["version"])
+    story["slow render"].append({"name": story.file, "began": t + 1, "t": t + 3})
+    story["deleted"].append({"node": "any", "name": story.file.rpartition("/")[0], "t": t + 2})
+
+
+@breaks("P4 nothing is saved while a shard is unreachable")
+def a_commit_with_silent_owners(story):
+    story.silence_owners(0.0, story.first["t"] + 1)
+
+
+@breaks("P4 a stall shows within 5 s", "P4 a stall stays shown")
+def a_job_that_says_running_with_silent_owners(story):
+    t, status = story.first["t"], story.answer("status")
+    status["reply"].update(state="running", epoch=story.first["epoch"])
+    story["status"][:] = [status | {"began": t + 5.1, "t": t + 5.2}]
+    story.silence_owners(t, t + 8)
+
+
+@breaks("P4 with every holder lost, a job stalls and never answers")
+def an_export_with_every_holder_lost(story):
+    story.repeat(story.answer("status"))["reply"].update(state="stalled", ended=False)
+    story.repeat(story.answer("export"), version=None)
+    story["fault"].append({"what": "loss", "t": story.last["t"] + 1800, "until": math.inf, "lost": story.job})
