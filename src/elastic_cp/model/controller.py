@@ -5,7 +5,8 @@
     SEARCH   trials of reseeding (`elastic` only; `tuning.py` says which losses explore and search)
     CONVERT  after exploring as Poisson for another loss: fit the slice mode, and change over
     TRAIN    steps on all the data; each stall halves the step and raises the pull, up to their limits
-    CHECK    for `tied`: synchronous steps, taken back afterwards, tell whether it rests at an optimum
+    CHECK    for `tied`: synchronous steps, taken back afterwards, tell whether it rests at an optimum;
+             for the Gaussian loss: such steps are kept, and go on until no group of slices gains
     FINISH   fit the private rows to the final shared rows, and give the verdict
 
 It does no I/O, and knows no time but the `now` that it is given.
@@ -24,13 +25,14 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.check import Check
 from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
 from elastic_cp.model.general.redrawing import RedrawingSearch
+from elastic_cp.model.general.settling import Settling
 from elastic_cp.model.general.units import in_unit
 from elastic_cp.model.pacing import Pacing
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.progress import GROWING_ROUNDS, Progress
 from elastic_cp.model.schedule import Schedule
 from elastic_cp.model.search import CHEAP_S, Search, choose_surveyors
-from elastic_cp.model.tuning import redraws, starts_as_poisson
+from elastic_cp.model.tuning import redraws, settles, starts_as_poisson
 
 FORMAT = 1
 WARM_ROUNDS = 4
@@ -93,6 +95,7 @@ class Controller:
         self._start_pacing()
         self._search: Search | None = None
         self._check: Check | None = None
+        self._settling: Settling | None = None
         self._mass: Array | None = None
         self._began_at: float | None = None
         self._unprobed = problem.totals.nnz
@@ -137,6 +140,13 @@ class Controller:
         elif state.stage is Stage.CONVERT and self.plan.refit:
             self._enter(Stage.TRAIN)
             self._start_pacing()
+        elif self._settling is not None:
+            if self._progress.record(reports) and self._progress.diverged():
+                return diverged
+            self._settling.record(reports)
+            if self._settling.done:
+                state.stage = Stage.FINISH
+                state.unconverged |= not self._settling.settled
         elif state.stage in (Stage.EXPLORE, Stage.TRAIN):
             self._unprobed += sum(report.entries for report in reports.values())
             if self._progress.record(reports):
@@ -152,6 +162,9 @@ class Controller:
         elif state.stage is Stage.SEARCH:
             self._search = self._new_search(reports, now)
             self.plan = self._search.assessment(self._training_plan())
+        elif state.stage is Stage.CHECK and settles(self._problem):
+            self._settling = self._settling or Settling(0.5**state.setbacks)
+            self.plan = self._settling.plan
         elif state.stage is Stage.CHECK:
             self._check = Check(self._problem.blocks, self.plan.step)
             self.plan = self._check.first_plan
@@ -230,7 +243,8 @@ class Controller:
         elif (before.step, before.pull) != (after.step, after.pull):
             state.steady_since = len(progress.losses)
         elif state.stalls and progress.settled(state.steady_since):
-            state.stage = Stage.CHECK if self._settings.method == "tied" else Stage.FINISH
+            checked = self._settings.method == "tied" or settles(self._problem)
+            state.stage = Stage.CHECK if checked else Stage.FINISH
             # A log link can come to rest far above the null model's loss, where its steps are tiny.
             state.unconverged = (
                 self._settings.loss != "poisson" and not self._settings.ridge and progress.lost()

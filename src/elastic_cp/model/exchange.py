@@ -61,7 +61,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     sample: float = 1.0
     """Train on this leading part of the slices alone, and propose no private rows. Only with `forget`."""
     check: bool = False
-    """For `tied`: take a step of `sync`. With `undo`, propose the marked center's rows instead."""
+    """Take a step of `sync`, whatever the method. With `undo`, propose the marked center's rows instead."""
     as_poisson: bool = False
     """Work as if the loss were Poisson, whose kernel finds the components of binary data sooner."""
     forget: bool = False
@@ -113,6 +113,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Components that may gain most by being split, best first."""
     grams: tuple[np.ndarray | None, ...] = ()
     """Gaussian, in a survey: for each mode, the Gram matrix of the layer, if this block answers for it."""
+    explained: np.ndarray | None = None
+    """Gaussian, in a check: what the center gains on the null model, for each group of slices."""
 
 
 class Rule(msgspec.Struct, frozen=True, kw_only=True):

@@ -12,10 +12,11 @@ from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.general.poisson_first import PoissonFirstReplica
 from elastic_cp.model.general.redrawing import RedrawingReplica
 from elastic_cp.model.general.replica import GeneralReplica
+from elastic_cp.model.general.settling import SettlingReplica
 from elastic_cp.model.pieces import PiecewiseReplica, needs_pieces
 from elastic_cp.model.poisson import PoissonReplica
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.tuning import redraws, starts_as_poisson
+from elastic_cp.model.tuning import redraws, settles, starts_as_poisson
 
 
 class Replica(Protocol):
@@ -37,7 +38,7 @@ class Replica(Protocol):
 
 
 class CheckedReplica:
-    """A replica that can also take the synchronous steps of a check (check.py)."""
+    """A replica that can also take the synchronous steps of a check (check.py, general/settling.py)."""
 
     def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
         self._own = _replica_for_loss(problem, index, block, margins)
@@ -62,7 +63,7 @@ class CheckedReplica:
 
 def make_replica(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
-    if problem.settings.method == "tied":
+    if problem.settings.method == "tied" or settles(problem):
         return CheckedReplica(problem, index, block, margins)
     return _replica_for_loss(problem, index, block, margins)
 
@@ -75,4 +76,6 @@ def _replica_for_loss(problem: Problem, index: int, block: Block, margins: list[
         return PoissonFirstReplica(problem, index, block, margins)
     if redraws(problem):
         return RedrawingReplica(problem, index, block, margins)
+    if settles(problem):
+        return SettlingReplica(problem, index, block, margins)
     return GeneralReplica(problem, index, block, margins)

@@ -52,3 +52,8 @@ def starts_as_poisson(problem: Problem) -> bool:
 def redraws(problem: Problem) -> bool:
     """Whether a job explores with its own loss, and then searches by drawing weak components afresh."""
     return problem.settings.loss == "gaussian" and problem.settings.method == "elastic" and not problem.warm
+
+
+def settles(problem: Problem) -> bool:
+    """Whether a job ends with synchronous passes that it keeps. `tied` takes its own back."""
+    return problem.settings.loss == "gaussian" and problem.settings.method != "tied"

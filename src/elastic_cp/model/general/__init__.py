@@ -6,6 +6,7 @@ Start at `replica.py`, which runs a period, and `steps.py`, which says what it a
     what they walk over  chunks, cells, absent, pool
     the center           first_rows, merging, momentum, units, scoring
     before training      poisson_first, or for the Gaussian loss redrawing and sparing
+    after training       settling, for the Gaussian loss
     mathematics          arithmetic, solvers
 
 Throughout, `rows` are rows of the slice mode, and `others` holds the rows of each other mode.

@@ -73,7 +73,7 @@ class RedrawingReplica(GeneralReplica):
     def _redrawn(self, mode: int, rows: Array, moves: Sequence[Move]) -> Array:
         """Alike on every block of the layer. The slice mode's new column is left to be solved for."""
         rows = rows.copy()
-        layer = int(np.unravel_index(self._index, self._problem.grid)[mode])
+        layer = self._layer(mode)
         for move in moves:
             assert move.mixtures is not None
             rows[:, move.heirs] = rows[:, (move.drop, *move.heirs)] @ move.mixtures[mode]
@@ -91,7 +91,7 @@ class RedrawingReplica(GeneralReplica):
     def _grams(self, factors: Sequence[Array]) -> tuple[Array | None, ...]:
         """The first block of each layer answers for it."""
         grid, rank = self._problem.grid, self._problem.settings.rank
-        place = np.unravel_index(self._index, grid)
+        place = [self._layer(mode) for mode in range(len(grid))]
         stride = math.ceil(grid[self._block.slice_mode] * rank**2 / MOST_GRAM_NUMBERS)
         grams: list[Array | None] = [None] * len(grid)
         for mode, layer in enumerate(place):

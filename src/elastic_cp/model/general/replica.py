@@ -121,6 +121,9 @@ class GeneralReplica:
         affordable = entries / max(1, min(LEAST_BATCH, self._problem.totals.nnz // 64))
         return math.ceil(entries / max(1, round(min(wanted, affordable))))
 
+    def _layer(self, mode: int) -> int:
+        return int(np.unravel_index(self._index, self._problem.grid)[mode])
+
     def _forget_history(self) -> None:
         """For a center that does not follow from the last one."""
         self._steps = steps_for(self._problem, self._index, self._block, self._margins)
@@ -171,8 +174,9 @@ class GeneralReplica:
         probe = self._prober.probe(factors)
         worse = probe.loss > self._last_loss + MARKED_LOSS * abs(probe.null - self._last_loss)
         self._steps.adapt(worse, plan.caution)
-        # Where steps on shared slices rest on sampled zeros, a block's own probe often rises by chance.
-        if worse or (probe.loss > self._last_loss and self._slice_weights is None):
+        # Where slices are replicated, one block's loss rises as another's falls. If that shortened its
+        # steps, the blocks would count unequally, and the center would never come to the optimum.
+        if worse or (probe.loss > self._last_loss and self._private):
             self._momentum.periods = 0 if worse else self._momentum.periods // 2
         self._last_loss = probe.loss
         return probe

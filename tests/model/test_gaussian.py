@@ -1,0 +1,104 @@
+"""How a Gaussian fit finds its spare components, and how it ends."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.controller import Stage
+from elastic_cp.model.exchange import Report, Verdict
+from elastic_cp.model.general import settling, sparing
+from elastic_cp.model.problem import Settings
+from tests.model.inprocess import Job
+from tests.model.planted import full, partitioned
+from tests.model.test_general_fits import boxes, fitted
+
+
+def grams_of(factors):
+    return [rows.T @ rows for rows in factors]
+
+
+def handed_over(factors, members, mixtures):
+    factors = [rows.copy() for rows in factors]
+    for rows, mixture in zip(factors, mixtures, strict=True):
+        rows[:, members[1:]] = rows[:, members] @ mixture
+        rows[:, members[0]] = 0
+    return factors
+
+
+def test_one_of_three_components_on_two_patterns_is_spare():
+    patterns, _ = boxes(np.array([3.0, 3.0, 1.0]))
+    (a, d, g), (b, e, h), (c, _, i) = (rows.T for rows in patterns)
+    # No two of the first three can merge, and each is larger than the fourth.
+    tangle = [np.column_stack(each) for each in ([a, d, a + d, g], [b, e, b - e, h], [c, c, c, i])]
+    prices, members, mixtures = sparing.cheapest(grams_of(tangle), 2)
+    assert members[0, 0] < 3 and members[1, 0] == 3
+    change = np.square(full(handed_over(tangle, members[0], mixtures[:, 0])) - full(tangle)).sum()
+    assert prices[0] == pytest.approx(change, abs=1e-6)
+    assert change < 0.01 * prices[1]
+
+
+@pytest.mark.parametrize("strengths", [[2.0], [2.0, 0.0], [3.0, 1.0, 2.0]])
+def test_a_component_with_no_kin_costs_its_squares_and_leaves_the_others_alone(strengths):
+    factors, _ = boxes(np.array(strengths))
+    prices, members, mixtures = sparing.cheapest(grams_of(factors), 1)
+    weakest = np.argmin(strengths)
+    assert members[0, 0] == weakest
+    assert prices[0] == pytest.approx(np.square(full([rows[:, [weakest]] for rows in factors])).sum())
+    for after, before in zip(handed_over(factors, members[0], mixtures[:, 0]), factors, strict=True):
+        assert np.delete(after, weakest, axis=1) == pytest.approx(np.delete(before, weakest, axis=1))
+
+
+@pytest.mark.parametrize(("growth", "settled"), [(1.0001, True), (1.002, False)])
+def test_one_quiet_group_that_gains_keeps_a_fit_from_settling(growth, settled):
+    watch, explained = settling.Settling(1.0), np.ones((2, settling.GROUPS))
+    explained[1, 0] = 1e-6
+    while not watch.done:
+        explained[1, 0] *= growth
+        watch.record({0: Report(explained=explained.copy())})
+    assert watch.settled == settled
+
+
+def among_strays():
+    """Half of the slices hold a few stray entries and nothing else."""
+    random = np.random.default_rng(0)
+    _, data = boxes(np.geomspace(3, 1, 8))
+    data = np.concatenate([data * (random.random(data.shape) < 0.8), np.zeros_like(data)])
+    return data + random.normal(0, 0.5, data.shape) * (random.random(data.shape) < 0.03)
+
+
+def explained_by_slice(data, factors):
+    return (np.square(data) - np.square(data - full(factors))).sum(axis=(1, 2))
+
+
+def least_squares_sweeps(data, factors, sweeps):
+    factors = [rows.astype(np.float64) for rows in factors]
+    for mode in (1, 2, 0) * sweeps:
+        first, second = factors[:mode] + factors[mode + 1 :]
+        products = np.einsum("ijk,jr,kr->ir", np.moveaxis(data, mode, 0), first, second, optimize=True)
+        factors[mode] = products @ np.linalg.inv((first.T @ first) * (second.T @ second))
+    return factors
+
+
+@pytest.mark.parametrize("grid", [(3, 1, 1), (2, 3, 1), (1, 2, 2)])
+@pytest.mark.parametrize("method", ["elastic", "average"])
+def test_no_slice_has_much_left_to_gain(grid, method):
+    data = among_strays()
+    job = fitted(data, grid, rank=4, loss="gaussian", method=method)
+    assert job.verdict is Verdict.CONVERGED
+    before = explained_by_slice(data, job.factors())
+    after = explained_by_slice(data, least_squares_sweeps(data, job.factors(), 200))
+    assert (after - before <= 0.25 * before).all()
+
+
+@pytest.mark.parametrize("ending", ["restart", "stop", "too many passes"])
+def test_only_a_fit_that_has_settled_is_called_converged(ending, monkeypatch):
+    job = Job(partitioned(among_strays(), (3, 1, 1)), Settings(rank=4, loss="gaussian"), entry_s=1e-5)
+    while job.controller.stage is not Stage.CHECK:
+        job.step()
+    job.step()
+    if ending == "restart":
+        job.restore()
+    elif ending == "stop":
+        job.controller.stop()
+    else:
+        monkeypatch.setattr(settling, "MOST_PASSES", 3)
+    assert job.run().verdict is (Verdict.CONVERGED if ending == "restart" else Verdict.STOPPED)
