@@ -69,13 +69,14 @@ def continued(problem: Problem, model: Model) -> Model:
         problem.coords, problem.values, problem.shape, [AUDIT_BLOCKS] + [1] * (len(problem.shape) - 1)
     )
     factors = [rows.astype(np.float32) for rows in (model.factors[0] * model.weights, *model.factors[1:])]
-    job = Job(tensor, Settings(rank=RANK, loss=problem.loss_name, method="sync"), factors)
+    rank = len(model.weights)
+    job = Job(tensor, Settings(rank=rank, loss=problem.loss_name, method="sync"), factors)
     center = [[rows[layer] for layer in layers] for rows, layers in zip(factors, tensor.rows, strict=True)]
     job.saved = (center, None)
     job.restore()
     with mock.patch.object(Progress, "settled", return_value=False):
         job.run(FURTHER_PASSES)
-    return Model(np.ones(RANK), [rows.astype(np.float64) for rows in job.factors()])
+    return Model(np.ones(rank), [rows.astype(np.float64) for rows in job.factors()])
 
 
 def audit(problem: Problem, model: Model) -> dict[str, float]:

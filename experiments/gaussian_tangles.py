@@ -1,6 +1,6 @@
-"""Counts the Gaussian fits that end with tangled components, over many seeds in one process.
+"""Counts the Gaussian fits that end tangled, or with much left to gain, over many seeds in one process.
 
-    python -m experiments.gaussian_tangles DATA/signed-3m FIRST_SEED SEEDS [--audit-all]
+    python -m experiments.gaussian_tangles DATA/signed-3m FIRST_SEED SEEDS [--audit-all] [--rank R] [--grid 3x4x1]
 
 Without `--audit-all`, only the tangled fits are audited.
 """
@@ -30,18 +30,21 @@ def main() -> None:
     parser.add_argument("first_seed", type=int)
     parser.add_argument("seeds", type=int)
     parser.add_argument("--audit-all", action="store_true")
+    parser.add_argument("--rank", type=int, default=RANK)
+    parser.add_argument("--grid", type=lambda text: [int(layers) for layers in text.split("x")])
     args = parser.parse_args()
     problem = Problem(args.data, "gaussian")
-    grid = [BLOCKS] + [1] * (len(problem.shape) - 1)
+    grid = args.grid or [BLOCKS] + [1] * (len(problem.shape) - 1)
     tensor = Partitioned(problem.coords, problem.values, problem.shape, grid)
     for seed in range(args.first_seed, args.first_seed + args.seeds):
-        settings = Settings(rank=RANK, loss="gaussian", seed=seed)
+        settings = Settings(rank=args.rank, loss="gaussian", seed=seed)
         job = Job(tensor, settings, entry_s=4e-8, exchange_s=0.005).run()
         factors = [rows.astype(np.float64) for rows in job.factors()]
         line = {"seed": seed, "verdict": job.verdict.name, "fit": job.fit(), "exchanges": job.exchanges}
+        line["passes"] = job.passes
         line["cosine"] = largest_cosine(factors)
         if args.audit_all or line["cosine"] > TANGLED_COSINE:
-            line["gain_percent"] = audit(problem, Model(np.ones(RANK), factors))
+            line["gain_percent"] = audit(problem, Model(np.ones(args.rank), factors))
         print(json.dumps(line), flush=True)
 
 
