@@ -1,6 +1,6 @@
 """Counts the Gaussian fits that end tangled, or with much left to gain, over many seeds in one process.
 
-    python -m experiments.gaussian_tangles DATA/signed-3m FIRST_SEED SEEDS [--audit-all] [--rank R] [--grid 3x4x1]
+    python -m experiments.gaussian_tangles DATA FIRST_SEED SEEDS [--audit-all] [--rank R] [--grid 3x4x1]
 
 Without `--audit-all`, only the tangled fits are audited.
 """
