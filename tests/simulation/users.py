@@ -58,13 +58,13 @@ async def export(world, job, version=None):
     return exported
 
 
-async def eventually(world, complaint, within_s=PATIENCE_S):
+async def eventually(world, complaint, within_s=PATIENCE_S, look_every_s=0.25):
     """Waits until `complaint(world)` is None."""
     deadline = world.now + within_s
     while (text := complaint(world)) is not None:
         if world.now > deadline:
             raise Violation(f"at {world.now:.3f} s: {text}")
-        await asyncio.sleep(0.25)
+        await asyncio.sleep(look_every_s)
 
 
 async def until(world, condition, within_s=PATIENCE_S):
@@ -93,7 +93,10 @@ async def see_through(world):
         elif record.state == "stalled":
             await world.control.cancel(record.id)
     await eventually(world, lambda _: rest.litter(world) or rest.wanting_copies(world))
-    await eventually(world, lambda _: rest.leaked_epochs(world) or rest.leaked_tasks(world))
+    # Out of step with the leader's tick, or every look could meet a short probe of a node with a slow clock.
+    await eventually(
+        world, lambda _: rest.leaked_epochs(world) or rest.leaked_tasks(world), look_every_s=0.23
+    )
     for record in await world.control.jobs():
         await world.control.delete(record.id)
     await eventually(world, rest.litter)
