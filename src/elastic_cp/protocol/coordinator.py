@@ -194,19 +194,18 @@ class Coordinator:
             inputs = await listing.fixed_inputs(crew)
             await self._take_turn(crew)
             await loading.load(crew, inputs)
+            assert pen.record.layout is not None
+            await restoring.serve(crew, pen.record.layout)
         else:
             restoring.require_files(crew, pen.record.layout)
             await self._take_turn(crew)
-            await restoring.restore_blocks(crew, pen.record.layout)
-        layout = pen.record.layout
-        assert layout is not None
-        await restoring.serve(crew, layout)
+            await restoring.restore(crew, pen.record.layout)
         crew.go_on("running")
         pen.enter("train")
         self._stalls.reset()
         self._missed.clear()
         self._blind = Blind()
-        await self._train(crew, layout)
+        await self._train(crew, pen.record.layout)
 
     async def _take_turn(self, crew: Crew) -> None:
         turns, job = self._cluster.turns, self._pen.record.id

@@ -12,6 +12,7 @@ from elastic_cp.protocol.crew import Crew, Stall, by_node, some
 from elastic_cp.protocol.listing import fixed_inputs
 from elastic_cp.protocol.ports import Member, Refused
 from elastic_cp.protocol.records import Folder, JobRecord, Layout
+from elastic_cp.protocol.tasks import every
 
 COPY_BLOCKS_AFTER_S = 3.0
 """The first exchanges gain most, so they get the links to themselves if the input outlives any machine."""
@@ -28,7 +29,7 @@ def require_files(crew: Crew, layout: Layout) -> None:
         _require(crew, record.warm_start.rows, "the warm start's part")
 
 
-async def restore_blocks(crew: Crew, layout: Layout) -> None:
+async def restore(crew: Crew, layout: Layout) -> None:
     in_memory = defaultdict(list)
     for node, opened in crew.opened.items():
         for block in opened.blocks:
@@ -49,9 +50,14 @@ async def restore_blocks(crew: Crew, layout: Layout) -> None:
             wanted[node][block] = crew.inventory.locate(copies, block)
         else:
             lost.append(block)
-    await crew.each(wanted, lambda node: m.FetchBlocks(crew.epoch, wanted[node]))
+    changing = [node for node in wanted if wanted[node] != dict.fromkeys(crew.opened[node].blocks)]
+    fetching = crew.each(changing, lambda node: m.FetchBlocks(crew.epoch, wanted[node]))
     if lost:
+        await fetching
         await loading.rebuild(crew, await fixed_inputs(crew), layout, lost)
+        await serve(crew, layout)
+    else:
+        await every([fetching, serve(crew, layout)])
 
 
 async def serve(crew: Crew, layout: Layout) -> None:
