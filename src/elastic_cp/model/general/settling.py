@@ -23,6 +23,8 @@ SETTLED = 0.025
 """A group's change over the last third of the passes."""
 SETTLED_PER_PASS = 0.0006
 """Even this rate, kept up, is half of what is allowed."""
+GATHERING_PASSES = 30
+"""Until the momentum has built up over so many, a slow drift shows only a part of its rate."""
 NEGLIGIBLE = 1e-10
 """Of the mean group. Below this, a change is float32's rounding."""
 LEAST_PASSES, MOST_PASSES = 6, 1000
@@ -49,7 +51,8 @@ class Settling:
         self._passes += 1
         if self._passes >= LEAST_PASSES:
             window = min(self._passes // 3, MOST_WINDOW)
-            allowed = min(SETTLED, SETTLED_PER_PASS * window) * np.abs(latest)
+            per_pass = SETTLED_PER_PASS * min(1, self._passes / GATHERING_PASSES)
+            allowed = min(SETTLED, per_pass * window) * np.abs(latest)
             change = np.abs(latest - self._explained[-1 - window])
             self.settled = bool((change <= allowed + NEGLIGIBLE * np.abs(latest).mean()).all())
 
