@@ -1,6 +1,7 @@
 """A node's disk and threads. A file is visible first and durable later, as with a rename and an fsync."""
 
 import errno
+import functools
 import math
 import os
 from dataclasses import dataclass
@@ -153,10 +154,18 @@ class Threads:
     def __init__(self, place, process, random):
         self._place, self._process, self._random = place, process, random
         self._spent_s = 0.0
+        self._held_by = None
 
     def spend(self, seconds):
         """Makes the work that is running take this much longer."""
         self._spent_s += seconds
+
+    def hold(self, waiting):
+        """The work that is running does not end until the function that it adds to `waiting` is called."""
+        self._held_by = waiting
+
+    async def read(self, work):
+        return await self._run(work, 0.005)
 
     async def compute(self, work):
         return await self._run(work, 0.005)
@@ -172,12 +181,18 @@ class Threads:
         def run():
             if not process.alive:
                 return
-            self._spent_s = self._random.expovariate(1 / typical_s)
+            self._spent_s, self._held_by = self._random.expovariate(1 / typical_s), None
             try:
                 outcome = work()
             except Exception as error:
                 outcome = error
-            process.call_later(self._spent_s * self._place.slowness, settle, done, outcome)
+            end = functools.partial(
+                process.call_later, self._spent_s * self._place.slowness, settle, done, outcome
+            )
+            if self._held_by is None:
+                end()
+            else:
+                self._held_by.append(end)
 
         process.call_later(self._random.expovariate(1 / typical_s), run)
         return done

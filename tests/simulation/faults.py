@@ -6,6 +6,7 @@ import contextlib
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol import messages
 from elastic_cp.protocol.ports import Request
+from tests.simulation import inputs
 from tests.simulation.network import Weather
 
 REQUESTS = sorted(name for name, kind in Request.kinds.items() if kind.__module__ == messages.__name__)
@@ -31,6 +32,7 @@ class Faults:
             self.bulk_cut,
             self.hung_disk,
             self.unmount,
+            self.hung_mount,
         ) * subtle
         self._strikes = (
             *(self.kill, self.power_loss, self.pause) * 2,
@@ -39,7 +41,7 @@ class Faults:
             *(self.empty_disk, self.old_disk, self.full_disk, self.slow_disk, self.broken_disk),
             *(self.damage, self.straggle),
             *(self.ledger_outage, self.ledger_flaky, self.ledger_cut, self.clock_jump),
-            *(*self._subtle, self.bad_sectors) * 2 * subtle,
+            *(*self._subtle, self.bad_sectors, self.hung_input) * 2 * subtle,
         )
 
     def plan(self, count, within_s):
@@ -151,6 +153,16 @@ class Faults:
         """Only the expendable machine, since a file that no machine has rightly fails its job."""
         self._world.unmounted.append(self._expendable)
         return lambda: self._world.unmounted.remove(self._expendable)
+
+    def hung_mount(self, victim):
+        return self._world.mounts.hang([victim.machine])
+
+    def hung_input(self, victim):
+        """Outlasts the readers' patience, and may strike where no other machine can read instead."""
+        world, draw = self._world, self._draw
+        machines = [place.machine for place in (victim, *self._some())]
+        indices = draw.sample(range(inputs.FILE_COUNT), draw.randint(1, inputs.FILE_COUNT))
+        world.scheduler.after(draw.uniform(20, 90), world.mounts.hang(machines, indices))
 
     def bad_weather(self, _):
         weather = Weather(*map(self._draw.choice, ((0, 0.005, 0.02, 0.2), (0, 0.2, 0.5), (0, 0.02, 0.2))))

@@ -82,10 +82,11 @@ def all_files():
 
 
 @contextlib.contextmanager
-def seen_through(mtime_shift):
+def seen_through(mtime_shift, hangs):
     """Gives each machine its own view of the folder.
 
     `mtime_shift(index)` says how much newer the running machine's copy of a file is, or None if it has none.
+    `hangs(index)` is told of each read, and says whether the work that is running will hang there.
     """
     indices = {file.path: index for index, file in enumerate(all_files())}
 
@@ -96,12 +97,18 @@ def seen_through(mtime_shift):
     def original(file):
         if file.path not in indices:
             return file
+        hangs(indices[file.path])
         if as_seen(real := all_files()[indices[file.path]]) != file:
             raise InputError(f"{file.path}: the file has vanished or changed")
         return real
 
-    def list_files(patterns, allowed):
-        return list(filter(None, map(as_seen, _listed(tuple(patterns)))))
+    def list_files(patterns, allowed, on_step=lambda path: None):
+        seen = list(filter(None, map(as_seen, _listed(tuple(patterns)))))
+        for file in seen:
+            on_step(file.path)
+            if file.path in indices and hangs(indices[file.path]):
+                break
+        return seen
 
     with (
         mock.patch.object(files, "list_files", list_files),

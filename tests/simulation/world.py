@@ -24,6 +24,7 @@ from tests.simulation.checkers.stalls import StallChecker
 from tests.simulation.disk import Disk, Platter, Threads
 from tests.simulation.ledger import Ledger, Store
 from tests.simulation.loop import Process, Scheduler, settle
+from tests.simulation.mounts import Mounts
 from tests.simulation.network import Network, Wires
 
 START_OF_TIME = 1_800_000_000.0
@@ -141,6 +142,7 @@ class World:
         """For each input file, the machines that have a copy of their own. None: they share a folder."""
         self.unmounted = []
         """Machines that do not see the input folder at present."""
+        self.mounts = Mounts(self)
         self.submitting = 0
         """Users whose `submit` has not returned."""
         self.watchers = []
@@ -274,7 +276,7 @@ class World:
 
         handler.emit = emit
         with (
-            inputs.seen_through(self._mtime_shift),
+            inputs.seen_through(self._mtime_shift, self.mounts.read),
             mock.patch.object(secrets, "token_hex", lambda size: draw.randbytes(size).hex()),
             mock.patch.object(logging.getLogger("elastic_cp"), "handlers", [handler]),
             contextlib.ExitStack() as lowered,

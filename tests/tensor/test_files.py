@@ -1,5 +1,6 @@
 import gzip
 import os
+from pathlib import Path
 
 import pytest
 
@@ -114,3 +115,15 @@ def test_every_member_of_a_gzip_file_is_read(tmp_path):
 def test_other_formats_are_refused(tmp_path, name, message):
     with pytest.raises(InputError, match=message):
         read(write(tmp_path / name, TABLE))
+
+
+@pytest.mark.parametrize("count", [3, 40])
+def test_a_listing_names_each_file_before_it_waits_for_it(tmp_path, count):
+    paths = [str(tmp_path / f"{number:02d}.csv") for number in range(count)]
+    for path in paths:
+        Path(path).write_text("a,b\n1,2\n")
+    Path(paths[-2]).write_bytes(b"\0")
+    steps = []
+    with pytest.raises(InputError, match="not UTF-8"):
+        list_files([str(tmp_path)], None, steps.append)
+    assert steps == [str(tmp_path)] * (count + 1) + paths[:-1]

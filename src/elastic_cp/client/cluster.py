@@ -148,17 +148,17 @@ class Cluster:
         by_folder = defaultdict(list)
         for path in paths:
             by_folder[os.path.dirname(path) if os.path.isfile(path) else path].append(path)
-        unseen = next(
-            (group for group in by_folder.values() if not self._run(self._control.sees(group))), None
-        )
-        if unseen is None:
+        for unseen in by_folder.values():
+            if not (seen := self._run(self._control.sees(unseen))):
+                break
+        else:
             return []
         try:
             return local_files(paths)
         except InputError as error:
             nodes = self.nodes()
-            if not nodes or not all(node.alive for node in nodes):
-                return []  # A machine that is away may hold the files, and the job will wait for it.
+            if seen is None or not nodes or not all(node.alive for node in nodes):
+                return []  # A silent machine may hold the files, and the job will wait for it.
             folders = ", ".join(self.config.data_folders or ()) or "none"
             raise InputError(
                 f"the nodes cannot read {unseen[0]} (their data folders: {folders}), and the input cannot "

@@ -18,12 +18,16 @@ class ThreadPools:
     def __init__(self) -> None:
         self._compute = ThreadPoolExecutor(64, "compute", initializer=_lower_priority)
         self._quick = ThreadPoolExecutor(16, "quick")
+        self._read = ThreadPoolExecutor(1024, "read", initializer=_lower_priority)
 
     async def compute(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._compute, work)
 
     async def quick(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._quick, work)
+
+    async def read(self, work: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._read, work)
 
 
 def _lower_priority() -> None:

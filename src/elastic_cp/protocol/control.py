@@ -159,20 +159,22 @@ class Control:
                 raise ElasticError(f"only {heard} of {count} nodes joined within {timeout_s:.0f} s")
             await asyncio.sleep(0.01 + count / 4000)
 
-    async def sees(self, patterns: Sequence[str]) -> bool:
-        """Whether any node may read, and finds, a file for these patterns."""
+    async def sees(self, patterns: Sequence[str]) -> bool | None:
+        """Whether any node may read, and finds, a file for these patterns. None if a silent one might."""
         request = m.ListInputs(tuple(patterns))
 
-        async def finds(member: Member) -> bool:
+        async def finds(member: Member) -> bool | None:
             try:
-                return bool(await ask(self.network, member.address, request, LISTING_TIMEOUT_S))
+                listing = await ask(self.network, member.address, request, LISTING_TIMEOUT_S)
             except InputError:
                 return False
+            return None if listing is None else bool(listing)
 
         one_a_machine = [nodes[0] for nodes in placement.by_machine(await self.alive())]
-        return any(await every(map(finds, one_a_machine[:1]))) or any(
-            await every(map(finds, one_a_machine[1:]))
-        )
+        answers = await every(map(finds, one_a_machine[:1]))
+        if not any(answers):
+            answers += await every(map(finds, one_a_machine[1:]))
+        return any(answers) or (None if None in answers else False)
 
     async def drain(self, name: str, *, undo: bool = False) -> None:
         """Moves work and copies off a node or a machine, or lets it have them again."""

@@ -149,6 +149,8 @@ class Crew:
         self.workers = [member for member in self.members if member.works]
         self.by_id = {member.id: member for member in self.members}
         self.blind = blind
+        self.hung: dict[str, set[str]] = {}
+        """By machine: the job's files and patterns whose reads hang there."""
         self.opened: dict[Member, m.Opened] = {}
         self.inventory = Inventory({})
         self.blocks: list[Member] = []

@@ -7,8 +7,8 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol import hung_reads, placement
 from elastic_cp.protocol import messages as m
-from elastic_cp.protocol import placement
 from elastic_cp.protocol.crew import Crew, Hindrance, Stall, some
 from elastic_cp.protocol.peers import ask
 from elastic_cp.protocol.ports import Member, Refused
@@ -25,6 +25,7 @@ async def fixed_inputs(crew: Crew) -> Inputs:
     record, book = crew.pen.record, crew.cluster.book
     if inputs := await book.inputs(record):
         return inputs
+    hung_reads.note_reported(crew)
     sources = [Source(upload.file, upload=upload) for upload in record.uploads] or await _list(crew)
     while True:  # Not a new listing, which would leave out a file that has just gone missing.
         try:
@@ -54,12 +55,25 @@ def readers(crew: Crew, source: Source) -> Sequence[Member]:
     if blind := crew.blind.machines.get(source.file.path):
         able = [node for node in able if node.machine not in blind]
     if able:
-        return able
+        return hung_reads.able_despite(crew, able, source) if crew.hung else able
     trouble = f"no usable node can read {source.file.path}"
     if blind:
         raise Hindrance(f"{trouble}, which is missing on {some(sorted(blind))}")
     places = source.upload.stored.holders if source.upload else tuple(source.machines or ())
     raise Stall(f"{trouble}, which is on {some(places)}")
+
+
+async def check_readers(crew: Crew, sources: Sequence[Source]) -> None:
+    """Before a load, if some reads hang: stalls at once, or else logs which machines are passed over."""
+    hung_reads.note_reported(crew)
+    if not crew.hung:
+        return
+    await hung_reads.try_elsewhere(crew, sources)
+    paths = hung_reads.hung_paths(crew)
+    for source in sorted(sources, key=lambda source: source.name not in paths):
+        readers(crew, source)
+    text = f"reading {some(sorted(paths), 1)} hangs on {some(sorted(crew.hung))}; other machines read instead"
+    await crew.pen.write(lambda record: crew.pen.noted(record, text, failure=True))
 
 
 async def note_blind(crew: Crew, sources: Sequence[Source], refusal: Refused) -> None:
@@ -76,7 +90,7 @@ async def note_blind(crew: Crew, sources: Sequence[Source], refusal: Refused) ->
                 raise
             return {}
 
-    asked = [nodes[0] for nodes in placement.by_machine(crew.members)]
+    asked = [node for node, *_ in placement.by_machine(crew.members) if node.machine not in crew.hung]
     seen = dict(zip((node.machine for node in asked), await every(map(look, asked)), strict=True))
     blind, learned = crew.blind, False
     for source in sources:
@@ -113,7 +127,7 @@ async def _describe(crew: Crew, sources: list[Source]) -> Schema:
 
 async def _list(crew: Crew) -> list[Source]:
     members = crew.cluster.members
-    listings = await _ask_each_machine(crew)
+    listings, hangs = await _ask_each_machine(crew)
     copies: dict[str, dict[str, InputFile]] = defaultdict(dict)
     for node, listing in listings.items():
         for file in listing:
@@ -125,30 +139,39 @@ async def _list(crew: Crew) -> list[Source]:
         for pattern in crew.spec.inputs
         if pattern not in copies and not any(files.matches(pattern, path) for path in copies)
     ]
-    # Where every machine that answers sees the very same files, they lie on a shared path.
-    shared = not unmatched and all(source.machines is None for source in sources)
+    # Where several machines answer and all see the very same files, they lie on a shared path.
+    shared = len(listings) > 1 and not unmatched and all(source.machines is None for source in sources)
     known = {presence.member.machine for presence in members.nodes.values()}
     absent = sorted(known - {node.machine for node in listings})
-    if absent and not shared and not placement.share_a_host([p.member for p in members.nodes.values()]):
-        raise Hindrance(f"waiting for {some(absent)}, which may hold input files")
+    one_host = placement.share_a_host([presence.member for presence in members.nodes.values()])
+    if absent and not shared and not (one_host and listings):
+        why = f": {some(sorted(hangs), 1)}" if hangs else ""
+        raise Hindrance(f"waiting for {some(absent)}, which may hold input files{why}")
     if unmatched:
         raise InputError(f"{unmatched[0]}: no table file is there, on any machine")
     return sources
 
 
-async def _ask_each_machine(crew: Crew) -> dict[Member, list[InputFile]]:
-    request = m.ListInputs(crew.spec.inputs)
+async def _ask_each_machine(crew: Crew) -> tuple[dict[Member, list[InputFile]], list[str]]:
+    """The listings of those that answer, and the complaints of those whose listings hang."""
+    patterns, hangs = crew.spec.inputs, []
 
     async def listing(node: Member) -> list[InputFile] | None:
-        if node.id in crew.by_id:
-            return await crew.call(node, request)
-        # The loss of a node outside the crew does not end the epoch, so it cannot be waited for without end.
-        return await ask(crew.cluster.peers, node.address, request, OUTSIDER_TIMEOUT_S)
+        if node.id not in crew.by_id:
+            # Its loss does not end the epoch, so it cannot be waited for without end.
+            return await ask(crew.cluster.peers, node.address, m.ListInputs(patterns), OUTSIDER_TIMEOUT_S)
+        try:
+            return await hung_reads.list_on(crew, node, patterns)
+        except Refused as refusal:
+            if refusal.code != "hung":
+                raise
+            hangs.append(str(refusal))
+            return None
 
     machines = placement.by_machine(crew.cluster.members.alive())
     asked = [max(nodes, key=lambda node: node.id in crew.by_id) for nodes in machines]
     replies = await every(map(listing, asked))
-    return {node: reply for node, reply in zip(asked, replies, strict=True) if reply is not None}
+    return {node: reply for node, reply in zip(asked, replies, strict=True) if reply is not None}, hangs
 
 
 def _source(copies: dict[str, InputFile], machines: int) -> Source:

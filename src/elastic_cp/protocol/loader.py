@@ -7,7 +7,7 @@ piece is ever counted from two attempts.
 import asyncio
 import itertools
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -21,6 +21,7 @@ from elastic_cp.protocol.reader import Reader
 from elastic_cp.protocol.records import Source
 from elastic_cp.protocol.session import HeldBlock, Session, Span
 from elastic_cp.protocol.tasks import every
+from elastic_cp.protocol.watchdog import OnStep
 from elastic_cp.tensor import shuffle
 from elastic_cp.tensor.builder import BlockBuilder, content_hash
 from elastic_cp.tensor.dictionary import Dictionary, Offer, merge_offers
@@ -56,14 +57,14 @@ class Loader:
         self._offers_closed = False
 
     async def survey_piece(self, request: m.SurveyPiece) -> Survey | None:
-        def first_batch() -> Survey | None:
+        def first_batch(_: OnStep) -> Survey | None:
             batches = self._reader.batches(
                 request.source, request.piece, request.schema, request.options, request.loss
             )
             return next((survey(batch, request.schema) for batch in batches if len(batch.values)), None)
 
         await self._check_upload(request.source)
-        return await self._session.threads.compute(first_batch)
+        return await self._reader.watched(request.source.name, first_batch)
 
     async def prepare(self, request: m.Prepare) -> None:
         me = self._session.host.me.address
@@ -80,21 +81,21 @@ class Loader:
         plan = self._plan()
         for source, _ in request.pieces:
             await self._check_upload(source)
-        batches = itertools.chain.from_iterable(
-            self._reader.batches(source, piece, plan.schema, plan.options, plan.loss)
+        unread = deque(
+            (source.name, self._reader.batches(source, piece, plan.schema, plan.options, plan.loss))
             for source, piece in request.pieces
         )
         rows = dropped = 0
 
-        def split_next() -> dict[int, shuffle.Chunk] | None:
+        def split_next(on_step: OnStep) -> dict[int, shuffle.Chunk] | None:
             nonlocal rows, dropped
-            taken = _take(batches, SPLIT_ROWS)
+            taken = _take(unread, SPLIT_ROWS, on_step)
             rows += sum(len(batch.values) for batch in taken)
             dropped += sum(batch.dropped for batch in taken)
             return shuffle.split(taken, plan.schema, plan.grid) if taken else None
 
         for serial in itertools.count():
-            chunks = await self._session.threads.compute(split_next)
+            chunks = await self._reader.watched("the input", split_next, plan.read_patience_s)
             if chunks is None:
                 break
             parcels = [
@@ -211,13 +212,17 @@ class Loader:
         )
 
 
-def _take(batches: Iterator[Batch], rows: int) -> list[Batch]:
+def _take(unread: deque[tuple[str, Iterator[Batch]]], rows: int, on_step: OnStep) -> list[Batch]:
+    """`unread` has each piece's path and its remaining batches."""
     taken = []
-    for batch in batches:
-        taken.append(batch)
-        rows -= len(batch.values)
-        if rows <= 0:
-            break
+    while unread and rows > 0:
+        path, batches = unread[0]
+        on_step(path)
+        if (batch := next(batches, None)) is None:
+            unread.popleft()
+        else:
+            taken.append(batch)
+            rows -= len(batch.values)
     return taken
 
 

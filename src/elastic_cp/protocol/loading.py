@@ -15,7 +15,7 @@ from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol import messages as m
 from elastic_cp.protocol import packing, placement
 from elastic_cp.protocol.crew import Crew, Hindrance, by_node, some
-from elastic_cp.protocol.listing import readers
+from elastic_cp.protocol.listing import check_readers, readers
 from elastic_cp.protocol.ports import Member
 from elastic_cp.protocol.records import Folder, Inputs, JobRecord, Layout, Source
 from elastic_cp.protocol.tasks import every
@@ -36,6 +36,7 @@ async def load(crew: Crew, inputs: Inputs) -> None:
     """Ends with the layout in the ledger."""
     pen, spec = crew.pen, crew.spec
     pen.enter("survey")
+    await check_readers(crew, inputs.sources)
     grid = await _choose_grid(crew, inputs)
 
     pen.enter("shuffle")
@@ -93,6 +94,7 @@ async def load(crew: Crew, inputs: Inputs) -> None:
 
 async def rebuild(crew: Crew, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:
     """Reads the whole input again for blocks of which no copy is left."""
+    await check_readers(crew, inputs.sources)
     await _shuffle(crew, inputs, layout.grid, blocks)
     expected = dict(enumerate(layout.content_hashes))
     await _build(crew, layout.sharding, layout.dictionaries, blocks, expected)
@@ -170,7 +172,10 @@ async def _shuffle(crew: Crew, inputs: Inputs, grid: Grid, blocks: Sequence[int]
 
     crew.go_on("loading")
     destinations = {block: crew.blocks[block].address for block in blocks}
-    prepare = m.Prepare(crew.epoch, inputs.schema, spec.options, spec.settings.loss, grid, destinations)
+    patience_s = max(opened.read_patience_s for opened in crew.opened.values())
+    prepare = m.Prepare(
+        crew.epoch, inputs.schema, spec.options, spec.settings.loss, grid, destinations, patience_s
+    )
     await crew.each(crew.members, lambda _: prepare)
 
     total_rows = max(1, sum(source.file.rows for source in inputs.sources))

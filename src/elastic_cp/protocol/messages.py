@@ -222,6 +222,9 @@ class Opened(msgspec.Struct, frozen=True):
     blocks: tuple[int, ...]
     """Held in memory, under the layout that was asked about."""
     free_bytes: int
+    hung_reads: tuple[str, ...]
+    """Input files and patterns, of any job."""
+    read_patience_s: float
 
 
 class Open(Request[Opened], frozen=True):
@@ -261,6 +264,8 @@ class Prepare(Request[None], frozen=True):
     grid: Grid
     destinations: dict[int, str]
     """The address for each block that is to be built. Other blocks' entries are passed over."""
+    read_patience_s: float
+    """The longest of any node's, so that a slow server does not cost a load for each node that uses it."""
 
 
 class Shuffled(msgspec.Struct, frozen=True):

@@ -165,7 +165,8 @@ class Node:
                     blocks = dict(roles.session.blocks)
             session = Session(request, self._host, self._peers, self._store, self._numerics, blocks)
             roles = self._roles[job] = Roles(session, self._reader)
-        return m.Opened(tuple(roles.session.blocks), self._store.free_bytes())
+        held, reader = tuple(roles.session.blocks), self._reader
+        return m.Opened(held, self._store.free_bytes(), reader.hung(), reader.patience_s)
 
     async def _keep_sweeping(self) -> None:
         swept = None

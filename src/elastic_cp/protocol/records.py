@@ -77,6 +77,11 @@ class Source(msgspec.Struct, frozen=True):
     """The machines that have it, with its modification time on each. None: all see the same file."""
     upload: Upload | None = None
 
+    @property
+    def name(self) -> str:
+        """What a node opens: the file, or its uploaded copy."""
+        return self.upload.name if self.upload else self.file.path
+
     def seen_from(self, machine: str) -> InputFile:
         mtime_ns = (self.machines or {}).get(machine, self.file.mtime_ns)
         return msgspec.structs.replace(self.file, mtime_ns=mtime_ns)

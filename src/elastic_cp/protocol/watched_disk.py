@@ -1,12 +1,11 @@
 """Turns a disk that hangs into one that fails, which the rest of the protocol gets round."""
 
-import asyncio
 import errno
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from elastic_cp.protocol.ports import Disk
-from elastic_cp.protocol.tasks import now
+from elastic_cp.protocol.watchdog import OnStep, Overdue, Watchdog
 
 T = TypeVar("T")
 
@@ -15,15 +14,11 @@ SLOWEST_BYTES_PER_S = 1e6
 
 
 class WatchedDisk:
-    """A Disk that refuses all work for as long as some is overdue.
-
-    Overdue work that ends after all doubles the patience, so a disk that is only slow gets there in the end.
-    """
+    """A Disk that refuses all work for as long as some is overdue."""
 
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
-        self._patience_s = FIRST_PATIENCE_S
-        self._deadlines: dict[asyncio.Task[Any], float] = {}
+        self._watchdog = Watchdog(FIRST_PATIENCE_S)
         self._writing_bytes = 0
 
     async def write(self, name: str, data: bytes | memoryview) -> None:
@@ -46,28 +41,22 @@ class WatchedDisk:
         return self._disk.free_bytes()
 
     def _refuse_if_overdue(self) -> None:
-        if self._deadlines and min(self._deadlines.values()) < now():
+        if self._watchdog.overdue():
             raise _hung()
 
     async def _watch(self, start: Callable[[], Coroutine[Any, Any, T]], size_bytes: int = 0) -> T:
+        async def work(_: OnStep) -> T:
+            try:
+                return await start()
+            finally:
+                self._writing_bytes -= size_bytes
+
         self._refuse_if_overdue()
         self._writing_bytes += size_bytes
-        patience_s = self._patience_s
-        allowed_s = patience_s + self._writing_bytes / SLOWEST_BYTES_PER_S
-
-        def ended(task: "asyncio.Task[T]") -> None:
-            self._writing_bytes -= size_bytes
-            deadline = self._deadlines.pop(task)
-            if not task.cancelled() and not task.exception() and now() > deadline:
-                self._patience_s = max(self._patience_s, 2 * patience_s)
-
-        task = asyncio.create_task(start())
-        self._deadlines[task] = now() + allowed_s
-        task.add_done_callback(ended)
-        await asyncio.wait([task], timeout=allowed_s)
-        if not task.done():
-            raise _hung()
-        return task.result()
+        try:
+            return await self._watchdog.watch(work, extra_s=self._writing_bytes / SLOWEST_BYTES_PER_S)
+        except Overdue:
+            raise _hung() from None
 
 
 def _hung() -> OSError:

@@ -3,10 +3,11 @@
 import glob
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from fnmatch import fnmatchcase
+from itertools import repeat
 
 import xxhash
 
@@ -24,13 +25,30 @@ _FILES_AT_ONCE = 16
 """Describing a file is a few small reads, so a cold listing mostly waits for the disk."""
 
 
-def list_files(patterns: Sequence[str], allowed: Sequence[str] | None) -> list[InputFile]:
-    """The files that the patterns name on this machine. `allowed` holds the folders that may be read."""
-    paths = {path for pattern in patterns for path in _expand(os.path.abspath(pattern), allowed)}
-    if len(paths) < _FILES_AT_ONCE:
-        return [_describe(path, allowed) for path in sorted(paths)]
+def _ignore(path: str) -> None:
+    pass
+
+
+def list_files(
+    patterns: Sequence[str], allowed: Sequence[str] | None, on_step: Callable[[str], None] = _ignore
+) -> list[InputFile]:
+    """The files that the patterns name on this machine. `allowed` holds the folders that may be read.
+
+    `on_step` is told which pattern or file is waited for next.
+    """
+    found = set()
+    for pattern in map(os.path.abspath, patterns):
+        on_step(pattern)
+        for path in _expand(pattern, allowed):
+            found.add(path)
+            on_step(pattern)
+    paths, listed = sorted(found), []
     with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
-        return list(pool.map(lambda path: _describe(path, allowed), sorted(paths)))
+        described = (map if len(paths) < _FILES_AT_ONCE else pool.map)(_describe, paths, repeat(allowed))
+        for path in paths:
+            on_step(path)
+            listed.append(next(described))
+    return listed
 
 
 def local_files(patterns: Sequence[str]) -> list[InputFile]:
@@ -54,6 +72,10 @@ def matches(pattern: str, path: str) -> bool:
     )
 
 
+def matching(patterns: Sequence[str], paths: Iterable[str]) -> list[str]:
+    return [path for path in paths if any(matches(pattern, path) for pattern in patterns)]
+
+
 def suspected_twins(files: Iterable[InputFile]) -> list[list[InputFile]]:
     """Groups of differently named files that may be copies. `full_hash` settles it."""
     groups: dict[str, dict[str, InputFile]] = defaultdict(dict)
@@ -63,13 +85,16 @@ def suspected_twins(files: Iterable[InputFile]) -> list[list[InputFile]]:
     return [list(group.values()) for group in groups.values() if len(group) > 1]
 
 
-def full_hash(file: InputFile, allowed: Sequence[str] | None) -> str:
+def full_hash(
+    file: InputFile, allowed: Sequence[str] | None, on_step: Callable[[str], None] = _ignore
+) -> str:
     """Of the whole content, decompressed, so that `a.csv` and `a.csv.gz` agree."""
     check_allowed(file.path, allowed)
     digest = xxhash.xxh3_128()
     with unchanged(file), open_bytes(file.path) as stream:
         while block := stream.read(BLOCK_BYTES):
             digest.update(block)
+            on_step(file.path)
     return digest.hexdigest()
 
 

@@ -1,0 +1,155 @@
+"""Reads of the input that hang, as on a dead network mount, and reads that are only slow."""
+
+import asyncio
+
+import pytest
+
+from elastic_cp.protocol import reader
+from elastic_cp.protocol.watchdog import Overdue, Watchdog
+from tests.simulation import inputs, users
+from tests.simulation.scenarios import finished, followers, play, request, role, scenario, stalled, training
+from tests.simulation.world import World
+
+NOTICED_S = reader.FIRST_PATIENCE_S + 5
+
+
+def machines(places):
+    return [place.machine for place in places]
+
+
+def hang_at(world, kind, places, *indices):
+    """Returns the function that mends it."""
+    mends = []
+    world.when(request(kind), lambda _: mends.append(world.mounts.hang(machines(places), *indices)))
+    return lambda **how: mends[0](**how)
+
+
+def failures(record):
+    return "\n".join(event.text for event in record.events if event.kind == "failure")
+
+
+@pytest.mark.parametrize("kind", ["ListInputs", "Describe", "SurveyPiece", "Prepare"])
+def test_other_machines_read_what_hangs_on_one(kind):
+    async def story(world):
+        hung = world.places[1]
+        mend = hang_at(world, kind, [hung])
+        record = await finished(world, await users.submit(world), within_s=NOTICED_S + 10)
+        assert inputs.folder() in failures(record) and f"hangs on {hung.machine}" in failures(record)
+        mend()
+
+    play(story, World(0, 4, 1))
+
+
+@pytest.mark.parametrize("one_host", [False, True])
+@pytest.mark.parametrize("kind", ["ListInputs", "Describe", "SurveyPiece", "Prepare"])
+def test_input_that_hangs_everywhere_stalls_its_job_by_name_and_no_other(kind, one_host):
+    async def story(world):
+        mend = hang_at(world, kind, world.places)
+        job = await users.submit(world)
+        record = await stalled(world, job, "m0, m1, m2, m3", within_s=2 * NOTICED_S)
+        assert f"{inputs.folder()}/day-" in record.reason and " hang" in record.reason
+        await finished(world, await users.submit(world, upload=True), within_s=NOTICED_S + 10)
+        await stalled(world, job, "m0, m1, m2, m3", within_s=NOTICED_S)
+        mend()
+        await finished(world, job, within_s=75)
+
+    play(story, World(0, 4, 2, one_host=one_host))
+
+
+@scenario(machines=12)
+async def test_one_file_that_hangs_everywhere_is_not_tried_a_machine_at_a_time(world):
+    mend = hang_at(world, "Prepare", world.places, [2])
+    job = await users.submit(world)
+    record = await stalled(world, job, "no usable node can read", within_s=2 * NOTICED_S)
+    assert "day-2.parquet: reads hang on m0, m1, m10, m11 and 8 more" in record.reason
+    mend()
+
+
+@scenario()
+async def test_a_machine_on_which_one_file_hangs_still_reads_those_that_it_alone_has(world):
+    hung, other = machines(followers(world)[:2])
+    world.input_holders = [[hung], [hung], [hung, other], [hung]]
+    mend = hang_at(world, "SurveyPiece", world.on(hung), [2])
+    record = await finished(world, await users.submit(world), within_s=NOTICED_S + 15)
+    assert f"day-2.parquet hangs on {hung}" in failures(record)
+    mend()
+
+
+@scenario(machines=2)
+async def test_the_files_of_one_machine_do_not_pass_for_all_while_the_others_listing_hangs(world):
+    world.input_holders = [["m0"], ["m0"], ["m1"], ["m1"]]
+    mend = world.mounts.hang(["m1"])
+    job = await users.submit(world)
+    record = await stalled(world, job, "waiting for m1", within_s=NOTICED_S)
+    assert "day-2.parquet hangs on m1" in record.reason
+    mend()
+    await finished(world, job)
+
+
+@scenario()
+async def test_a_client_does_not_take_a_listing_that_hangs_for_an_empty_one(world):
+    world.input_holders = [["m1"]] * inputs.FILE_COUNT
+    mend = world.mounts.hang(["m1"])
+    assert await world.control.sees([inputs.folder()]) is None
+    mend()
+    await asyncio.sleep(1)
+    assert await world.control.sees([inputs.folder()]) is True
+
+
+@scenario(one_host=True)
+async def test_a_rebuild_gets_round_a_read_that_hangs(world):
+    job = await training(world)
+    lost = await role(world, "worker")
+    mend = world.mounts.hang(machines([place for place in followers(world) if place is not lost][:1]))
+    lost.kill()
+    assert "hangs on" in failures(await finished(world, job, within_s=NOTICED_S + 15))
+    mend()
+
+
+@scenario(machines=2)
+async def test_a_read_that_never_ends_is_tried_again_ever_more_rarely(world):
+    world.input_holders = [["m1"]] * inputs.FILE_COUNT
+    mend = hang_at(world, "Prepare", world.on("m1"), [0])
+    job = await users.submit(world)
+    await asyncio.sleep(1200)
+    assert 2 <= world.mounts.hung_reads.total() <= 5
+    mend(stuck=True)
+    await finished(world, job, within_s=1200)
+    mend()
+
+
+@scenario(machines=2)
+async def test_work_that_keeps_moving_is_never_overdue_and_a_raised_patience_lapses(world):
+    watchdog = Watchdog(10.0)
+
+    def steps(*seconds):
+        async def work(on_step):
+            for number, each in enumerate(seconds):
+                on_step(f"step {number}")
+                await asyncio.sleep(each)
+            return "done"
+
+        return watchdog.watch(work)
+
+    assert await steps(*[9] * 20) == "done" and watchdog.patience_s == 10
+    with pytest.raises(Overdue, match="step 1"):
+        await steps(9, 15)
+    await asyncio.sleep(6)
+    for _ in range(2):
+        assert await steps(15) == "done"
+        await asyncio.sleep(900)
+    assert watchdog.patience_s == 20
+    await asyncio.sleep(1200)
+    assert watchdog.patience_s == 10
+
+
+@pytest.mark.parametrize("count", [2, 12])
+def test_reads_that_are_taken_for_hung_and_are_only_slow_get_more_time(count):
+    async def story(world):
+        slow = dict.fromkeys(machines(world.places), 100.0)
+        world.when(request("Prepare"), lambda _: world.mounts.delay_s.update(slow))
+        record = await finished(world, await users.submit(world), within_s=1500)
+        assert "hangs on" in failures(record)
+        await asyncio.sleep(100)
+
+    play(story, World(0, count, 1))
