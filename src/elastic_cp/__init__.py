@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from elastic_cp.client.status import JobFailed, Stalled, Status
     from elastic_cp.client.tables import Coordinates
     from elastic_cp.client.verification import Verification, verify
+    from elastic_cp.client.verification_in_parts import save_part, verify_parts
     from elastic_cp.tensor.generate import generate
 
 __version__ = "0.1.0"
@@ -35,7 +36,9 @@ _HOMES = {
     "fit": "client.fitting",
     "generate": "tensor.generate",
     "inspect": "client.inspecting",
+    "save_part": "client.verification_in_parts",
     "verify": "client.verification",
+    "verify_parts": "client.verification_in_parts",
 }
 
 __all__ = [
@@ -53,7 +56,9 @@ __all__ = [
     "fit",
     "generate",
     "inspect",
+    "save_part",
     "verify",
+    "verify_parts",
 ]
 
 

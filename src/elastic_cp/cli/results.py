@@ -9,7 +9,7 @@ import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer, answer_json, progress_line
 from elastic_cp.cli.watching import announce, status_line
-from elastic_cp.errors import ElasticError
+from elastic_cp.errors import ElasticError, InputError
 
 
 def export(
@@ -37,21 +37,51 @@ def export(
     announce(result.summary, out, as_json)
 
 
-def verify(result_dir: p.ResultDir, inputs: p.Inputs, as_json: p.Json = False) -> None:
+def verify(
+    result_dir: p.ResultDir,
+    inputs: p.Inputs,
+    save_part: Annotated[
+        Path | None, Option(metavar="FILE", help="INPUT is this machine's share: write its sums to FILE.")
+    ] = None,
+    from_parts: Annotated[
+        bool, Option("--from-parts", help="INPUT is every machine's file from --save-part.")
+    ] = False,
+    as_json: p.Json = False,
+) -> None:
     """Recompute the loss and the fit in float64, from the exported factors and the input."""
+    if save_part and from_parts:
+        raise InputError("--save-part and --from-parts are separate steps; give one of them")
     with progress_line() as show:
-        found = elastic_cp.verify(
-            result_dir, inputs, on_step=lambda step, done: show(step, f"{step} {done:.0%}")
-        )
+
+        def on_step(step: str, done: float) -> None:
+            show(step, f"{step} {done:.0%}")
+
+        if save_part:
+            elastic_cp.save_part(result_dir, inputs, save_part, on_step=on_step)
+        else:
+            check = elastic_cp.verify_parts if from_parts else elastic_cp.verify
+            found = check(result_dir, inputs, on_step=on_step)
+    if save_part:
+        if as_json:
+            answer_json({"part": str(save_part)})
+        else:
+            answer(str(save_part))
+        return
     if as_json:
         answer_json(found)
     if not found.agrees:
         raise ElasticError("; ".join(found.disagreements))
     if not as_json:
-        answer(
-            f"verified: loss {found.loss:.10g} (relative difference {found.relative_error:.1e}), "
-            f"fit {found.fit:.6f}, {found.nnz:,} nonzeros"
-        )
+        answer(_verified(found))
+
+
+def _verified(found: "elastic_cp.Verification") -> str:
+    figures = [f"loss {found.loss:.10g} (relative difference {found.relative_error:.1e})"]
+    if found.fit is not None:
+        figures.append(f"fit {found.fit:.6f}")
+    if found.nnz is not None:
+        figures.append(f"{found.nnz:,} nonzeros")
+    return "\n".join([f"verified: {', '.join(figures)}", *(f"not checked: {why}" for why in found.unchecked)])
 
 
 def report(

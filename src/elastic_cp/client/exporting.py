@@ -117,4 +117,5 @@ def _summary(
         history=[saved for saved in history_of(record) if saved.version <= manifest.version],
         events=events_of(record),
         inputs=msgspec.convert(files, list[Fingerprint], from_attributes=True),
+        date_orders={mode.name: mode.date_order for mode in layout.schema.modes if mode.date_order},
     )

@@ -95,11 +95,11 @@ def _publish(draft: Path, folder: Path, overwrite: bool) -> None:
     shutil.rmtree(old, ignore_errors=True)
 
 
-def write_whole(path: Path, text: str) -> None:
+def write_whole(path: Path, content: str | bytes) -> None:
     """Replaces one file in a single step."""
     draft = _hidden_beside(path, "partial")
     try:
-        draft.write_text(text, encoding="utf-8")
+        draft.write_bytes(content.encode() if isinstance(content, str) else content)
         _sync(draft)
         draft.replace(path)
     except OSError as error:

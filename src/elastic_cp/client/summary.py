@@ -8,6 +8,7 @@ import msgspec
 from elastic_cp.client.staging import SUMMARY
 from elastic_cp.cluster import json_files
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.source import DateOrder
 
 FORMAT = 1
 
@@ -81,6 +82,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     history: list[SavedVersion]
     events: list[Event]
     inputs: list[Fingerprint]
+    date_orders: dict[str, DateOrder] = {}
 
     @property
     def identity(self) -> tuple[str, int]:

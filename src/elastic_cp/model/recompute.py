@@ -15,52 +15,32 @@ from elastic_cp import libraries
 from elastic_cp.model.baseline import null_needs_only_margins
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Baseline, Score
-from elastic_cp.model.losses import loss_named
+from elastic_cp.model.losses import Loss, loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.zeros import ZERO, AllCells, Cells, beyond_absent
 
 MOST_MODES = 8
 Map = Callable[..., Iterable[Any]]
+Terms = tuple[float, float, float]
+"""For some cells: their own loss, what they cost beyond absent cells, and their term of the baseline."""
 
 
-class Recomputation:
-    """Takes the entries in one pass, in any order. The rows of each factor are its layers, in order."""
+class EntrySums:
+    """What a loss needs of the nonzeros. Takes them in one pass, in any order."""
 
-    def __init__(
-        self,
-        settings: Settings,
-        factors: Sequence[Array],
-        weights: Sequence[float] | Array,
-        grid: Sequence[int],
-        slice_mode: int,
-        layer_sizes: Sequence[Sequence[int]],
-        expected_nnz: int = 0,
-    ) -> None:
-        self._loss = loss_named(settings.loss)
-        self._seed = settings.seed
+    def __init__(self, loss: Loss, factors: Sequence[Array], weights: Sequence[float] | Array) -> None:
         if len(factors) > MOST_MODES or any(rows.shape[1] != len(weights) for rows in factors):
             raise ValueError("the factors and the weights do not make a model")
+        self.nnz = 0
+        self.margins = [np.zeros(len(rows)) for rows in factors]
+        self._loss = loss
         number = np.float32 if all(rows.dtype == np.float32 for rows in factors) else np.float64
         self._factors = [np.ascontiguousarray(rows, number) for rows in factors]
         self._weights = np.ascontiguousarray(weights, dtype=np.float64)
-        self._blocks = math.prod(grid)
-        self._layers = [
-            [slice(*ends) for ends in itertools.pairwise([0, *itertools.accumulate(sizes)])]
-            for sizes in layer_sizes
-        ]
-        self._margins = [np.zeros(len(rows)) for rows in factors]
         self._margin_locks = [threading.Lock() for _ in factors]
-
         self._lock = threading.Lock()
-        self._nnz = 0
-        self._terms: list[tuple[float, float, float]] = []
-        """For each batch: its own cells' loss, what they cost beyond absent cells, and its baseline term."""
-        # The null loss may need the entries again once the margins are known.
-        shape = [len(rows) for rows in factors]
-        needs_second_pass = not (
-            self._loss.signed or null_needs_only_margins(self._loss, shape, expected_nnz)
-        )
-        self._kept = _KeptEntries(shape) if needs_second_pass else None
+        self._terms: list[Terms] = []
+        self._kept: _KeptEntries | None = None
 
     def add(self, indices: Sequence[Array], values: Array) -> None:
         """Adds cells that no other call names. Several threads may call this at once."""
@@ -79,21 +59,74 @@ class Recomputation:
         reference = loss.value(x, ZERO) if loss.signed else loss.saturated(x)
 
         with self._lock:
-            self._nnz += len(x)
+            self.nnz += len(x)
             self._terms.append((own, beyond, float(reference.sum())))
         if self._kept is not None:
             self._kept.add(x, cells)
 
+    def terms(self) -> Terms:
+        own, beyond, reference = (math.fsum(terms[i] for terms in self._terms) for i in range(3))
+        return own, beyond, reference
+
+    def _add_to_margin(self, mode: int, rows: Array, x: Array) -> None:
+        margin, first, end = self.margins[mode], int(rows.min()), int(rows.max()) + 1
+        if first < 0 or end > len(margin) or len(rows) != len(x):
+            raise IndexError("a cell lies outside the factors")
+        if end - first > len(rows):
+            with self._margin_locks[mode]:
+                _call("add_magnitudes", margin, 0, rows, x, len(x))
+            return
+        sums = np.zeros(end - first)
+        _call("add_magnitudes", sums, first, rows, x, len(x))
+        with self._margin_locks[mode]:
+            margin[first:end] += sums
+
+
+class Recomputation(EntrySums):
+    """The sums over a whole tensor, and its loss. The rows of each factor are its layers, in order."""
+
+    def __init__(
+        self,
+        settings: Settings,
+        factors: Sequence[Array],
+        weights: Sequence[float] | Array,
+        grid: Sequence[int],
+        slice_mode: int,
+        layer_sizes: Sequence[Sequence[int]],
+        expected_nnz: int = 0,
+    ) -> None:
+        super().__init__(loss_named(settings.loss), factors, weights)
+        self.knows_null = True
+        """If not, the null loss in `result` means nothing."""
+        self._seed = settings.seed
+        self._blocks = math.prod(grid)
+        self._layers = [
+            [slice(*ends) for ends in itertools.pairwise([0, *itertools.accumulate(sizes)])]
+            for sizes in layer_sizes
+        ]
+        # The null loss may need the entries again once the margins are known.
+        shape = [len(rows) for rows in factors]
+        if not (self._loss.signed or null_needs_only_margins(self._loss, shape, expected_nnz)):
+            self._kept = _KeptEntries(shape)
+
+    def add_sums(self, nnz: int, terms: Terms, margins: Sequence[tuple[Array, Array]]) -> None:
+        """Adds cells that were summed elsewhere. Each margin is some distinct rows, and their sums."""
+        self.nnz += nnz
+        self._terms.append(terms)
+        for margin, (rows, sums) in zip(self.margins, margins, strict=False):
+            margin[rows] += sums
+        self.knows_null = self._kept is None
+
     def result(self, map_with: Map = map) -> tuple[Score, Baseline]:
         """Call it once, after the last `add`. `map_with` may be a thread pool's `map`."""
         loss = self._loss
-        own, beyond, reference = (math.fsum(terms[i] for terms in self._terms) for i in range(3))
-        dense = self._nnz == math.prod(len(rows) for rows in self._factors)
-        total = float(self._margins[0].sum())
+        own, beyond, reference = self.terms()
+        dense = self.nnz == math.prod(len(rows) for rows in self._factors)
+        total = float(self.margins[0].sum())
 
         def of_all_cells(block: int, layers: tuple[slice, ...]) -> tuple[Score, float]:
             """What the model and the null model would cost if every cell of a block were absent."""
-            margins = [margin[layer] for margin, layer in zip(self._margins, layers, strict=True)]
+            margins = [margin[layer] for margin, layer in zip(self.margins, layers, strict=True)]
             rows = [factor[layer] for factor, layer in zip(self._factors, layers, strict=True)]
             cells = AllCells(self._seed, block, self._blocks, margins)
             model = functools.partial(_evaluate, rows, self._weights)
@@ -108,24 +141,11 @@ class Recomputation:
             return Score(value, variance), Baseline(reference, 0.0)
         return Score(value, variance), Baseline(null + self._null_at_nonzeros(total, map_with), reference)
 
-    def _add_to_margin(self, mode: int, rows: Array, x: Array) -> None:
-        margin, first, end = self._margins[mode], int(rows.min()), int(rows.max()) + 1
-        if first < 0 or end > len(margin) or len(rows) != len(x):
-            raise IndexError("a cell lies outside the factors")
-        if end - first > len(rows):
-            with self._margin_locks[mode]:
-                _call("add_magnitudes", margin, 0, rows, x, len(x))
-            return
-        sums = np.zeros(end - first)
-        _call("add_magnitudes", sums, first, rows, x, len(x))
-        with self._margin_locks[mode]:
-            margin[first:end] += sums
-
     def _null_at_nonzeros(self, total: float, map_with: Map) -> float:
         if (kept := self._kept) is None:
-            used = np.concatenate([margin[margin > 0] for margin in self._margins])
+            used = np.concatenate([margin[margin > 0] for margin in self.margins])
             return -total * math.log(total) - float(used @ np.log(used / total))
-        shares = [margin / total for margin in self._margins]
+        shares = [margin / total for margin in self.margins]
 
         def of_batch(extent: tuple[int, int]) -> float:
             x, cells = kept.read(*extent)
