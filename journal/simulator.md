@@ -119,10 +119,6 @@ The former include the seeds that found the bugs above.
 
 ## Known and left
 
-- A read of the input that hangs, as on a dead network mount, holds a load up and is not shown as a stall.
-- A block that is rebuilt is not compared with the one that was lost, so a change to the input that keeps its size, its time and the
-  sampled bytes goes unseen, unless it brings a new label. Totals would miss a changed label, and a checksum would depend on the order
-  in which repeats were summed.
 - A client that dies while uploading leaves a `queued` job, which blocks nothing and has to be deleted.
 - In an even split where both sides reach the ledger and neither hears half of the nodes, the seat keeps changing hands.
 - Listing cannot wait for a machine that has never joined the roster, and takes files that are identical, times included, on all
