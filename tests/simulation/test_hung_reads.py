@@ -153,3 +153,13 @@ def test_reads_that_are_taken_for_hung_and_are_only_slow_get_more_time(count):
         await asyncio.sleep(100)
 
     play(story, World(0, count, 1))
+
+
+@scenario(machines=2, one_host=True)
+async def test_input_is_not_called_missing_while_a_listing_hangs(world):
+    world.unmounted.append("m0")
+    mend = world.mounts.hang(["m1"])
+    job = await users.submit(world)
+    await stalled(world, job, "hangs on m1", within_s=NOTICED_S)
+    mend()
+    await finished(world, job)

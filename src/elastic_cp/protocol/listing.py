@@ -144,7 +144,7 @@ async def _list(crew: Crew) -> list[Source]:
     known = {presence.member.machine for presence in members.nodes.values()}
     absent = sorted(known - {node.machine for node in listings})
     one_host = placement.share_a_host([presence.member for presence in members.nodes.values()])
-    if absent and not shared and not (one_host and listings):
+    if absent and not shared and (hangs or not one_host):
         why = f": {some(sorted(hangs), 1)}" if hangs else ""
         raise Hindrance(f"waiting for {some(absent)}, which may hold input files{why}")
     if unmatched:
