@@ -14,6 +14,12 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.ports import Member
 
 
+def member(name):
+    return Member(
+        id=name, incarnation="1", address="", machine="", host="", pid=1, data_dir="", memory_bytes=0
+    )
+
+
 def test_files_are_written_listed_and_deleted(tmp_path, monkeypatch):
     monkeypatch.setattr(files, "UNSYNCED_BYTES", 3)
     monkeypatch.setattr(files, "FEWEST_SYNCED_BYTES", 3)
@@ -71,9 +77,25 @@ def test_a_full_disk_keeps_the_old_file_and_leaves_nothing(tmp_path, monkeypatch
     assert asyncio.run(store.read("file")) == b"old" and os.listdir(tmp_path / "scratch") == []
 
 
+def test_starting_again_neither_takes_room_nor_gives_it_up(tmp_path, monkeypatch):
+    def no_space(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    before, after = member("a-long-name"), member("a")
+    os.close(disk.claim(tmp_path, before))
+    asyncio.run(FolderDisk(tmp_path).write("file", b"kept"))
+    truncate = os.ftruncate
+    monkeypatch.setattr(os, "mkdir", no_space)
+    monkeypatch.setattr(os, "ftruncate", lambda fd, size: truncate(fd, size) if size else no_space())
+    lock = disk.claim(tmp_path, after)
+    assert disk.occupant(tmp_path) == after
+    assert asyncio.run(FolderDisk(tmp_path).read("file")) == b"kept"
+    os.close(lock)
+
+
 def test_two_nodes_never_share_a_folder(tmp_path, monkeypatch):
     monkeypatch.setattr(disk, "CLAIM_PATIENCE_S", 0)
-    me = Member(id="a", incarnation="1", address="", machine="", host="", pid=1, data_dir="", memory_bytes=0)
+    me = member("a")
     lock = disk.claim(tmp_path, me)
     with pytest.raises(InputError, match="in use"):
         disk.claim(tmp_path, me)

@@ -4,6 +4,8 @@ lock        held while a node runs here; contains its Member
 files/      what the protocol stores
 scratch/    files that are being written; emptied at each start
 node.log
+
+Starting again needs no free space, so a node on a full disk still serves its files and deletes old ones.
 """
 
 import asyncio
@@ -41,8 +43,8 @@ def claim(folder: Path, member: Member) -> int:
             os.close(lock)
             raise InputError(f"{folder} is in use by another node")
         time.sleep(0.01)
-    os.ftruncate(lock, 0)
-    os.write(lock, msgspec.json.encode(member))
+    os.ftruncate(lock, os.write(lock, msgspec.json.encode(member)))
+    os.fsync(lock)  # So that it keeps its room through a loss of power.
     return lock
 
 
@@ -67,8 +69,9 @@ class FolderDisk:
         self._pool = ThreadPoolExecutor(8, "disk")
         self._tree_lock = threading.Lock()
         """Held while names change, so that a folder which one thread can see is already durable."""
-        shutil.rmtree(self._scratch, ignore_errors=True)
         self._scratch.mkdir(mode=0o700, exist_ok=True)
+        for left in self._scratch.iterdir():
+            left.unlink()
         files.make_folder(self._root)
         # An earlier process may have died between making a name and syncing it.
         for path, _, _ in os.walk(self._root):
