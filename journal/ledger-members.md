@@ -59,4 +59,11 @@ On separate machines, filling one ledger host's disk made etcd fail three times,
 failed too, and the process kept its founder's mark in memory. When the others did not answer for a moment, it started etcd under its first
 identity with no log: a voter that has forgotten its votes. Only etcd's own check stopped it. The new mark is now written first, into the old
 folder. That fails on a full disk before anything is moved, and otherwise retires the old mark whatever happens next. A unit test covers both
-cases; the run on separate machines has not been repeated with this fix. The wait before etcd is started again could reach 30 s, and once kept a member out for 52 s after its disk had room; it is now 4 s at most.
+cases. On separate machines, etcd then died of a full disk on two hosts; each kept its log and its identity, and served again once there was room.
+
+Those runs showed two more things:
+
+- The wait before etcd is started again could reach 30 s, and kept a member out for 26 and 52 s after its disk had room. It is now 4 s at most.
+- A machine that was restarted on a full disk did not come up at all, so its files could be neither read nor deleted. A node gave up the blocks of its lock file and
+  scratch folder and asked for them again, and another writer got there first. It now reuses both. On a small ext4 disk that a second process kept full,
+  0 of 3 restarts came up before, and 3 of 3 after.
