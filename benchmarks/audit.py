@@ -19,12 +19,15 @@ def slice_losses(problem: Problem, model: Model, mode: int) -> np.ndarray:
 def further_gains(data: Path, result: Path, longer: Path) -> dict[str, float]:
     """What `longer` gains, as a part of what `result` had gained over the null model."""
     problem = Problem(data, "poisson")
+    models = (problem.read_export(folder, Result(folder).weights) for folder in (result, longer))
+    return gains_between(problem, *models)
+
+
+def gains_between(problem: Problem, before: Model, after: Model) -> dict[str, float]:
     mode = int(np.argmax(problem.shape))
     margins = problem.margins()
-    models = [
-        Model(np.array([problem.values.sum()]), [margin[:, None] for margin in margins]),
-        *(problem.read_export(folder, Result(folder).weights) for folder in (result, longer)),
-    ]
+    null = Model(np.array([problem.values.sum()]), [margin[:, None] for margin in margins])
+    models = null, before, after
     return gains_by_group(*(slice_losses(problem, model, mode) for model in models), margins[mode])
 
 

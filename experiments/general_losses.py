@@ -9,7 +9,7 @@ import sys
 
 import numpy as np
 
-from elastic_cp.model import controller, replica
+from elastic_cp.model import controller, replica, stages
 from elastic_cp.model.general import choice, log_link, multiplicative, squares, steps
 from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
@@ -20,7 +20,8 @@ def without_momentum():
 
 
 def without_poisson_start():
-    controller.starts_as_poisson = replica.starts_as_poisson = lambda problem: False
+    for module in (controller, replica, stages):
+        module.starts_as_poisson = lambda problem: False
 
 
 def with_nonzeros_in_the_sample():

@@ -12,11 +12,11 @@ from elastic_cp.model.problem import Problem, Settings, Totals
 BLOCKS = 8
 
 
-def controller(setbacks=0, **settings):
+def controller(setbacks=0, grid=(BLOCKS, 1), **settings):
     problem = Problem(
         settings=Settings(rank=4, **settings),
         shape=(1000, 10),
-        grid=(BLOCKS, 1),
+        grid=grid,
         slice_mode=0,
         totals=Totals(8000, 8000.0, 8000.0, 8000.0, 1.0),
         warm=True,
@@ -50,7 +50,7 @@ def test_a_silent_block_prevents_convergence():
 
 def test_a_plateau_counts_only_once_the_step_is_at_its_least():
     subject, steps = controller(method="sync", batch=10), []
-    while not subject.plan.final:
+    while not subject.plan.as_sync:
         steps.append(subject.plan.step)
         subject.step(reports(50.0), len(steps))
     assert steps[0] == 1
@@ -83,23 +83,29 @@ def test_only_elastic_seals_without_a_late_block(method):
     assert subject.seal_at({**ready, BLOCKS - 1: 1.1}, 1.1) == 1.1
 
 
-@pytest.mark.parametrize(("growth", "rounds"), [(1.0, range(10)), (1.01, range(100, 110))])
-def test_a_flat_loss_is_not_convergence_while_a_component_grows(growth, rounds):
-    """But the wait is bounded."""
-    subject, taken = controller(method="sync"), 0
+def steps_on_a_flat_loss(subject, count_at):
+    taken = 0
     while not subject.plan.final:
-        mass = np.array([[300, 300, 300, 20 * growth**taken]] * 2)
+        mass = np.array([[300, 300, 300, count_at(taken)]] * 2)
         report = Report(seconds=1.0, entries=1000, probe=Probe(50.0, 100.0), mass=mass)
         subject.step(dict.fromkeys(range(BLOCKS), report), taken)
         taken += 1
-    assert taken in rounds
+    return taken
 
 
-def test_counts_that_jitter_are_not_growth():
-    subject, taken = controller(method="sync"), 0
-    while not subject.plan.final:
-        mass = np.array([np.roll([303, 300, 297, 300], taken)] * 2)
-        report = Report(seconds=1.0, entries=1000, probe=Probe(50.0, 100.0), mass=mass)
-        subject.step(dict.fromkeys(range(BLOCKS), report), taken)
-        taken += 1
-    assert taken < 10
+SETTLING = [{"method": "sync"}, {"method": "average"}, {"method": "elastic", "grid": (BLOCKS // 2, 2)}]
+
+
+@pytest.mark.parametrize("options", SETTLING)
+@pytest.mark.parametrize("creep", [1.003, 0.997])
+def test_a_flat_loss_is_not_convergence_while_a_component_creeps(options, creep):
+    assert steps_on_a_flat_loss(controller(**options), lambda _: 20) < 25
+    assert 50 < steps_on_a_flat_loss(controller(**options), lambda step: 20 * creep ** min(step, 50)) < 70
+
+
+def test_components_that_trade_counts_for_ever_do_not_keep_a_fit_going():
+    assert 200 < steps_on_a_flat_loss(controller(method="sync"), lambda step: 20 + step % 2) < 300
+
+
+def test_elastic_with_private_rows_takes_no_synchronous_passes():
+    assert steps_on_a_flat_loss(controller(), lambda step: 20 + step) < 10

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.controller import Stage
 from elastic_cp.model.exchange import Report, Verdict
 from elastic_cp.model.general import settling, sparing
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.stages import Stage
 from tests.model.inprocess import Job
 from tests.model.planted import full, partitioned
 from tests.model.test_general_fits import boxes, fitted
@@ -92,7 +92,7 @@ def test_no_slice_has_much_left_to_gain(grid, method):
 @pytest.mark.parametrize("ending", ["restart", "stop", "too many passes"])
 def test_only_a_fit_that_has_settled_is_called_converged(ending, monkeypatch):
     job = Job(partitioned(among_strays(), (3, 1, 1)), Settings(rank=4, loss="gaussian"), entry_s=1e-5)
-    while job.controller.stage is not Stage.CHECK:
+    while job.controller.stage is not Stage.SETTLE:
         job.step()
     job.step()
     if ending == "restart":

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.controller import Stage
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.general import steps
 from elastic_cp.model.losses import NAMES, loss_named
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.stages import Stage
 from tests.model.inprocess import Job
 from tests.model.planted import congruence, full, partitioned, planted, total_loss
 

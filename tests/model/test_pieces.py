@@ -51,7 +51,7 @@ def test_only_an_outlier_is_cut():
 @pytest.fixture(params=[0, -1], ids=["first", "last"])
 def at_the_optimum(request, monkeypatch):
     """A job whose heavy slice is at one end of its block, where the probe holds a tenth of the entries."""
-    monkeypatch.setattr("elastic_cp.model.poisson.PROBE_ENTRIES", (5000, 5000))
+    monkeypatch.setattr("elastic_cp.model.probing.ENTRIES", (5000, 5000))
     truth, tensor = with_heavy_slice(with_heavy_slice(0)[1].rows[0][0][request.param])
     return Job(tensor, Settings(rank=RANK, batch=500), earlier=truth, entry_s=1e-6).run()
 

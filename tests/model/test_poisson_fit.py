@@ -5,9 +5,9 @@ import functools
 import numpy as np
 import pytest
 
-from elastic_cp.model.controller import Stage
 from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.stages import Stage
 from tests.model.counts import cosines, draw_counts, draw_factors, poisson_loss
 from tests.model.inprocess import Job, Partitioned
 
@@ -226,7 +226,7 @@ def test_a_ridge_lowers_the_penalised_loss(grid):
 def test_a_large_tensor_is_explored_on_a_sample(monkeypatch, hopeless_trials):
     monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_SLICES", 500)
     monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_PER_PARAMETER", (20, 1))
-    monkeypatch.setattr("elastic_cp.model.poisson.PROBE_ENTRIES", (5000, 5000))
+    monkeypatch.setattr("elastic_cp.model.probing.ENTRIES", (5000, 5000))
     running = job(tensor())
     assert running.controller.plan.sample < 0.25
     assert_converged(running.run())
@@ -244,6 +244,36 @@ def test_blocks_that_share_their_slices_evenly_agree_on_the_components_while_exp
     assert running.fit() > 0.9 * job(halves, earlier=truth, method="sync").run().fit()
 
 
+@pytest.mark.parametrize(("method", "seed"), [("sync", 32), ("average", 6), ("average", 21), ("average", 23)])
+def test_a_fit_does_not_end_at_a_saddle(method, seed):
+    running = job(tensor((2, 2, 1, 1)), method=method, seed=seed)
+    while running.controller.stage is not Stage.SETTLE:
+        running.step()
+    assert running.fit() < 0.9 * best_fit()
+    assert_converged(running.run())
+
+
+def test_a_fit_that_is_restored_while_settling_still_leaves_its_saddle():
+    running = job(tensor((2, 2, 1, 1)), method="average", seed=6)
+    while running.controller.stage is not Stage.SETTLE:
+        running.step()
+    for _ in range(3):
+        running.step()
+        running.restore()
+    assert_converged(running.run())
+
+
+@pytest.mark.parametrize(("batch", "periods"), [(1000, 2), (7000, 4), (90_000, 6)])
+def test_a_trial_of_few_mini_batches_a_period_takes_more_periods(batch, periods, hopeless_trials):
+    running = job(tensor(), batch=batch)
+    while not running.controller.plan.moves:
+        running.step()
+    began = running.exchanges
+    while not running.controller.plan.surveyors:
+        running.step()
+    assert running.exchanges - began == periods
+
+
 def test_tied_converges_from_a_cold_start():
     assert_converged(job(tensor((8, 1, 1, 1)), method="tied").run())
 
@@ -253,7 +283,7 @@ def tied_at_a_poor_rest(monkeypatch):
     """Its steps stay too large for its pull."""
     monkeypatch.setattr("elastic_cp.model.schedule.TIED_STEP_PER_PULL", 100)
     running = job(tensor((16, 1, 1, 1)), method="tied", period=200, batch=100)
-    while not running.controller.plan.check:
+    while not running.controller.plan.as_sync:
         running.step()
     return running
 

@@ -2,7 +2,7 @@
 
 The tied rule rests wherever its weak pull balances the replicas' drift, which can be far from any optimum.
 Its own losses cannot show that. The center is put back afterwards, so the result is the rule's own.
-This is the controller's side, and `replica.CheckedReplica` the worker's.
+This is the controller's side, and `replica.WithSyncSteps` the worker's.
 """
 
 from collections.abc import Mapping
@@ -22,7 +22,7 @@ class Check:
     def __init__(self, blocks: int, step: float) -> None:
         self.passed = False
         self._progress = Progress(blocks, [])
-        self._training = Plan(barrier=True, check=True, step=step)
+        self._training = Plan(barrier=True, as_sync=True, step=step)
         self.first_plan = replace(self._training, mark=True)
 
     def next_plan(self, reports: Mapping[int, Report], stopping: bool) -> Plan:

@@ -60,8 +60,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Whether to report the loss of the center."""
     sample: float = 1.0
     """Train on this leading part of the slices alone, and propose no private rows. Only with `forget`."""
-    check: bool = False
+    as_sync: bool = False
     """Take a step of `sync`, whatever the method. With `undo`, propose the marked center's rows instead."""
+    momentum: float = 0.0
+    """With `as_sync`: start beyond the center, by this part of its latest move."""
     as_poisson: bool = False
     """Work as if the loss were Poisson, whose kernel finds the components of binary data sooner."""
     forget: bool = False
@@ -100,6 +102,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Nonzeros visited."""
     passes: float = 1.0
     """The same in passes over the block, or over its sample. An empty block reports the plan's."""
+    batches: float | None = None
+    """Poisson: the same in mini-batches."""
     finite: bool = True
     """False if a proposal holds a NaN or an infinity."""
     probe: Probe | None = None

@@ -86,7 +86,7 @@ class Kernel:
         width = math.ceil(rank / lanes) * lanes
         sizes = [size for mode, size in enumerate(block.sizes) if mode != block.slice_mode]
         self._first_row = np.cumsum([0, *sizes]).tolist()
-        self._rank, self._unit = rank, unit
+        self._rank, self.unit = rank, unit
         self._arrays: dict[str, Array] = {}
         self._state = _State(
             wide_indices=block.indices.itemsize == 4,
@@ -133,7 +133,7 @@ class Kernel:
         self._attach(slice_rows=np.ascontiguousarray(rows, dtype=np.float32))
         if counts is not None:
             self._attach(slice_counts=counts)
-        self._arrays["exposure"][0, : self._rank] = exposure / self._unit
+        self._arrays["exposure"][0, : self._rank] = exposure / self.unit
         self._state.slices = len(rows)
 
     def set_inner(self, inner: Inner, ridge: float = 0.0) -> None:
@@ -144,7 +144,7 @@ class Kernel:
     def start(self, shared: Sequence[Array], scales: Sequence[Array]) -> None:
         """Begins a period. The block's expected counts by the center are `shared[m] * scales[m]`."""
         for prior, rows, scale in zip(self._by_mode("prior"), shared, scales, strict=True):
-            np.multiply(rows, (scale / self._unit).astype(np.float32), out=prior)
+            np.multiply(rows, (scale / self.unit).astype(np.float32), out=prior)
         self._arrays["average"][:] = self._arrays["proposal"][:] = 0
         self._state.weight = 0
         self.set_steps(batch=1, memory=1.0, span=1.0, pull=0.0, anchor=0.0)
@@ -188,7 +188,7 @@ class Kernel:
         """The sum of value * log(model + guard) over the nonzeros. Ends any period under way."""
         for rows, given in zip(self._by_mode("rows"), shared, strict=True):
             rows[:] = given
-        self.set_slices(own, np.full(self._rank, self._unit))
+        self.set_slices(own, np.full(self._rank, self.unit))
         self.set_inner(Inner(0))
         self._state.with_mass = False
         return -float(_library().poisson_loss(self._state, 0, len(own), guard))

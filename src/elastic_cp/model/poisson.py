@@ -13,14 +13,12 @@ import numpy as np
 from elastic_cp.model import matching, reseed, twins
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.budget import Budget
-from elastic_cp.model.exchange import Merge, Plan, Probe, Proposal, Report, Score, Split
+from elastic_cp.model.exchange import Merge, Plan, Proposal, Report, Score, Split
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.losses import EPSILON
+from elastic_cp.model.probing import Prober
 from elastic_cp.model.problem import Problem
 
-PROBE_PART = 1 / 16
-PROBE_ENTRIES = (200_000, 1_000_000)
-"""The least and the most, over all blocks."""
 FRESH_INNER = Inner(8, 0.05, floor=1000)
 INNER = Inner(8, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
@@ -30,7 +28,6 @@ DOMINANT = 0.5
 
 Two blocks that both did so would each give the components a meaning of its own.
 """
-PROBE_INNER_STEPS = 5
 MEMORY = 0.1
 """The time constant of a replica's running average, in passes."""
 SPAN = 0.5
@@ -75,7 +72,7 @@ class PoissonReplica:
     def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
         self._problem, self._index, self._block = problem, index, block
         self._settings = problem.settings
-        self._private = problem.is_private(problem.slice_mode)
+        self._private = problem.has_private_slices
         self._shared_modes = [mode for mode in range(len(block.sizes)) if mode != block.slice_mode]
         self._shared_rows = sum(block.sizes[mode] for mode in self._shared_modes)
         self._unit = problem.totals.total / problem.totals.nnz
@@ -85,9 +82,7 @@ class PoissonReplica:
         self._may_scout = self._dominant and matching.may_scout(problem, index)
         self._layer_part = float(margins[block.slice_mode].sum()) / problem.totals.absolute
         self._variety = min(_variety(np.diff(block.starts)), _variety(margins[block.slice_mode]))
-        probe_entries = np.clip(PROBE_PART * problem.totals.nnz, *PROBE_ENTRIES)
-        self._probe_slices = self._slices_holding(probe_entries * len(block.values) / problem.totals.nnz)
-        self._probe_total, self._probe_null = self._null_loss(margins)
+        self._prober = Prober(problem, block, margins, self._total)
         self._mass: Array | None = None
         """Of the latest proposal. Private rows may lag behind it."""
         self._counts: Array | None = None
@@ -109,7 +104,7 @@ class PoissonReplica:
     ) -> tuple[list[Proposal | None], Report]:
         slices = self._block.sizes[self._block.slice_mode]
         if plan.sample < 1:
-            slices = max(self._probe_slices, math.ceil(plan.sample * slices))
+            slices = max(self._prober.slices, math.ceil(plan.sample * slices))
         if plan.scout and self._may_scout:
             plan = matching.unleashed(self._problem, plan)
         entries = int(self._block.starts[slices])
@@ -117,7 +112,8 @@ class PoissonReplica:
         proposals: list[Proposal | None] = [None] * len(factors)
         start = self._choose_start(plan, factors)
         self._load(start, slices)
-        probe = self._probe(plan) if plan.probe else None
+        floor = (FRESH_INNER if plan.forget else REFIT_INNER).floor
+        probe = self._prober.probe(self._kernel, floor) if plan.probe else None
         if plan.surveyors:
             merges, splits = self._survey(start, stopped) if self._index in plan.surveyors else ((), ())
             return proposals, Report(seconds=budget.seconds, probe=probe, merges=merges, splits=splits)
@@ -144,6 +140,7 @@ class PoissonReplica:
             seconds=budget.seconds,
             entries=budget.done,
             passes=budget.passes,
+            batches=budget.done / budget.batch,
             finite=bool(np.isfinite(column_sums(counts) if plan.refit else mass).all()),
             probe=probe,
             sketch=sketch,
@@ -152,10 +149,6 @@ class PoissonReplica:
 
     def _split(self, factors: list[Array]) -> tuple[Array, list[Array]]:
         return factors[self._block.slice_mode], [factors[mode] for mode in self._shared_modes]
-
-    def _slices_holding(self, entries: float) -> int:
-        starts = self._block.starts
-        return min(int(np.searchsorted(starts, entries)), len(starts) - 1)
 
     def _choose_start(self, plan: Plan, factors: list[Array]) -> Start:
         own, shared = self._split(factors)
@@ -288,30 +281,6 @@ class PoissonReplica:
         if method == "tied":
             self._tied = [rows / (column_sums(rows) + 1e-30).astype(np.float32) for rows in counts]
         return counts
-
-    def _probe(self, plan: Plan) -> Probe:
-        if self._probe_total == 0:
-            return Probe(0.0, 0.0)
-        floor = (FRESH_INNER if plan.forget else REFIT_INNER).floor
-        # A replicated row is probed as the center has it.
-        self._kernel.set_inner(Inner(PROBE_INNER_STEPS * self._private, floor=floor), self._settings.ridge)
-        loss = self._kernel.probe(self._probe_slices)
-        loss += self._probe_total * math.log(self._kernel.row_scale / self._unit)
-        weight = self._total / self._probe_total
-        return Probe(weight * loss, weight * self._probe_null)
-
-    def _null_loss(self, margins: list[Array]) -> tuple[float, float]:
-        """The sum of the probe's values, and the loss there of the margins' outer product."""
-        block, total = self._block, self._problem.totals.total
-        starts = block.starts[: self._probe_slices + 1]
-        values = block.values[: starts[-1]].astype(np.float64)
-        own = margins[block.slice_mode][: self._probe_slices]
-        logs = np.log(np.repeat(own, np.diff(starts)))
-        mass = own.sum()
-        for place, mode in enumerate(self._shared_modes):
-            logs += np.log(margins[mode][block.indices[: starts[-1], place]] / total)
-            mass *= margins[mode].sum() / total
-        return float(values.sum()), float(mass - (values * logs).sum())
 
 
 def _variety(weights: Array) -> float:

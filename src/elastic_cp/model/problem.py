@@ -50,3 +50,7 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     def is_private(self, mode: int) -> bool:
         """Whether each layer of the mode is touched by one block alone."""
         return self.grid[mode] == self.blocks
+
+    @property
+    def has_private_slices(self) -> bool:
+        return self.is_private(self.slice_mode)

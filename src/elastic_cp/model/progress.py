@@ -5,43 +5,39 @@ are measured as parts of the gain, which is how far the best loss so far is belo
 """
 
 import math
-from collections import deque
 from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Report
 
+PROBE_EVERY_ENTRIES = 8_000_000
+"""Or every half pass, if that is sooner."""
 STALL = 0.003
 """A round that gains less has stalled."""
 SETTLED = 0.001
 """If the gap to the optimum falls as 1/rounds, it is twice what the last third of the rounds gained."""
 SETTLED_PER_ROUND = 0.00005
 """A short window says little about how fast the gains fall. Even this rate, kept up, is 1% in 200 rounds."""
-GROWING = 0.0015
-"""A component whose count rises by this part in a round may be leaving a saddle, where the loss is flat."""
-GROWING_ROUNDS = 3
-"""It must do so this often in a row. With small batches, noise lifts one or another in every round."""
-MOST_ROUNDS_WAITING_FOR_GROWTH = 100
-"""Where the rank is more than the data need, components can trade counts for ever."""
 DIVERGENCE = 0.5
 LEAST_WINDOW = 2
 MOST_WINDOW = 60
 
 
 class Progress:
-    def __init__(self, blocks: int, losses: list[float], growing_rounds: int = GROWING_ROUNDS) -> None:
+    def __init__(self, blocks: int, losses: list[float]) -> None:
         self.losses = losses
         """Of the rounds so far."""
         self._latest = np.full((blocks, 2), np.nan)
         self._probed_in = np.full(blocks, -1)
         self._null = math.nan
-        self._masses: deque[Array] = deque(maxlen=growing_rounds + 1)
+        self._unprobed = math.inf
+        """Nonzeros visited since a probe was last due."""
 
     def record(self, reports: Mapping[int, Report]) -> bool:
         """Returns whether these reports end a round."""
         for block, report in reports.items():
+            self._unprobed += report.entries
             if report.probe is not None:
                 self._latest[block] = report.probe.loss, report.probe.null
                 self._probed_in[block] = len(self.losses)
@@ -52,25 +48,18 @@ class Progress:
         self.losses.append(loss)
         return True
 
-    def record_mass(self, mass: Array) -> None:
-        """Takes each component's count at the end of a round."""
-        self._masses.append(mass)
-
-    def _growing(self) -> bool:
-        if len(self._masses) < 2:
-            return False
-        masses = np.array(self._masses)
-        rises = np.diff(masses, axis=0) > GROWING * (masses[:-1] + 0.01 * masses.mean())
-        return bool(rises.all(axis=0).any())
-
-    def overdue(self, blocks: Iterable[int]) -> bool:
-        """Whether any of these blocks missed the last round."""
+    def order_probe(self, pass_entries: float, blocks: Iterable[int]) -> bool:
+        """Whether these blocks are to probe in their next period: one is due, or they missed a round."""
+        if self._unprobed >= min(PROBE_EVERY_ENTRIES, 0.5 * pass_entries):
+            self._unprobed = 0
+            return True
         return bool((self._probed_in[list(blocks)] < max(0, len(self.losses) - 1)).any())
 
     def restart(self) -> None:
         """Forgets the rounds so far, when later losses will not be comparable with theirs."""
         self.losses = []
         self._probed_in[:] = -1
+        self._unprobed = math.inf
 
     @property
     def gain(self) -> float:
@@ -99,8 +88,6 @@ class Progress:
             return False
         # A straggler's probe shows only what happened before its period began.
         if self._probed_in.min() <= start + 1:
-            return False
-        if self._growing() and len(self.losses) < MOST_ROUNDS_WAITING_FOR_GROWTH:
             return False
         gained = min(self.losses[since : start + 1]) - min(self.losses[start + 1 :])
         return gained < min(SETTLED, SETTLED_PER_ROUND * window) * self.gain

@@ -13,10 +13,11 @@ from elastic_cp.model.general.poisson_first import PoissonFirstReplica
 from elastic_cp.model.general.redrawing import RedrawingReplica
 from elastic_cp.model.general.replica import GeneralReplica
 from elastic_cp.model.general.settling import SettlingReplica
+from elastic_cp.model.momentum import extrapolated
 from elastic_cp.model.pieces import PiecewiseReplica, needs_pieces
 from elastic_cp.model.poisson import PoissonReplica
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.tuning import redraws, settles, starts_as_poisson
+from elastic_cp.model.stages import redraws, settles, starts_as_poisson
 
 
 class Replica(Protocol):
@@ -37,14 +38,15 @@ class Replica(Protocol):
         """The block's term of the loss, without the ridge penalty. May run while `train` does."""
 
 
-class CheckedReplica:
-    """A replica that can also take the synchronous steps of a check (check.py, general/settling.py)."""
+class WithSyncSteps:
+    """A replica that can also take the synchronous passes of the stages Settle and Check."""
 
     def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
         self._own = _replica_for_loss(problem, index, block, margins)
         as_sync = replace(problem, settings=replace(problem.settings, method="sync", period=None, batch=None))
         self._sync = functools.cache(lambda: _replica_for_loss(as_sync, index, block, margins))
         self._marked: list[Array] = []
+        self._previous: list[Array] = []
 
     def score(self, factors: list[Array]) -> Score:
         return self._own.score(factors)
@@ -52,19 +54,22 @@ class CheckedReplica:
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
-        if not plan.check:
+        if not plan.as_sync:
             return self._own.train(plan, factors, stopped)
         if plan.undo:
             return [Proposal(rows, np.ones(1)) for rows in self._marked], Report()
         if plan.mark:
             self._marked = factors
+        if plan.momentum:
+            previous, self._previous = self._previous or factors, factors
+            factors = [extrapolated(*pair, plan.momentum) for pair in zip(factors, previous, strict=True)]
         return self._sync().train(plan, factors, stopped)
 
 
 def make_replica(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
     if problem.settings.method == "tied" or settles(problem):
-        return CheckedReplica(problem, index, block, margins)
+        return WithSyncSteps(problem, index, block, margins)
     return _replica_for_loss(problem, index, block, margins)
 
 

@@ -33,22 +33,24 @@ class Schedule:
         self._pacing, self._setbacks = pacing, setbacks
         self._parameters = (sum(problem.shape) - problem.shape[problem.slice_mode]) * problem.settings.rank
         """Entries of the shared rows."""
-        self.tuning = tuning_for(problem.settings)
+        self._tuning = tuning_for(problem.settings)
+        # Replicated rows take one step an exchange, so their fit is still rising at the first stall.
+        self.exploring_stalls = max(self._tuning.exploring_stalls, 1 if problem.has_private_slices else 2)
 
     def plan(self, *, exploring: bool, stalls: int) -> Plan:
         settings = self._settings
         waits = settings.method in ("sync", "average")
         if settings.method == "elastic" and settings.loss != "poisson":
             # Each block holds a different part of a replicated slice, so a step without some would mislead.
-            waits = not self._problem.is_private(self._problem.slice_mode)
-        free = exploring and self._problem.is_private(self._problem.slice_mode)
+            waits = not self._problem.has_private_slices
+        free = exploring and self._problem.has_private_slices
         sample = self._sample() if free else 1.0
         # Replicated rows take one step an exchange, however long the period is.
-        long = free or (settings.loss != "poisson" and self._problem.is_private(self._problem.slice_mode))
-        passes = self._passes(sample) if long else min(self.tuning.passes, 1)
+        long = free or (settings.loss != "poisson" and self._problem.has_private_slices)
+        passes = self._passes(sample) if long else min(self._tuning.passes, 1)
         if settings.method == "sync" and settings.loss == "poisson" and free:
             passes = self._batch_passes(sample, stalls)
-        halvings = stalls + (0 if exploring else self.tuning.head_start)
+        halvings = stalls + (0 if exploring else self._tuning.head_start)
         return Plan(
             barrier=waits,
             passes=passes,
@@ -78,7 +80,7 @@ class Schedule:
     def _passes(self, sample: float) -> float:
         """Long enough that exchanges take at most about half of the time."""
         wanted = math.ceil(self._exchange_passes(sample))
-        return min(max(self.tuning.passes, wanted), self.tuning.most_passes)
+        return min(max(self._tuning.passes, wanted), self._tuning.most_passes)
 
     def _batch_passes(self, sample: float, stalls: int) -> float:
         """The mini-batch of `sync`, which doubles at each stall.
@@ -95,7 +97,7 @@ class Schedule:
         return self._pacing.deadline_s(passes) or max(FIRST_DEADLINE_S, work * SLOW_ENTRY_S)
 
     def _step(self, halvings: int) -> float:
-        least, batch = self.tuning.least_step, self._settings.batch
+        least, batch = self._tuning.least_step, self._settings.batch
         if self._settings.method == "sync" and batch:
             least = min(least, self._least_batch_step(batch))
         if self._settings.method == "tied" and self._settings.loss == "poisson":
@@ -115,7 +117,7 @@ class Schedule:
             return TIED_RATE / self._problem.blocks
         if self._settings.method != "elastic":
             return 0.0
-        most_halvings = max(1.0, -math.log2(self.tuning.least_step))
-        pull = min(halvings / most_halvings, 1) * self.tuning.most_pull + self._setbacks
-        replicated = not self._problem.is_private(self._problem.slice_mode)
+        most_halvings = max(1.0, -math.log2(self._tuning.least_step))
+        pull = min(halvings / most_halvings, 1) * self._tuning.most_pull + self._setbacks
+        replicated = not self._problem.has_private_slices
         return pull + REPLICATED_PULL if replicated and self._settings.loss == "poisson" else pull

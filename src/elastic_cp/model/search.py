@@ -5,7 +5,9 @@ An assessment then probes the result, which is kept only if its loss is the lowe
 search names every block, so that all of them agree on what a component means.
 """
 
+import math
 import random
+import statistics
 from collections import Counter
 from collections.abc import Mapping
 
@@ -15,6 +17,7 @@ import numpy as np
 from elastic_cp.model.exchange import Merge, Move, Plan, Report, Split
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.reseed import rank_splits
+from elastic_cp.model.stages import redraws
 
 PATIENCE = 4
 """A search ends after this many trials in a row that were not worth their time."""
@@ -32,6 +35,30 @@ TANGLED = 3.0
 """A merged pair whose split is worth this many times the merge's cost, and any other split, was badly cut."""
 RANK_PER_MOVE = 32
 """Sets the moves in a trial where the gains are not measured."""
+SEARCH_TIME = 2
+"""A search may take this many times as long as exploring did."""
+TRIAL_PERIODS = (2, 6)
+"""The least and the most, if a period is a pass or more. Replicated rows always need the most."""
+TRIAL_BATCHES = 10
+"""The halves of a split begin almost alike, and move apart by a factor with each mini-batch."""
+REPLICATED_REDRAW_PERIODS = 12
+"""A component that is drawn afresh has further to go than one that is split."""
+MOST_SHORT_PERIODS = 100
+
+
+def time_limit_s(exploring_s: float) -> float:
+    return max(2 * CHEAP_S, SEARCH_TIME * exploring_s)
+
+
+def trial_periods(problem: Problem, reports: Mapping[int, Report]) -> int:
+    """How long a trial trains, from the reports of the last period of exploring."""
+    passes = min(1.0, max(report.passes for report in reports.values()))  # A given period may be short.
+    periods, most = TRIAL_PERIODS
+    if not problem.has_private_slices:
+        periods = REPLICATED_REDRAW_PERIODS if redraws(problem) else most
+    elif batches := [report.batches for report in reports.values() if report.batches]:
+        periods = min(max(periods, math.ceil(TRIAL_BATCHES * passes / statistics.median(batches))), most)
+    return min(round(periods / passes), MOST_SHORT_PERIODS)
 
 
 def choose_surveyors(problem: Problem, reports: Mapping[int, Report]) -> dict[int, int]:
@@ -70,6 +97,10 @@ class Search:
         self._merges: Counter[tuple[int, int]] = Counter()
         self._failures = 0
         self._periods_left = 0
+
+    def stop(self, now: float) -> None:
+        """The trial under way is assessed as it stands, and is the last."""
+        self.ends_at, self._periods_left = now, min(self._periods_left, 1)
 
     def assessment(self, training: Plan) -> Plan:
         return msgspec.structs.replace(training, barrier=True, surveyors=tuple(self._surveyors), probe=True)

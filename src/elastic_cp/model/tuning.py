@@ -1,9 +1,8 @@
-"""Each method's tuned settings. docs/algorithm.md says how they were found."""
+"""Each method's tuned settings. journal/tuning-the-baselines.md says how they were found."""
 
 from typing import NamedTuple
 
-from elastic_cp.model.losses import loss_named
-from elastic_cp.model.problem import Problem, Settings
+from elastic_cp.model.problem import Settings
 
 
 class Tuning(NamedTuple):
@@ -37,23 +36,3 @@ _OTHER_LOSSES = {
 
 def tuning_for(settings: Settings) -> Tuning:
     return (_POISSON if settings.loss == "poisson" else _OTHER_LOSSES)[settings.method]
-
-
-def starts_as_poisson(problem: Problem) -> bool:
-    """Whether a job for another loss explores, and reseeds, as if its loss were Poisson."""
-    settings = problem.settings
-    # The two kernels define the ridge differently, and `tied` has no barrier to change over at.
-    suitable = not problem.warm and not settings.ridge and settings.method != "tied"
-    loss = loss_named(settings.loss)
-    # Gamma and Rayleigh weigh small cells as much as large ones, and gain nothing.
-    return suitable and loss.name != "poisson" and loss.nonnegative and not loss.positive
-
-
-def redraws(problem: Problem) -> bool:
-    """Whether a job explores with its own loss, and then searches by drawing weak components afresh."""
-    return problem.settings.loss == "gaussian" and problem.settings.method == "elastic" and not problem.warm
-
-
-def settles(problem: Problem) -> bool:
-    """Whether a job ends with synchronous passes that it keeps. `tied` takes its own back."""
-    return problem.settings.loss == "gaussian" and problem.settings.method != "tied"

@@ -35,7 +35,7 @@ class Settling:
     """The controller's side."""
 
     def __init__(self, caution: float) -> None:
-        self.plan = Plan(barrier=True, check=True, step=caution, caution=caution)
+        self.plan = Plan(barrier=True, as_sync=True, step=caution, caution=caution)
         self.settled = False
         self._passes = 0
         self._explained: deque[Array] = deque(maxlen=MOST_WINDOW + 1)
@@ -59,7 +59,7 @@ class Settling:
 
 class SettlingReplica(GeneralReplica):
     def _completed(self, report: Report, plan: Plan, probed: Sequence[Array]) -> Report:
-        if not (plan.check and all(self._block.sizes)):
+        if not (plan.as_sync and all(self._block.sizes)):
             return report
         explained = self._explained(probed)
         activity = self._margins[self._block.slice_mode][: len(explained)]
