@@ -164,7 +164,7 @@ class Threads:
         """The work that is running does not end until the function that it adds to `waiting` is called."""
         self._held_by = waiting
 
-    async def read(self, work):
+    async def mounted(self, work):
         return await self._run(work, 0.005)
 
     async def compute(self, work):

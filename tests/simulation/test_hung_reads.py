@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol import reader
+from elastic_cp.protocol import exporting, reader, rendering
 from elastic_cp.protocol.watchdog import Overdue, Watchdog
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, play, request, role, scenario, stalled, training
@@ -163,3 +163,29 @@ async def test_input_is_not_called_missing_while_a_listing_hangs(world):
     await stalled(world, job, "hangs on m1", within_s=NOTICED_S)
     mend()
     await finished(world, job)
+
+
+def test_an_export_gets_round_a_node_whose_view_of_the_result_folder_hangs(monkeypatch):
+    world, files, waiting = World(0, 4, 1), {}, []
+
+    def write_staged(staging, path, data):
+        if (place := world.place(asyncio.get_running_loop().name)).machine == "m1":
+            place.threads.hold(waiting)
+        else:
+            files[path] = bytes(data)
+
+    async def write(path, data):
+        files[path] = bytes(data)
+
+    async def story(world):
+        job = (await finished(world, await users.submit(world))).id
+        for allowed_s in (NOTICED_S, 1):
+            began, destination = world.now, exporting.Destination(write, staging="/mount/result")
+            files.clear()
+            world.checker.exported(job, await exporting.export(world.control, job, None, destination), files)
+            assert waiting and world.now - began < allowed_s
+        for end in waiting:
+            end()
+
+    monkeypatch.setattr(rendering, "write_staged", write_staged)
+    play(story, world)

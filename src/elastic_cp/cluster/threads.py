@@ -18,7 +18,7 @@ class ThreadPools:
     def __init__(self) -> None:
         self._compute = ThreadPoolExecutor(64, "compute", initializer=_lower_priority)
         self._quick = ThreadPoolExecutor(16, "quick")
-        self._read = ThreadPoolExecutor(1024, "read", initializer=_lower_priority)
+        self._mounted = ThreadPoolExecutor(1024, "mounted", initializer=_lower_priority)
 
     async def compute(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._compute, work)
@@ -26,8 +26,8 @@ class ThreadPools:
     async def quick(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._quick, work)
 
-    async def read(self, work: Callable[[], T]) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._read, work)
+    async def mounted(self, work: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._mounted, work)
 
 
 def _lower_priority() -> None:

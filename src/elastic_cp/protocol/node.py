@@ -2,13 +2,11 @@
 
 import asyncio
 import dataclasses
-import functools
 import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
 from elastic_cp.protocol import messages as m
-from elastic_cp.protocol import rendering
 from elastic_cp.protocol.book import Book
 from elastic_cp.protocol.election import Election
 from elastic_cp.protocol.leader import Leader
@@ -19,6 +17,7 @@ from elastic_cp.protocol.peers import Peers
 from elastic_cp.protocol.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.reader import Reader
 from elastic_cp.protocol.records import Seat
+from elastic_cp.protocol.rendering import Renderer
 from elastic_cp.protocol.serving import Serving
 from elastic_cp.protocol.session import HeldBlock, Session
 from elastic_cp.protocol.standby import Standby
@@ -112,7 +111,7 @@ class Node:
             m.ListInputs: self._reader.list_inputs,
             m.Describe: self._reader.describe,
             m.HashInput: self._reader.hash_input,
-            m.Render: functools.partial(rendering.render, host, self._store),
+            m.Render: Renderer(host, self._store).render,
         }
 
     async def run(self) -> None:

@@ -107,8 +107,8 @@ class Threads(Protocol):
     async def quick(self, work: Callable[[], T]) -> T:
         """Runs work that others wait for off the event loop, without queueing behind long work."""
 
-    async def read(self, work: Callable[[], T]) -> T:
-        """As `compute`, for work on input files. It may never end, so it takes no thread from other work."""
+    async def mounted(self, work: Callable[[], T]) -> T:
+        """As `compute`, for work in users' folders. It may never end, so it takes no thread from others."""
 
 
 class Member(msgspec.Struct, frozen=True, kw_only=True):

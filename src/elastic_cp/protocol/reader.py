@@ -49,7 +49,7 @@ class Reader:
         """Runs work that begins by reading `path`. Refuses if it hangs, and waits at least `patience_s`."""
 
         async def start(on_step: OnStep) -> T:
-            return await self._host.threads.read(lambda: work(on_step))
+            return await self._host.threads.mounted(lambda: work(on_step))
 
         try:
             return await self._watchdog.watch(start, path, least_s=patience_s)

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+from functools import partial
 from pathlib import Path
 
 from elastic_cp.errors import InputError
@@ -11,29 +12,53 @@ from elastic_cp.protocol.owner import Shard
 from elastic_cp.protocol.packing import as_array
 from elastic_cp.protocol.ports import Host
 from elastic_cp.protocol.store import Store
+from elastic_cp.protocol.watchdog import SLOWEST_BYTES_PER_S, Overdue, Watchdog
 from elastic_cp.tensor import factor_files, files
 from elastic_cp.tensor.dictionary import Dictionary
 
 UNFINISHED = "unfinished"
 RESULT = "result"
+FIRST_PATIENCE_S = 30.0
+"""For the client's folder, which may be on a dead mount. Then files go to the client instead."""
 
 
-async def render(host: Host, store: Store, request: Render) -> dict[str, Array]:
-    shard = await store.load(request.rows, Shard, insist=False)
-    dictionary = await store.load(request.dictionary, Dictionary, insist=False)
+class Renderer:
+    def __init__(self, host: Host, store: Store) -> None:
+        self._host = host
+        self._store = store
+        self._watchdog = Watchdog(FIRST_PATIENCE_S)
 
-    def make_files() -> dict[str, Array]:
+    async def render(self, request: Render) -> dict[str, Array]:
+        shard = await self._store.load(request.rows, Shard, insist=False)
+        dictionary = await self._store.load(request.dictionary, Dictionary, insist=False)
         unwritten = {}
         for mode, column in request.modes.items():
             labels, rows = dictionary.labels[mode], shard.rows[mode]
             if not len(labels):
                 continue
-            data = factor_files.render(labels, column.label_type, rows, column.scales, request.order)
-            if not _write_shared(host, request.staging, column.path, data):
+            data = await self._host.threads.compute(
+                partial(factor_files.render, labels, column.label_type, rows, column.scales, request.order)
+            )
+            if not await self._write_shared(request.staging, column.path, data):
                 unwritten[column.path] = as_array(data)
         return unwritten
 
-    return await host.threads.compute(make_files)
+    async def _write_shared(self, staging: str | None, path: str, data: bytes) -> bool:
+        """A staging folder has a random name, so one that exists here is the client's own."""
+        if staging is None or self._watchdog.overdue():
+            return False
+
+        def write() -> None:
+            files.check_allowed(staging, self._host.data_folders)
+            write_staged(Path(staging), path, data)
+
+        try:
+            await self._watchdog.watch(
+                lambda _: self._host.threads.mounted(write), extra_s=len(data) / SLOWEST_BYTES_PER_S
+            )
+        except (InputError, OSError, Overdue):
+            return False
+        return True
 
 
 def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:
@@ -51,15 +76,3 @@ def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:
         file.flush()
         os.fsync(file.fileno())
     unfinished.replace(target)
-
-
-def _write_shared(host: Host, staging: str | None, path: str, data: bytes) -> bool:
-    """A staging folder has a random name, so one that exists here is the client's own."""
-    if staging is None:
-        return False
-    try:
-        files.check_allowed(staging, host.data_folders)
-        write_staged(Path(staging), path, data)
-    except (InputError, OSError):
-        return False
-    return True

@@ -10,6 +10,8 @@ from elastic_cp.protocol.tasks import now
 
 T = TypeVar("T")
 
+SLOWEST_BYTES_PER_S = 1e6
+"""For the extra time that a write gets."""
 REMEMBERED_PATIENCES = 100
 """A raised patience lapses once it has not been needed for this many times its length."""
 

@@ -5,12 +5,11 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from elastic_cp.protocol.ports import Disk
-from elastic_cp.protocol.watchdog import OnStep, Overdue, Watchdog
+from elastic_cp.protocol.watchdog import SLOWEST_BYTES_PER_S, OnStep, Overdue, Watchdog
 
 T = TypeVar("T")
 
 FIRST_PATIENCE_S = 60.0
-SLOWEST_BYTES_PER_S = 1e6
 
 
 class WatchedDisk:
