@@ -72,11 +72,27 @@ are, so on 32 the lock is probably still the bound. No one call holds it for mor
 
 ## Input on the machines' own disks
 
-`verify` cannot check that where it lies. Rows of one cell may be on different machines, so adding up each machine's own part is right only
-for the Poisson loss, and never gives `nnz` or the fit. It would take a second kind of job, with its own shuffle: each node packs its pieces
-by label, sends each bucket to the node that holds that range of the exported long factor, and returns its terms and margins. The buckets and
-`Recomputation` would serve as they are. The result's files would have to reach the nodes, and the job would need its own record, recovery
-and simulator coverage. It is not built.
+That is the weekly job's case, and rows of one cell may be on different machines.
+
+| Option | For | Against |
+|---|---|---|
+| A second kind of job, with its own shuffle | Every figure, for every loss | Its own record, recovery and simulator coverage; and it would share the cluster's transport with what it checks |
+| Parts that carry their cells, 8 bytes each | The same | 24 GB to gather at full size, more than the input's Parquet files |
+| Parts that carry sums and margins | A few MB a machine | Cannot merge a cell that is split between machines |
+
+Only the last was built. It is safe because a split cell always shows: the parts' nonzeros then add up to more than the reported `nnz`. A fit that had lost cells would
+look the same, so the parts also count their nonzero rows, which must equal `nnz + repeats`. The Poisson losses are linear in the count, and stay exact. For the others `verify` refuses.
+Files split by day, with an hour-of-week mode, have no split cells within a week.
+
+Margins have to travel, since the null loss and the sample of zeros depend on them. A null loss that needs each entry again, with the whole tensor's margins, would take
+a second round over the machines. It is reported as not checked instead; the full tensor's needs only the margins.
+
+The full tensor's machines have 4 GB and its long factor 5.1 GB. So a part first collects its own labels, and keeps only their rows as the factor streams by. That reads the input twice:
+eight parts of 301 million nonzeros took 105 CPU seconds in all, against 46 for `verify` in one piece, with the same loss to the 10 digits shown. A part of 7.3 million, about one of 512 machines' share,
+took 4.6 s and 0.46 GB on one core with 4 million riders. With 40 million it is not measured.
+
+One machine's files can show less than the job knew. `01/02/2025` alone has no order of day and month, so `result.json` now keeps the order. A rider who travels once a day is nearly unique in one
+day's file, so `verify` no longer applies that refusal.
 
 ## What it costs
 
