@@ -45,15 +45,22 @@ def model(job: Job) -> Model:
     return Model(np.ones(RANK), [rows.astype(np.float64) for rows in job.factors()])
 
 
+def columns(job: Job) -> list[np.ndarray]:
+    return [rows / rows.sum(axis=0) for rows in job.factors()]
+
+
 def audited(options: argparse.Namespace, seed: int) -> dict:
-    tensor = cut(options.data, tuple(map(int, options.grid.split("x"))))
+    grid = tuple(map(int, options.grid.split("x")))
+    tensor = cut(options.data, grid)
     slowdowns = np.random.default_rng(seed).uniform(1, SLOWEST if options.uneven else 1, len(tensor.blocks))
     settings = Settings(rank=RANK, method=options.method, seed=seed)
-    job = Job(tensor, settings, entry_s=ENTRY_S, slowdowns=dict(enumerate(slowdowns.tolist()))).run()
-    earlier = [rows / rows.sum(axis=0) for rows in job.factors()]
-    whole = cut(options.data, (1,) * len(earlier))
+    earlier = None
+    if options.warm_from:
+        earlier = columns(Job(cut(options.warm_from, grid), settings, entry_s=ENTRY_S).run())
+    job = Job(tensor, settings, earlier, entry_s=ENTRY_S, slowdowns=dict(enumerate(slowdowns.tolist()))).run()
+    whole = cut(options.data, (1,) * len(grid))
     with mock.patch.object(Progress, "settled", return_value=False):
-        longer = Job(whole, Settings(rank=RANK, method="sync"), earlier, entry_s=ENTRY_S).run(PASSES)
+        longer = Job(whole, Settings(rank=RANK, method="sync"), columns(job), entry_s=ENTRY_S).run(PASSES)
     gains = gains_between(read(options.data), model(job), model(longer))
     return {
         "seed": seed,
@@ -71,6 +78,7 @@ def main() -> None:
     parser.add_argument("--grid", required=True)
     parser.add_argument("--method", default="elastic")
     parser.add_argument("--uneven", action="store_true", help=f"workers are 1 to {SLOWEST} times as slow")
+    parser.add_argument("--warm-from", type=Path, help="start from the fit of this tensor, of the same shape")
     parser.add_argument("--seeds", default="0:16", help="FIRST:END")
     options = parser.parse_args()
 

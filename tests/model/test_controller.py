@@ -8,6 +8,7 @@ import pytest
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Probe, Report, Verdict
 from elastic_cp.model.problem import Problem, Settings, Totals
+from elastic_cp.model.stages import Stage
 
 BLOCKS = 8
 
@@ -107,5 +108,11 @@ def test_components_that_trade_counts_for_ever_do_not_keep_a_fit_going():
     assert 200 < steps_on_a_flat_loss(controller(method="sync"), lambda step: 20 + step % 2) < 300
 
 
-def test_elastic_with_private_rows_takes_no_synchronous_passes():
-    assert steps_on_a_flat_loss(controller(), lambda step: 20 + step) < 10
+@pytest.mark.parametrize(("second_loss", "stage"), [(50.1, Stage.FINISH), (52.0, Stage.SETTLE)])
+def test_a_warm_start_with_private_rows_settles_only_if_it_had_far_to_go(second_loss, stage):
+    subject = controller()
+    subject.step(reports(55.0), 0)
+    subject.step(reports(second_loss), 0)
+    while subject.stage is Stage.TRAIN:
+        subject.step(reports(50.0), 1)
+    assert subject.stage is stage

@@ -121,10 +121,10 @@ class Controller:
 
     def _end_stage(self) -> None:
         state = self._state
-        if self.stage in (Stage.WARM, Stage.EXPLORE, Stage.SEARCH, Stage.CONVERT):
+        state.stage = stage_after(self._problem, self.stage, self._progress.came_far())
+        if self.stage in (Stage.SEARCH, Stage.CONVERT, Stage.TRAIN):
             state.stalls = state.steady_since = 0
             self._progress.restart()
-        state.stage = stage_after(self._problem, self.stage)
 
     def _end_refit(self) -> None:
         if self.stage is Stage.WARM:

@@ -63,14 +63,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     as_sync: bool = False
     """Take a step of `sync`, whatever the method. With `undo`, propose the marked center's rows instead."""
     momentum: float = 0.0
-    """With `as_sync`: start beyond the center, by this part of its latest move."""
+    """With `as_sync`: start beyond the center, by this part of its latest move, and a little blurred."""
     as_poisson: bool = False
     """Work as if the loss were Poisson, whose kernel finds the components of binary data sooner."""
     forget: bool = False
-    """Fit a slice's row afresh at every visit, if the block holds enough of it.
-
-    This and the orders below are for the Poisson loss.
-    """
+    """Poisson: fit a slice's row afresh at every visit, if the block holds enough of it."""
     scout: bool = False
     """Report a sketch of the components, if the block is fit to be a scout. Only with `barrier`."""
     mass: tuple[float, ...] = ()

@@ -41,8 +41,8 @@ def may_scout(problem: Problem, index: int) -> bool:
     return int(np.unravel_index(index, problem.grid)[problem.slice_mode]) % _scout_stride(problem) == 0
 
 
-def unleashed(problem: Problem, plan: Plan) -> Plan:
-    """A scout's plan. It is to find components of its own, so the spring does not hold it to the center."""
+def scout_plan(problem: Problem, plan: Plan) -> Plan:
+    """A scout is to find components of its own, so the spring does not hold it to the center."""
     step = plan.step * max(1, SCOUT_PASSES / plan.passes)
     return replace(plan, step=step, pull=problem.settings.pull or 0.0)
 

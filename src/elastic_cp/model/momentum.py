@@ -2,6 +2,7 @@
 
 At a saddle the loss can be flat for a hundred passes, while one component creeps toward another's pattern.
 Momentum multiplies the speed of that creep, so that it shows in the components' counts, and soon ends.
+A way out may also begin with entries that are nearly zero, and take as long to show. A blur lifts those.
 """
 
 from collections import deque
@@ -17,7 +18,7 @@ MOMENTUM = 0.97
 LEAST_KEPT = 0.5
 """The part of an entry that momentum leaves at least, since EM cannot raise one from zero."""
 BLUR = 0.005
-"""Each pass starts with this part of every row shared evenly among the components."""
+"""A pass starts with this part of every row shared evenly among the components."""
 PLAIN_PASSES = 3
 """At the end, without momentum or blur."""
 WINDOW = 10

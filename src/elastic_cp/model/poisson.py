@@ -106,7 +106,7 @@ class PoissonReplica:
         if plan.sample < 1:
             slices = max(self._prober.slices, math.ceil(plan.sample * slices))
         if plan.scout and self._may_scout:
-            plan = matching.unleashed(self._problem, plan)
+            plan = matching.scout_plan(self._problem, plan)
         entries = int(self._block.starts[slices])
         budget = Budget(self._settings, plan, entries, self._default_batch(entries, slices), stopped)
         proposals: list[Proposal | None] = [None] * len(factors)

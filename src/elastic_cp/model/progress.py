@@ -19,6 +19,8 @@ SETTLED = 0.001
 """If the gap to the optimum falls as 1/rounds, it is twice what the last third of the rounds gained."""
 SETTLED_PER_ROUND = 0.00005
 """A short window says little about how fast the gains fall. Even this rate, kept up, is 1% in 200 rounds."""
+FAR = 0.005
+"""A warm start gains a twentieth of this if the patterns are the same, and three times it if one is new."""
 DIVERGENCE = 0.5
 LEAST_WINDOW = 2
 MOST_WINDOW = 60
@@ -73,6 +75,10 @@ class Progress:
     def lost(self) -> bool:
         """Whether the latest round is clearly worse than the null model."""
         return self.losses[-1] > self._null + 0.05 * abs(self._null)
+
+    def came_far(self) -> bool:
+        """The first round's gain is left out, since it includes the fitting of new labels' rows."""
+        return len(self.losses) > 1 and self.losses[1] - min(self.losses) > FAR * self.gain
 
     def stalled(self) -> bool:
         return len(self.losses) > 1 and self.losses[-2] - self.losses[-1] < STALL * self.gain

@@ -69,7 +69,7 @@ def _first_stage(problem: Problem) -> Stage:
     return Stage.EXPLORE if is_poisson or starts_as_poisson(problem) or redraws(problem) else Stage.TRAIN
 
 
-def stage_after(problem: Problem, stage: Stage) -> Stage:
+def stage_after(problem: Problem, stage: Stage, came_far: bool) -> Stage:
     method = problem.settings.method
     match stage:
         case Stage.EXPLORE if method == "elastic":
@@ -80,7 +80,7 @@ def stage_after(problem: Problem, stage: Stage) -> Stage:
             return Stage.TRAIN
         case Stage.TRAIN if method == "tied":
             return Stage.CHECK
-        case Stage.TRAIN if settles(problem):
+        case Stage.TRAIN if settles(problem, came_far):
             return Stage.SETTLE
     return Stage.FINISH
 
@@ -100,10 +100,13 @@ def redraws(problem: Problem) -> bool:
     return problem.settings.loss == "gaussian" and problem.settings.method == "elastic" and not problem.warm
 
 
-def settles(problem: Problem) -> bool:
-    """Whether a job ends with synchronous passes that it keeps. `tied` takes its own back."""
+def settles(problem: Problem, came_far: bool = True) -> bool:
+    """Whether a job ends with synchronous passes that it keeps. `tied` takes its own back.
+
+    `came_far` says whether training gained much.
+    """
     loss, method = problem.settings.loss, problem.settings.method
-    if loss == "poisson" and method == "elastic":
-        # With private rows, exploring and the search have already shaken the fit off its saddles.
-        return not problem.has_private_slices
+    if loss == "poisson" and method == "elastic" and problem.has_private_slices:
+        # The search has shaken such a fit off its saddles. A warm start has none, and may have met new ones.
+        return problem.warm and came_far
     return loss in ("poisson", "gaussian") and method != "tied"
