@@ -23,7 +23,7 @@ whole search was spent there. Train then climbed toward 0.31 over a staircase of
 | 90% (none does) | 0.3130 | 88 |
 
 The skewed 8×16 grid, for which the rule was made, is unchanged: 0.3224 against 0.3222. What was left were ordinary saddles, which
-[measured splits](reseeding.md) and [the wait for growing components](stopping.md) deal with.
+[measured splits](reseeding.md) and [settling](stopping.md) deal with.
 
 ## Pieces
 

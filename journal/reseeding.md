@@ -71,7 +71,34 @@ of their cost are not tried, and all moves above their cost go into one trial. O
 
 What it costs: every other worker waits while one trains the twins. On 226 million nonzeros with 12,000 stations and 8 nodes,
 three alternating pairs trained for 6.3 to 6.5 s in 19 to 22 exchanges, against 6.9 to 8.4 s and 22 to 32 before. The kernel holds
-256 components, so above rank 128 splits are still guessed. Three large modes still vary by 2%.
+256 components, so above rank 128 splits are still guessed.
+
+## Trials that were too short
+
+On a cluster, three large modes came to end about 1% lower than at commit `19f30b2`: a mean of 1696 against 1713, in 8 alternating pairs. The
+measured splits were suspected, and were innocent: with periods of two passes in one process, the later commit was ahead, 1712 against 1708.
+
+Traces from the cluster showed the difference. The shortest period had gone from two passes to one (`ae3d55f`). With 25,000 shared rows a block's pass is a
+single mini-batch, so a trial had two steps. The halves of a split start almost alike and move apart by a factor with each step. A split that the twins
+priced at 230 was worth 10 when its trial ended. So good moves failed, or were kept and merged again by the next trial, round and round.
+
+Mean and worst fit of 16 seeds, in one process:
+
+| Periods in a trial | 16 blocks: 1 mini-batch a pass | 4 blocks: 3 | 1 block: 14 |
+|---|---|---|---|
+| 2 | 1703, 1675 | 1721, 1707 | 1726, 1722 |
+| 4 | 1718, 1703 | 1725, 1720 | 1727, 1722 |
+| 6 | 1722, 1710 | 1725, 1720 | 1727, 1722 |
+
+So a trial now lasts for ten mini-batches, within 2 to 6 periods. The stand-in has 17 or more in a pass on 16 blocks, and is not affected. The longer search is
+paid for by a shorter Train: 56 exchanges in all, against 51. On 9 seeds, 8 periods were no better than 6, and two passes a period gave 1714. A sharper
+cut (1% to 99% of each entry) was worse, 1713 against 1721 at 4 periods.
+
+| On 16 nodes, 8 new seeds, alternating | Before: mean, worst, seconds | After |
+|---|---|---|
+| Three large modes | 1693, 1653, 3.0 | 1718, 1707, 3.0 |
+| The same, made with `--seed 7` | 1710, 1681, 3.0 | 1727, 1717, 3.8 |
+| The stand-in of 30 million, 6 seeds | 3287, 3277, 1.9 | 3287, 3277, 1.8 |
 
 ## Grids that cut a shared mode
 

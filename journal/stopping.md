@@ -19,7 +19,7 @@ A review found a fourth case. With `--period 10 --batch 32`, a small tensor stop
 `--period 1 --batch 1` it diverged: a few slices' counts replaced the whole center, so no step was ever small.
 A period now counts in proportion to its length, and both end within 0.1% of the default's fit.
 
-## Saddles
+## Saddles: waiting for growth
 
 After the faults of [heavy-slices.md](heavy-slices.md) were cured, audits still failed now and then, always alike. The further
 passes gained nothing for 5 to 80 passes, and then a small component grew by a third or more and took over a pattern. The loss
@@ -28,7 +28,7 @@ over 1% to gain all stopped with a component growing by 0.4 to 1.2% a round.
 
 In one process, 16 seeds unless stated. Each cell is the largest further gain, and the mean exchanges.
 
-| Case | No wait | Wait above 0.3% a round | Above 0.15% (kept) |
+| Case | No wait | Wait above 0.3% a round | Above 0.15% |
 |---|---|---|---|
 | `sync`, heavy label | 1.72%, 33 | 0.12%, 43 | |
 | `sync`, stand-in | 1.47%, 31 | 1.47%, 35 | 1.03%, 51 |
@@ -38,8 +38,8 @@ In one process, 16 seeds unless stated. Each cell is the largest further gain, a
 | `elastic`, stand-in, 16×1, uneven speeds | 0.02%, 22 | | 0.01%, 29 |
 
 The guess was that `elastic` would never need the wait. A cluster run on 8×2 disproved it, with 0.18% to gain overall and 36% on one
-512th. With private rows it bought nothing, and steps that miss blocks make the counts jitter, so there it is off. The baselines pay
-for it in time to their own stop, which flatters `elastic` in comparisons of whole fits. Times to 1% do not change.
+512th. With private rows it bought nothing, and steps that miss blocks make the counts jitter, so there it was off. The baselines paid
+for it in time to their own stop, which flatters `elastic` in comparisons of whole fits. Times to 1% did not change.
 
 ### Noise counted as growth
 
@@ -55,13 +55,56 @@ and the largest gain that the probes showed in the rest of the record (110 to 30
 | Rose 0.15%, and faster than before | never | 27, 0.01% | 38, 0.82% | 28, 1.65% |
 | Rose 0.15% a round over the window, net | 105, 0.02% | | 52, 0.09% | 57, 1.63% |
 | Rose 0.15% in each round of the window | 74, 0.02% | 42, 0.01% | 48, 0.09% | 52, 1.63% |
-| Rose 0.15% in each of the last three (kept) | 71, 0.00% | 33, 0.01% | 48, 0.09% | 52, 1.63% |
+| Rose 0.15% in each of the last three | 71, 0.00% | 33, 0.01% | 48, 0.09% | 52, 1.63% |
 
 So on the small tensors the growth is real, and the wait is as long as it was. No rule caught the run with 1.63% to gain, nor one of 16
 runs of `average` (heavy label, 8×2) with 1.04%.
 
-`elastic` keeps the rule of one round. On the heavy label, 8×2, with uneven speeds, three rounds saved nothing (62 exchanges against 61),
-and left over 25% to gain on some 512th in 4 of 48 runs. **One round still does in 2 of 48** (28% and 29%, with 0.26% overall).
+`elastic` kept the rule of one round. On the heavy label, 8×2, with uneven speeds, three rounds saved nothing (62 exchanges against 61),
+and left over 25% to gain on some 512th in 4 of 48 runs. **One round still did in 2 of 48** (28% and 29%, with 0.26% overall).
+
+## Saddles: settling with momentum
+
+The wait (last at commit `a9777e4`) was worse than it had looked. Audited by 512ths as well, 6 of 30 runs of `average` on the heavy label at
+8×2 were wrong, with up to 64% to gain on one. So were 1 of 48 of `elastic` there, and 1 of 40 of `sync` on the stand-in. And with uneven
+speeds `elastic` mostly waited for noise: Train took 64 steps on average, and often ran into its bound.
+
+A survey at each stop showed two kinds of saddle. In one, two components hold the same pattern, and one of them drifts off to a pattern of its
+own, for a gain of over 1%. In the other, a mixed component hands one of its patterns to a neighbour, for 0.2 to 0.6% overall and far more on that
+pattern's riders. The loss stayed flat for 10 to 150 passes before either.
+
+| Option | Verdict |
+|---|---|
+| Go on if a survey finds a spare component | It misses the second kind. And most runs of `sync` have one, which nearly always stays put. |
+| Give the baselines the search | Not built. They would be partly another method, and `elastic` has the search and still failed. |
+| The check of `tied`: 200 passes, taken back | Not built. It is the definition itself, but makes a fit 5 to 15 times as long. |
+| Passes of `sync` with momentum (kept) | From nine such stops, a momentum of 0.97 brought on in 10 to 40 passes what plain ones did in 20 to 170, in eight. The ninth went another way. 0.9 was a little slower. |
+
+Whole passes have no noise, so the components' counts are a sharp signal there: at an optimum they move by a ten-thousandth a pass. Rules were
+replayed on records of 100 such passes, 48 seeds each. Each cell is the mean passes, and the largest gain in the next 40.
+
+| No count varies by over | `average`, heavy label, 8×2 | `sync`, stand-in | `elastic`, heavy label, 8×2, uneven |
+|---|---|---|---|
+| 0.5% in 6 passes | 18, 2.81% | 33, 0.00% | 9, 0.01% |
+| 3% in 10 | 17, 2.81% | 23, 1.02% | 11, 0.00% |
+| 1% in 10 | 21, 0.01% | 35, 0.01% | 12, 0.00% |
+| 0.5% in 10 (about what is kept) | 26, 0.01% | 41, 0.01% | 13, 0.00% |
+| 0.5% in 20 | 37, 0.00% | 58, 0.00% | 23, 0.00% |
+
+The first version passed that replay and **still failed 2 of 8 hard seeds** of `sync`, each with 1.4% to gain.
+
+- In one, the way out began with entries that were nearly zero. They grew unseen for 35 passes with momentum, and for 160 without. With the rows
+  blurred once, by 2%, the counts moved within 10. So every pass now starts blurred. On 16 hard seeds, 0.3% and 1% left at most 0.3% on a 512th;
+  3% moved the optimum itself, and left 13%.
+- In the other, a drift turned round just when the allowance had grown to 1.5%. It doubled every 40 passes, and now every 80. A fixed bound on the
+  passes could end a fit in the middle of an escape.
+
+A warm start had never been audited from a result that does not fit. From the fit of an unrelated stand-in, **7 of 24 runs of `elastic` were
+wrong**, with up to 1.35% overall and 103% on a 512th. It has no search, so it now settles too. The weekly fit must not pay for that: next week's tensor gains
+0.02% after the first round, and one with a single changed component 1.5%. The first round is left out, since three new stations of 60 gained 1.2% in it.
+
+On the tests' planted tensor, 6 of 200 baseline fits had 13 to 20% to gain, and now none has 0.3%. [Convergence](../docs/convergence.md) has the audits on
+new seeds and tensors, and the price: the baselines take longer to their own stop.
 
 ## The tied rule
 
