@@ -29,6 +29,12 @@ stalled with a version and saved another. The checker works out the same from th
 Exports of these tensors took a fraction of a second, so cleanup never met one. A quarter are now delayed by 8 s. Findings 6 and 8
 came from that, in the first runs.
 
+## How to know that a rule can fire
+
+Bugs planted in real nodes are the best evidence, but each needs a cluster of its own, and five of them reached four rules. The other
+rules had never been seen to fail on purpose. So one real record is now changed in memory, once for each rule, in about a minute for all. Every
+rule fired. That shows that a rule reads its evidence, and not that the recorder would capture a real bug's; the planted bugs stay for that.
+
 ## What was found
 
 | | Finding | Fix |
@@ -41,7 +47,7 @@ came from that, in the first runs.
 | 6 | A job that ended while an export held an older version kept that version for good. Only a commit pruned. | The end of a hold prunes too. |
 | 7 | A new coordinator answered `status` before it had written its stall. One answer said `running`, 7.2 s into a pause and between two that said `stalled`. | `status` keeps the stall shown during the takeover. With ledger writes slowed to 0.7 s, such answers went from 15 to 0. |
 | 8 | A hold was dated by the client's clock and expired by the coordinator's. With that a day ahead, cleanup removed versions under running exports, which failed: 18 delayed reads in one run. No answer was wrong. | A hold expires by the leader's own monotonic clock. |
-| 9 | A full disk killed a ledger host's etcd, and its good log was set aside. Writing a new mark failed, so the host later took itself for a founder, and started etcd with its old identity and no log. etcd refused. Meanwhile the leader was paused: there was no majority, and `status` hung for 9.6 s. It came in one of three runs with the same faults. | A host whose log is aside never passes for a founder (`610ac2a`). **Not repeated** on separate machines. |
+| 9 | A full disk killed a ledger host's etcd, and its good log was set aside. Writing a new mark failed, so the host later took itself for a founder, and started etcd with its old identity and no log. etcd refused. Meanwhile the leader was paused: there was no majority, and `status` hung for 9.6 s. It came in one of three runs with the same faults. | A host whose log is aside never passes for a founder (`610ac2a`). [Confirmed](#a-full-disk-under-etcd) on separate machines. |
 
 Seen, and open when this was written:
 
@@ -49,7 +55,6 @@ Seen, and open when this was written:
   queue then, and now lets it pass.
 - Full disks stall a new job only if they report no room at all. With a few KB left on the emptiest, it is refused as too large.
 - On 256 nodes of an overloaded host, a paused coordinator was replaced after about 11 s.
-- A ledger host's restarts back off up to 30 s. In finding 9, the member stayed out for 52 s after its disk had room again.
 
 ## Where the tests were wrong
 
@@ -113,3 +118,23 @@ without them before they were fixed.
 
 These separate machines met the faults above, and four pauses of whichever machine led etcd. Their disks were really full. With two of
 ten full, saving went on elsewhere. With nine, the job stalled by name, and saved again 0.3 s after there was room.
+
+## A full disk under etcd
+
+Finding 9 had come in one run of three, so a pass proved little. These runs kept a ledger host's disk full, also of what etcd frees when it
+exits, and restarted or power-cycled it, with its own, an old and a wiped disk. The logs show the mended path: three failures, then
+`etcd cannot start: [Errno 28]`. No host founded twice, and a member with a good log kept its identity.
+
+The faults were timed by UDP echoes from the clients' machine. Each row is one run, on 10 separate machines.
+
+| Nodes | Commit | Seconds of faults | Jobs | Versions recomputed | Slowest stall | A member served, once its disk had room | Broken |
+|---|---|---|---|---|---|---|---|
+| 10 | `a9777e4` | 400, of full disks alone | 11 | | 1.8 s | After 1.5 to 26 s | Too few faults for every loss; one pause (below) |
+| 10 | `0ba0ed3` | 870 | 54 | 360 | 3.5 s | After 1.3 to 3.6 s | None |
+| 40 | `92245ec` | 590 | 36 | 257 | 2.7 s | After 1.2 to 8.3 s; 16 to 17 s when all three had been full | None |
+
+- The 26 s were the wait between restarts, which has since been cut to 4 s.
+- The 16 s fit that wait and two of 6 s, in which each host asks whether the others serve while none does. This was read from the code, and not traced.
+- A command that started on a full disk ended, and took its ledger member with it. That was mended before the last run, except for an empty folder.
+- In the first run, a ledger host was paused while another's member was out. `status` waited 10.5 s and then said `stalled`, which broke the rule of 5 s.
+  No answer is promised without a majority, so that rule now leaves out faults that take the majority away, counting the members that were out before.
