@@ -356,6 +356,15 @@ async def test_a_divergence_returns_to_the_latest_version(world):
     assert (await finished(world, await users.submit(world, divergences=2))).setbacks == 2
 
 
+@scenario()
+async def test_a_fit_that_keeps_diverging_fails_after_eight_setbacks(world):
+    job = await users.submit(world, divergences=9)
+    await users.until(world, lambda: world.records[job].ended, 120)
+    record = world.records[job]
+    assert (record.state, record.setbacks) == ("failed", 8) and "keeps diverging" in record.reason
+    await world.control.delete(job)
+
+
 # The ledger
 
 

@@ -1,0 +1,29 @@
+"""What nodes and the ledger store names its format, and a later one is refused by name."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.errors import ElasticError
+from elastic_cp.protocol import book, packing
+from elastic_cp.protocol.ports import Entry
+from elastic_cp.protocol.records import Hold, Roster
+
+
+def test_a_ledger_value_of_a_later_format_is_refused():
+    value = book.encode(Roster(drained=("a",)))
+    assert book.decode(Entry(value=value, revision=1), Roster).drained == ("a",)
+    with pytest.raises(ElasticError, match="holds format 2"):
+        book.decode(Entry(value=b"\2" + value[1:], revision=1), Roster)
+
+
+def test_a_stored_file_of_a_later_format_is_refused():
+    data = packing.pack({0: np.arange(3)})
+    assert packing.unpack(data, dict[int, np.ndarray])[0].tolist() == [0, 1, 2]
+    data[len(packing.MAGIC)] = 2
+    with pytest.raises(ElasticError, match="has format 2"):
+        packing.unpack(data, dict[int, np.ndarray])
+
+
+def test_a_hold_is_read_under_its_stored_names():
+    stored = Entry(value=book.encode({"version": 3, "until": 1.5}), revision=1)
+    assert book.decode(stored, Hold) == Hold(version=3, renewed_at=1.5)
