@@ -96,7 +96,7 @@ The first version passed that replay and **still failed 2 of 8 hard seeds** of `
 - In one, the way out began with entries that were nearly zero. They grew unseen for 35 passes with momentum, and for 160 without. With the rows
   blurred once, by 2%, the counts moved within 10. So every pass now starts blurred. On 16 hard seeds, 0.3% and 1% left at most 0.3% on a 512th;
   3% moved the optimum itself, and left 13%.
-- In the other, a drift turned round just when the allowance had grown to 1.5%. It doubled every 40 passes, and now every 80. A fixed bound on the
+- In the other, a drift turned round just when the allowance had grown to 1.4%. It doubled every 40 passes, and now every 80. A fixed bound on the
   passes could end a fit in the middle of an escape.
 
 A warm start had never been audited from a result that does not fit. From the fit of an unrelated stand-in, **7 of 24 runs of `elastic` were

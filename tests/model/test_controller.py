@@ -2,6 +2,7 @@
 
 import math
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -13,7 +14,7 @@ from elastic_cp.model.stages import Stage
 BLOCKS = 8
 
 
-def controller(setbacks=0, grid=(BLOCKS, 1), **settings):
+def controller(setbacks=0, memory=None, grid=(BLOCKS, 1), **settings):
     problem = Problem(
         settings=Settings(rank=4, **settings),
         shape=(1000, 10),
@@ -22,7 +23,7 @@ def controller(setbacks=0, grid=(BLOCKS, 1), **settings):
         totals=Totals(8000, 8000.0, 8000.0, 8000.0, 1.0),
         warm=True,
     )
-    return Controller(problem, None, setbacks)
+    return Controller(problem, memory, setbacks)
 
 
 def reports(loss, blocks=range(BLOCKS)):
@@ -39,6 +40,15 @@ def verdict_after(subject, losses, blocks=range(BLOCKS)):
 
 def test_a_flat_loss_converges():
     assert verdict_after(controller(), [50.0] * 10) is Verdict.CONVERGED
+
+
+@pytest.mark.parametrize("stage", ["warm", "explore", "search", "train", "finish"])
+def test_a_memory_of_the_first_format_resumes(stage):
+    stored = {"format": 1, "stage": stage, "stalls": 1, "losses": [400.0], "steady_since": 0}
+    stored |= {"warm_rounds": 0, "search_s": 4.0, "unconverged": False, "setbacks": 0}
+    subject = controller(memory=msgspec.msgpack.encode(stored))
+    assert subject.stage.value == stage
+    assert verdict_after(subject, [50.0] * 20) is Verdict.CONVERGED
 
 
 def test_slow_progress_is_not_convergence():
