@@ -3,9 +3,12 @@
 import numpy as np
 import pytest
 
+from elastic_cp.model.exchange import Plan
 from elastic_cp.model.general import steps
 from elastic_cp.model.general.absent import Sampler
+from elastic_cp.model.general.momentum import Momentum
 from elastic_cp.model.general.pool import Pool
+from elastic_cp.model.general.pooled import PooledLogLinkSteps
 from elastic_cp.model.general.solvers import conjugate_gradients
 from elastic_cp.model.losses import loss_named
 from tests.model.planted import full, planted
@@ -65,3 +68,17 @@ def test_pooled_steps_keep_up_with_exact_gradients(name, ridge, monkeypatch):
     pooled = fitted(data, (2, 1, 1), **options)
     assert pooled.setbacks == 0
     assert pooled.fit() > listed.fit() - 0.03 * abs(listed.fit())
+
+
+@pytest.mark.parametrize(
+    ("step", "all_visited", "ahead"), [(1 / 8, True, True), (1 / 4, True, False), (1 / 8, False, False)]
+)
+def test_private_rows_start_ahead_only_after_short_steps_that_visited_them_all(step, all_visited, ahead):
+    momentum, kind = Momentum(private=True), object.__new__(PooledLogLinkSteps)
+    for period in range(5):
+        center = [np.full((2, 3), period, np.float32) for _ in range(3)]
+        rows, *others = momentum.ahead_of(center, kind, Plan(step=step))
+        if not all_visited:
+            momentum.drop_slices()
+    assert all((other > period).all() for other in others)
+    assert np.array_equal(rows, others[0] if ahead else center[0])

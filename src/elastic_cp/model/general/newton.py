@@ -41,7 +41,7 @@ class System(NamedTuple):
 class NewtonSteps(Steps):
     """The steps for any loss, with each row's curvature summed over its cells."""
 
-    pace = shared_slice_pace = 0.65
+    pace = replicated_pace = 0.65
     momentum = 0.5
     damping = 1e-2
     draws_per_entry = 1.0

@@ -26,11 +26,11 @@ POOL_DRAWS_PER_ENTRY = 48
 LEAST_POOL_DRAWS = 256
 MOST_POOL_NUMBERS = 1 << 21
 """Bounds draws times rank."""
-SLICE_ITERATIONS, OTHERS_ITERATIONS = 4, 3
+SLICE_ITERATIONS, OTHERS_ITERATIONS = 3, 3
 SLICE_PRIOR, OTHERS_PRIOR = 0.1, 1.0
 """The weight of the Hessian that all rows share, which covers the directions that the nonzeros do not."""
 SHORTER_STEPS = (0.3, 0.09, 0.0)
-LEAST_SLICE_STEP = 0.3
+LEAST_SLICE_STEP = 1 / 8
 HOT = 10.0
 """A slice that costs this many times its count is moved toward a level row, by `COOLING` at a time."""
 COOLING = 0.15
@@ -42,7 +42,8 @@ LARGEST_ODDS_COST = 4.0
 class PooledLogLinkSteps(SampledLogLinkSteps):
     _loss: PoissonLog
     pace = 1.0
-    momentum = 0.7
+    momentum = 0.9
+    private_momentum_below = LEAST_SLICE_STEP
     damping = 1e-3
     change_per_pass = math.inf
 

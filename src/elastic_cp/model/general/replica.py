@@ -176,7 +176,7 @@ class GeneralReplica:
         self._steps.adapt(worse, plan.caution)
         # Where slices are replicated, one block's loss rises as another's falls. If that shortened its
         # steps, the blocks would count unequally, and the center would never come to the optimum.
-        if worse or (probe.loss > self._last_loss and self._private):
+        if worse or (probe.loss > self._last_loss and self._private and not self._steps.noisy):
             self._momentum.periods = 0 if worse else self._momentum.periods // 2
         self._last_loss = probe.loss
         return probe
@@ -202,7 +202,7 @@ class GeneralReplica:
     def _period(self, plan: Plan, center: list[Array], budget: Budget) -> list[Array]:
         steps, method = self._steps, self._problem.settings.method
         pull = plan.pull if method == "elastic" else 0.0
-        start, *seen = center if method == "tied" else self._momentum.ahead_of(center, steps, plan.caution)
+        start, *seen = center if method == "tied" else self._momentum.ahead_of(center, steps, plan)
         rows, others = start.copy(), self._tied or seen
         self._last_step = plan.step
         while True:
@@ -216,6 +216,8 @@ class GeneralReplica:
             ]
             if not budget.more():
                 break
+        if self._private and budget.passes < 1 and method != "tied":
+            self._momentum.drop_slices()  # A row must not be carried on and on without a visit.
 
         pairs = list(zip(others, seen, strict=True))
         if method == "tied":
@@ -252,7 +254,7 @@ class GeneralReplica:
                 # A row that other blocks share must not follow this one alone, so it takes a single step
                 # from the center, and the other modes see it unmoved.
                 moved = steps.refit(chunk, start[run], plan.step)
-                rows[run] = start[run] + steps.shared_slice_pace * plan.caution * (moved - start[run])
+                rows[run] = start[run] + steps.replicated_pace * plan.caution * (moved - start[run])
                 self._keep_weights(run)
                 steps.add(chunk, start[run])
             budget.spend(len(chunk.x))

@@ -16,6 +16,7 @@ from elastic_cp.model.exchange import Plan, Report
 from elastic_cp.model.general.arithmetic import row_dots
 from elastic_cp.model.general.replica import GeneralReplica
 from elastic_cp.model.general.units import scaled
+from elastic_cp.model.progress import MOST_WINDOW
 
 GROUPS = 512
 """As in the meaning of "converged", which allows a group to gain 25% in 200 passes."""
@@ -28,7 +29,6 @@ GATHERING_PASSES = 30
 NEGLIGIBLE = 1e-10
 """Of the mean group. Below this, a change is float32's rounding."""
 LEAST_PASSES, MOST_PASSES = 6, 1000
-MOST_WINDOW = 60
 
 
 class Settling:

@@ -23,12 +23,14 @@ class Steps:
     """Times that a private row is refitted in a period that does nothing else."""
     pace: float
     """The part of the way to a mini-batch's own optimum that all modes can safely go at once."""
-    shared_slice_pace = 1.0
+    replicated_pace = 1.0
     """The same for the slice mode, where blocks share its rows and it moves at once with the rest."""
     noisy = False
     """Whether sampled zeros make even a whole pass's gradient so noisy that steps must keep shrinking."""
     momentum = 0.8
     """The part of the center's last move by which a period starts ahead of it."""
+    private_momentum_below = 0.0
+    """The step at or below which private rows start ahead too, since a visit takes them only so far."""
 
     slice_weights: Array
     """For non-negative factors: what the last refit divided each entry's gradient by."""
