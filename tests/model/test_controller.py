@@ -94,9 +94,9 @@ def test_only_elastic_seals_without_a_late_block(method):
     assert subject.seal_at({**ready, BLOCKS - 1: 1.1}, 1.1) == 1.1
 
 
-def steps_on_a_flat_loss(subject, count_at):
+def steps_on_a_flat_loss(subject, count_at, most=math.inf):
     taken = 0
-    while not subject.plan.final:
+    while not subject.plan.final and taken < most:
         mass = np.array([[300, 300, 300, count_at(taken)]] * 2)
         report = Report(seconds=1.0, entries=1000, probe=Probe(50.0, 100.0), mass=mass)
         subject.step(dict.fromkeys(range(BLOCKS), report), taken)
@@ -116,6 +116,27 @@ def test_a_flat_loss_is_not_convergence_while_a_component_creeps(options, creep)
 
 def test_components_that_trade_counts_for_ever_do_not_keep_a_fit_going():
     assert 200 < steps_on_a_flat_loss(controller(method="sync"), lambda step: 20 + step % 2) < 300
+
+
+def test_nor_do_they_if_a_recovery_comes_every_fifty_steps():
+    subject = controller(method="sync")
+    for _ in range(6):
+        subject = controller(method="sync", memory=subject.memory())
+        steps_on_a_flat_loss(subject, lambda step: 20 + step % 2, most=50)
+    assert subject.plan.final
+
+
+def test_a_recovery_late_in_settling_waits_for_the_momentum_to_build_up_again():
+    subject = controller(method="sync")
+    steps_on_a_flat_loss(subject, lambda step: 20 + step % 2, most=100)
+    assert 30 < steps_on_a_flat_loss(controller(method="sync", memory=subject.memory()), lambda _: 20) < 40
+
+
+def test_a_warm_start_settles_after_a_setback():
+    subject = controller(setbacks=1)
+    while subject.stage is Stage.TRAIN:
+        subject.step(reports(50.0), 1)
+    assert subject.stage is Stage.SETTLE
 
 
 @pytest.mark.parametrize(("second_loss", "stage"), [(50.1, Stage.FINISH), (52.0, Stage.SETTLE)])

@@ -121,7 +121,8 @@ class Controller:
 
     def _end_stage(self) -> None:
         state = self._state
-        state.stage = stage_after(self._problem, self.stage, self._progress.came_far())
+        came_far = self._progress.came_far() or state.setbacks > 0  # A setback clears the losses.
+        state.stage = stage_after(self._problem, self.stage, came_far)
         if self.stage in (Stage.SEARCH, Stage.CONVERT, Stage.TRAIN):
             state.stalls = state.steady_since = 0
             self._progress.restart()
@@ -159,6 +160,7 @@ class Controller:
     def _settle(self, reports: Mapping[int, Report]) -> None:
         if self._settling is not None:
             self._settling.record(reports)
+            self._state.settling_passes += 1
             if self._settling.done:
                 self._state.unconverged |= not self._settling.settled
                 self._end_stage()
@@ -208,13 +210,17 @@ class Controller:
             )
             return self._search.assessment(self._training_plan())
         if stage is Stage.SETTLE:
-            kind = MomentumSettling if self._settings.loss == "poisson" else Settling
-            self._settling = self._settling or kind(self.plan.caution)
+            self._settling = self._settling or self._new_settling()
             return self._settling.plan
         if stage is Stage.CHECK:
             self._check = Check(problem.blocks, self.plan.step)
             return self._check.first_plan
         return self._usual_plan(reports)
+
+    def _new_settling(self) -> MomentumSettling | Settling:
+        if self._settings.loss == "poisson":
+            return MomentumSettling(self.plan.caution, self._state.settling_passes)
+        return Settling(self.plan.caution)
 
     def _usual_plan(self, blocks: Iterable[int] = ()) -> Plan:
         if self.stage in (Stage.WARM, Stage.CONVERT, Stage.FINISH):

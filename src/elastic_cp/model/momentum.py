@@ -22,6 +22,8 @@ BLUR = 0.005
 PLAIN_PASSES = 3
 """At the end, without momentum or blur."""
 WINDOW = 10
+GATHERING_PASSES = 30
+"""A recovery loses the momentum, and so many passes build it up again."""
 STILL = 0.004
 """The widest range of a component's count over the window, as a part of that count."""
 DOUBLING_PASSES = 80
@@ -33,10 +35,11 @@ LIGHT = 0.01
 class MomentumSettling:
     """The controller's side."""
 
-    def __init__(self, caution: float) -> None:
+    def __init__(self, caution: float, earlier_passes: int) -> None:
         self.plan = Plan(barrier=True, as_sync=True, momentum=MOMENTUM * caution)
         self.settled = False
-        self._passes = self._plain_passes = 0
+        self._passes, self._plain_passes = earlier_passes, 0
+        self._earliest_end = earlier_passes + max(WINDOW, min(earlier_passes, GATHERING_PASSES))
         self._masses: deque[Array] = deque(maxlen=WINDOW + 1)
 
     @property
@@ -51,7 +54,7 @@ class MomentumSettling:
         self._masses.append(np.sum([r.mass[1] for r in reports.values() if r.mass is not None], axis=0))
         masses = np.array(self._masses)
         allowed = STILL * 2 ** (self._passes / DOUBLING_PASSES) * (masses[-1] + LIGHT * masses.mean())
-        self.settled = self._passes > WINDOW and bool(np.all(np.ptp(masses, axis=0) <= allowed))
+        self.settled = self._passes > self._earliest_end and bool(np.all(np.ptp(masses, axis=0) <= allowed))
         if self.settled:
             self.plan = replace(self.plan, momentum=0.0)
 

@@ -61,6 +61,8 @@ class WithSyncSteps:
         if plan.mark:
             self._marked = factors
         if plan.momentum:
+            # These passes are kept, so the method's own replica is stale, and holds a copy of the rows.
+            self._own = self._sync()
             previous, self._previous = self._previous or factors, factors
             factors = [extrapolated(*pair, plan.momentum) for pair in zip(factors, previous, strict=True)]
         return self._sync().train(plan, factors, stopped)

@@ -46,6 +46,7 @@ class Memory(msgspec.Struct):
     unconverged: bool = False
     """Whether the fit finishes because the time ran out, or because it came to rest short of an optimum."""
     setbacks: int = 0
+    settling_passes: int = 0
 
 
 def recall(problem: Problem, saved: bytes | None, setbacks: int) -> Memory:
