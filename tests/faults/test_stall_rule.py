@@ -1,4 +1,4 @@
-"""The rule on how soon a stall shows, for a job that is deleted during the fault, on made-up records."""
+"""The rule on how soon a stall shows, and what excuses a late one, on made-up records."""
 
 import pytest
 
@@ -10,6 +10,22 @@ from tests.faults.record import Record, Recorder
 RUNNING = {"state": "running", "epoch": 1}
 
 
+def paused_owner(folder, until):
+    """Returns the function that adds to the record."""
+    write = Recorder(folder, node="owner").write
+    write("ledger", t=-1.0, job="job", revision=1, run=0, latest=None, **RUNNING)
+    write("start", t=-1.0, job="job", epoch=1)
+    write("fault", t=0.0, until=until, what="pause", silent=["owner"])
+    return write
+
+
+def is_found_broken(folder):
+    record, findings = Record(folder), Findings()
+    stalls.check(record, Ledger(record, findings), findings, clock_error_s=0.0, limit_s=5.0)
+    assert findings.checked["P4 a stall shows within 5 s"] == 1
+    return bool(findings.broken)
+
+
 @pytest.mark.parametrize(
     ("deleted_at", "delete_succeeds", "last_running_at", "is_broken"),
     [(0.1, True, 0.05, False), (0.1, False, 0.05, True), (6.0, True, 0.05, True), (0.1, True, 7.0, True)],
@@ -18,14 +34,30 @@ RUNNING = {"state": "running", "epoch": 1}
 def test_only_a_prompt_delete_excuses_a_stall(
     tmp_path, deleted_at, delete_succeeds, last_running_at, is_broken
 ):
-    write = Recorder(tmp_path, node="owner").write
-    write("ledger", t=-1.0, job="job", revision=1, run=0, latest=None, **RUNNING)
-    write("start", t=-1.0, job="job", epoch=1)
-    write("fault", t=0.0, until=8.0, what="pause", silent=["owner"])
+    write = paused_owner(tmp_path, until=8.0)
     write("status", began=0.01, t=last_running_at, job="job", reply=RUNNING)
     write("delete", t=deleted_at, job="job", reply=delete_succeeds or None)
+    assert is_found_broken(tmp_path) == is_broken
 
-    record, findings = Record(tmp_path), Findings()
-    stalls.check(record, Ledger(record, findings), findings, clock_error_s=0.0, limit_s=5.0)
-    assert findings.checked["P4 a stall shows within 5 s"] == 1
-    assert bool(findings.broken) == is_broken
+
+@pytest.mark.parametrize(
+    ("outages", "last_running_at", "shown_at", "is_broken"),
+    [
+        pytest.param([], 0.1, 10.5, True, id="no outage"),
+        pytest.param([(-3, 10)], 0.1, 10.5, False, id="shown when the majority returns"),
+        pytest.param([(0, 4), (6, 10)], 0.1, 10.5, False, id="a short return"),
+        pytest.param([(0, 10)], 0.1, 15.5, True, id="shown long after the return"),
+        pytest.param([(0, 10)], 7.0, 10.5, True, id="running during the outage"),
+        pytest.param([(-9, -1)], 0.1, 5.5, True, id="an earlier outage"),
+        pytest.param([(5.5, 10)], 0.1, 10.5, True, id="an outage after the limit"),
+    ],
+)
+def test_a_ledger_without_a_majority_excuses_only_silence_while_it_lasts(
+    tmp_path, outages, last_running_at, shown_at, is_broken
+):
+    write = paused_owner(tmp_path, until=30.0)
+    for began, until in outages:
+        write("no majority", t=began, until=until)
+    write("status", began=last_running_at - 0.05, t=last_running_at, job="job", reply=RUNNING)
+    write("status", began=last_running_at, t=shown_at, job="job", reply={"state": "stalled", "epoch": 1})
+    assert is_found_broken(tmp_path) == is_broken

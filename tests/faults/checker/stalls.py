@@ -35,12 +35,21 @@ def check(record, ledger, findings, clock_error_s, limit_s):
                 # A call that was under way can show the stall too, unless it may be showing an earlier one.
                 since = ledger.running_since(job, fault["t"])
                 later = [each for each in statuses[job] if each["began"] > since and each["t"] > fault["t"]]
-                _check_shown(fault, then, later, deleted_at.get(job, math.inf), findings, limit_s)
+                due_from = _majority_from(fault["t"], record["no majority"], limit_s or 0.0)
+                _check_shown(fault, due_from, then, later, deleted_at.get(job, math.inf), findings, limit_s)
         if "lost" in fault:
             _check_total_loss(fault, statuses[fault["lost"]], record["export"], findings)
 
 
-def _check_shown(fault, then, later, deleted_at, findings, limit_s):
+def _majority_from(t, outages, limit_s):
+    """When the ledger next has a majority for as long as the limit. No answer is promised without one."""
+    for outage in outages:
+        if outage["t"] < t + limit_s:
+            t = max(t, outage["until"])
+    return t
+
+
+def _check_shown(fault, due_from, then, later, deleted_at, findings, limit_s):
     """Measures until a client is told anything but that the broken epoch is running."""
 
     def misleads(event):
@@ -50,14 +59,15 @@ def _check_shown(fault, then, later, deleted_at, findings, limit_s):
     # A pause that ends before it is noticed needs no stall.
     ended_first = "until" in fault and (shown is None or fault["until"] < shown["t"])
     if shown and not ended_first:
-        findings.measured[f"seconds until a stall shows ({fault['what']})"].append(shown["t"] - fault["t"])
+        what = fault["what"] + (", with no majority" if due_from > fault["t"] else "")
+        findings.measured[f"seconds until a stall shows ({what})"].append(shown["t"] - fault["t"])
     if limit_s is not None and later:
         end = fault["until"] if ended_first else (shown or later[-1])["t"]
         # A client that is told of the job's deletion has been told that it is not running.
         end = min(end, max([deleted_at, *(event["t"] for event in later if misleads(event))]))
         detail = f"job {then['job']}: {end - fault['t']:.1f} s after {fault['what']} at {fault['t']:.3f}"
-        findings.require(end - fault["t"] <= limit_s, f"P4 a stall shows within {limit_s:g} s", detail)
-        # One early answer must not excuse the rest.
+        findings.require(end - due_from <= limit_s, f"P4 a stall shows within {limit_s:g} s", detail)
+        # One early answer must not excuse the rest, and a ledger without a majority excuses only silence.
         for event in later:
             if fault["t"] + limit_s < event["began"] and event["t"] < fault.get("until", math.inf):
                 detail = f"job {then['job']} at {event['t']:.3f}, after {fault['what']} at {fault['t']:.3f}"
