@@ -33,6 +33,8 @@ ENTRY = (__file__,)
 OTHER_PARTS_S = 0.3
 """A node that is trapped at a request waits this long, so that the other nodes get theirs."""
 SLOW_EXPORTS = 0.25
+CRAWL_S = 2.0
+"""Longer than the least wait between saves."""
 
 
 class Tap:
@@ -187,6 +189,7 @@ class RecordedNode(Node):
         self._random = random.Random(host.me.id)
         self._shards_read = set()
         self._shardings = {}
+        self._sync_passes = set()
         host = dataclasses.replace(
             host,
             me=replace(host.me, host=host.me.machine) if os.environ.get("FAULTS_OWN_HOSTS") else host.me,
@@ -213,6 +216,8 @@ class RecordedNode(Node):
             raise
         if isinstance(request, m.Read):
             self._record_read(request, reply)
+        if isinstance(request, m.Ready):
+            self._record_plan(request, reply.plan)
         return reply
 
     def _is_shared(self, request):
@@ -221,6 +226,8 @@ class RecordedNode(Node):
 
     async def _hold_back(self, request):
         await asyncio.sleep(self._pace_s * self._random.uniform(0.75, 1.25))
+        if (request.epoch, request.block, request.sequence) in self._sync_passes:
+            await asyncio.sleep(CRAWL_S if "crawl" in self._tap.switches else 0)
         while request.sequence > BRAKE_AFTER and "brake" in self._tap.switches:
             await asyncio.sleep(0.05)
 
@@ -244,6 +251,13 @@ class RecordedNode(Node):
                 write("staged", **_exchange(request), part=request.part)
             case m.Apply(epoch=epoch, step=step, rule=rule, exchanges=exchanges):
                 write("step", **_epoch(epoch), step=step, rule=rule, exchanges=exchanges)
+
+    def _record_plan(self, ready, plan):
+        """The first block stands for all. The checker sees from the steps whether the others took part."""
+        if ready.block == 0 and plan is not None and plan.as_sync:
+            sequence = ready.sequence + 1
+            self._sync_passes.add((ready.epoch, ready.block, sequence))
+            self._tap.write("sync pass", **_epoch(ready.epoch), sequence=sequence, momentum=plan.momentum)
 
     def _record_read(self, request, rows):
         # No step can change a shard before some block has read it.

@@ -3,6 +3,7 @@
 full-MACHINE        writes fail as on a full disk
 cut-MACHINE-HOST    the machine's calls to that host get no answer
 brake               workers wait after BRAKE_AFTER exchanges, so that the job cannot end
+crawl               settling passes are slow, so that versions are saved among them
 trap-POINT-ACTION   the first node to come to the point is killed or paused there
 """
 

@@ -12,7 +12,7 @@ from tests.faults.testbed import SCRUBBING
 @pytest.fixture
 def record(tmp_path):
     with scenario(tmp_path, 3, environment=SCRUBBING) as s:
-        job = s.held_job()
+        job = s.held_job(method="average")
         epoch = s.running(job)["epoch"]
         assert s.clients.versions(job)
         s.bed.kill_nodes([s.node("owner")["id"]])
