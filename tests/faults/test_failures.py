@@ -104,6 +104,15 @@ def test_ledger_members_are_killed_and_paused(tmp_path):
         s.finish(job)
 
 
+def test_without_a_majority_of_the_ledger_status_fails_and_the_job_outlasts_that(tmp_path):
+    with scenario(tmp_path) as s:
+        job = s.held_job()
+        with s.bed.ledger_signalled(s.bed.machines[:2], signal.SIGSTOP):
+            s.release()
+            assert s.clients.status(job) is None
+        s.finish(job)
+
+
 def test_a_worker_cannot_reach_an_owner(tmp_path):
     with scenario(tmp_path) as s:
         job = s.held_job(grid=(5, 1, 1, 1))
