@@ -253,6 +253,25 @@ def test_a_fit_does_not_end_at_a_saddle(method, seed):
     assert_converged(running.run())
 
 
+@pytest.mark.parametrize("restores", [0, 2])
+@pytest.mark.parametrize("seed", [171, 226])
+def test_elastic_settles_on_its_sample_where_the_search_leaves_a_saddle(monkeypatch, seed, restores):
+    monkeypatch.setattr("elastic_cp.model.search.POSSIBLE", 1e9)
+    monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_SLICES", 1200)
+    monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_PER_PARAMETER", (20, 1))
+    monkeypatch.setattr("elastic_cp.model.probing.ENTRIES", (5000, 5000))
+    running = job(tensor(), seed=seed)
+    while not running.controller.plan.momentum:
+        running.step()
+    assert running.controller.plan.sample < 0.5
+    assert running.fit(refit=True) < 0.9 * best_fit()
+    for _ in range(restores):
+        running.step()
+        running.restore()
+        running.step()
+    assert_converged(running.run())
+
+
 def test_a_fit_that_is_restored_while_settling_still_leaves_its_saddle():
     running = job(tensor((2, 2, 1, 1)), method="average", seed=6)
     while running.controller.stage is not Stage.SETTLE:

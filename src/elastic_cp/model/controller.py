@@ -22,7 +22,7 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.progress import Progress
 from elastic_cp.model.rules import Rules
 from elastic_cp.model.schedule import Schedule
-from elastic_cp.model.stages import Stage, recall, redraws, stage_after, starts_as_poisson
+from elastic_cp.model.stages import Stage, recall, redraws, settles_early, stage_after, starts_as_poisson
 
 WARM_ROUNDS = 4
 """Where the slice mode is replicated, an exchange gives its rows just one step."""
@@ -215,11 +215,14 @@ class Controller:
         if stage is Stage.CHECK:
             self._check = Check(problem.blocks, self.plan.step)
             return self._check.first_plan
-        return self._usual_plan(reports)
+        plan = self._usual_plan(reports)
+        # After settling on a sample, only a full step gives the components' masses.
+        return replace(plan, barrier=True) if self.plan.as_sync else plan
 
     def _new_settling(self) -> MomentumSettling | Settling:
         if self._settings.loss == "poisson":
-            return MomentumSettling(self.plan.caution, self._state.settling_passes)
+            ends_fit = not settles_early(self._problem)
+            return MomentumSettling(self._training_plan(), self._state.settling_passes, ends_fit)
         return Settling(self.plan.caution)
 
     def _usual_plan(self, blocks: Iterable[int] = ()) -> Plan:
@@ -233,6 +236,7 @@ class Controller:
 
     def _training_plan(self) -> Plan:
         exploring = self.stage in (Stage.EXPLORE, Stage.SEARCH)
+        exploring |= self.stage is Stage.SETTLE and settles_early(self._problem)
         plan = self._schedule.plan(exploring=exploring, stalls=self._state.stalls)
         return replace(plan, as_poisson=self._as_poisson)
 

@@ -59,7 +59,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     probe: bool = True
     """Whether to report the loss of the center."""
     sample: float = 1.0
-    """Train on this leading part of the slices alone, and propose no private rows. Only with `forget`."""
+    """Train on this leading part of the slices, and propose no private rows. With `forget` or `momentum`."""
     as_sync: bool = False
     """Take a step of `sync`, whatever the method. With `undo`, propose the marked center's rows instead."""
     momentum: float = 0.0

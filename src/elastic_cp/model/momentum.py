@@ -1,4 +1,4 @@
-"""The end of a Poisson fit that may rest at a saddle: passes of `sync` with momentum, until nothing drifts.
+"""Gets a Poisson fit off any saddle that it rests at: passes of `sync` with momentum, until nothing drifts.
 
 At a saddle the loss can be flat for a hundred passes, while one component creeps toward another's pattern.
 Momentum multiplies the speed of that creep, so that it shows in the components' counts, and soon ends.
@@ -20,7 +20,7 @@ LEAST_KEPT = 0.5
 BLUR = 0.005
 """A pass starts with this part of every row shared evenly among the components."""
 PLAIN_PASSES = 3
-"""At the end, without momentum or blur."""
+"""At the end of a fit, without momentum or blur."""
 WINDOW = 10
 GATHERING_PASSES = 30
 """A recovery loses the momentum, and so many passes build it up again."""
@@ -35,20 +35,21 @@ LIGHT = 0.01
 class MomentumSettling:
     """The controller's side."""
 
-    def __init__(self, caution: float, earlier_passes: int) -> None:
-        self.plan = Plan(barrier=True, as_sync=True, momentum=MOMENTUM * caution)
+    def __init__(self, training: Plan, earlier_passes: int, ends_fit: bool) -> None:
+        momentum = MOMENTUM * training.caution
+        self.plan = Plan(barrier=True, as_sync=True, momentum=momentum, sample=training.sample)
         self.settled = False
-        self._passes, self._plain_passes = earlier_passes, 0
+        self._passes, self._plain_passes = earlier_passes, PLAIN_PASSES if ends_fit else 0
         self._earliest_end = earlier_passes + max(WINDOW, min(earlier_passes, GATHERING_PASSES))
         self._masses: deque[Array] = deque(maxlen=WINDOW + 1)
 
     @property
     def done(self) -> bool:
-        return self._plain_passes == PLAIN_PASSES
+        return self.settled and not self._plain_passes
 
     def record(self, reports: Mapping[int, Report]) -> None:
         if self.settled:
-            self._plain_passes += 1
+            self._plain_passes -= 1
             return
         self._passes += 1
         self._masses.append(np.sum([r.mass[1] for r in reports.values() if r.mass is not None], axis=0))

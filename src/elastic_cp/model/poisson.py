@@ -16,8 +16,9 @@ from elastic_cp.model.budget import Budget
 from elastic_cp.model.exchange import Merge, Plan, Proposal, Report, Score, Split
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.losses import EPSILON
+from elastic_cp.model.momentum import extrapolated
 from elastic_cp.model.probing import Prober
-from elastic_cp.model.problem import Problem
+from elastic_cp.model.problem import Method, Problem
 
 FRESH_INNER = Inner(8, 0.05, floor=1000)
 INNER = Inner(8, 0.02, floor=0.1)
@@ -88,6 +89,8 @@ class PoissonReplica:
         self._counts: Array | None = None
         """Each slice's counts at its latest visit."""
         self._marked: Start | None = None
+        self._previous: list[Array] = []
+        """For momentum: the rows that the latest pass was given."""
         self._tied: list[Array] | None = None
         """For `tied`: the replica's columns, which outlive an exchange."""
 
@@ -108,9 +111,10 @@ class PoissonReplica:
         if plan.scout and self._may_scout:
             plan = matching.scout_plan(self._problem, plan)
         entries = int(self._block.starts[slices])
-        budget = Budget(self._settings, plan, entries, self._default_batch(entries, slices), stopped)
+        settings = self._settings.as_sync if plan.as_sync else self._settings
+        budget = Budget(settings, plan, entries, self._default_batch(entries, slices), stopped)
         proposals: list[Proposal | None] = [None] * len(factors)
-        start = self._choose_start(plan, factors)
+        start = self._choose_start(plan, self._ahead(plan, factors))
         self._load(start, slices)
         floor = (FRESH_INNER if plan.forget else REFIT_INNER).floor
         probe = self._prober.probe(self._kernel, floor) if plan.probe else None
@@ -125,7 +129,7 @@ class PoissonReplica:
             if self._private and not np.allclose(start.exposure, 1, rtol=1e-5):
                 counts /= np.maximum(start.exposure, 1e-30).astype(np.float32)
         else:
-            shared = self._run_period(plan, budget, start, slices)
+            shared = self._run_period(plan, settings.method, budget, start, slices)
             mass = self._mass = column_sums(shared[0])
             if plan.scout and self._may_scout and self._total and budget.passes >= matching.LEAST_PASSES:
                 sketch = matching.sketch(shared)
@@ -149,6 +153,18 @@ class PoissonReplica:
 
     def _split(self, factors: list[Array]) -> tuple[Array, list[Array]]:
         return factors[self._block.slice_mode], [factors[mode] for mode in self._shared_modes]
+
+    def _ahead(self, plan: Plan, factors: list[Array]) -> list[Array]:
+        """The center's rows, moved on by the plan's momentum."""
+        if not plan.momentum:
+            self._previous = []
+            return factors
+        if plan.sample < 1:  # The center has none of a sample's private rows.
+            assert self._counts is not None
+            mode = self._block.slice_mode
+            factors = [*factors[:mode], self._counts, *factors[mode + 1 :]]
+        previous, self._previous = self._previous or factors, factors
+        return [extrapolated(*pair, plan.momentum) for pair in zip(factors, previous, strict=True)]
 
     def _choose_start(self, plan: Plan, factors: list[Array]) -> Start:
         own, shared = self._split(factors)
@@ -238,9 +254,11 @@ class PoissonReplica:
             chunk = min(self._chunk(entries, entries), entries - budget.done)
             budget.spend(self._kernel.refit(chunk, final))
 
-    def _run_period(self, plan: Plan, budget: Budget, start: Start, slices: int) -> list[Array]:
+    def _run_period(
+        self, plan: Plan, method: Method, budget: Budget, start: Start, slices: int
+    ) -> list[Array]:
         """Runs the local steps, and returns the block's counts for each shared mode."""
-        entries, method = int(self._block.starts[slices]), self._settings.method
+        entries = int(self._block.starts[slices])
         if entries == 0:
             return [np.zeros_like(rows) for rows in start.shared]
         first = start.shared

@@ -21,6 +21,11 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     ridge: float = 0.0
     seed: int = 0
 
+    @property
+    def as_sync(self) -> "Settings":
+        """For whole passes of `sync`."""
+        return msgspec.structs.replace(self, method="sync", period=None, batch=None)
+
 
 class Totals(msgspec.Struct, frozen=True):
     """Sums over the nonzeros of a block, or of the tensor."""

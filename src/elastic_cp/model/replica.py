@@ -13,7 +13,6 @@ from elastic_cp.model.general.poisson_first import PoissonFirstReplica
 from elastic_cp.model.general.redrawing import RedrawingReplica
 from elastic_cp.model.general.replica import GeneralReplica
 from elastic_cp.model.general.settling import SettlingReplica
-from elastic_cp.model.momentum import extrapolated
 from elastic_cp.model.pieces import PiecewiseReplica, needs_pieces
 from elastic_cp.model.poisson import PoissonReplica
 from elastic_cp.model.problem import Problem
@@ -43,10 +42,9 @@ class WithSyncSteps:
 
     def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
         self._own = _replica_for_loss(problem, index, block, margins)
-        as_sync = replace(problem, settings=replace(problem.settings, method="sync", period=None, batch=None))
+        as_sync = replace(problem, settings=problem.settings.as_sync)
         self._sync = functools.cache(lambda: _replica_for_loss(as_sync, index, block, margins))
         self._marked: list[Array] = []
-        self._previous: list[Array] = []
 
     def score(self, factors: list[Array]) -> Score:
         return self._own.score(factors)
@@ -60,17 +58,14 @@ class WithSyncSteps:
             return [Proposal(rows, np.ones(1)) for rows in self._marked], Report()
         if plan.mark:
             self._marked = factors
-        if plan.momentum:
-            # These passes are kept, so the method's own replica is stale, and holds a copy of the rows.
-            self._own = self._sync()
-            previous, self._previous = self._previous or factors, factors
-            factors = [extrapolated(*pair, plan.momentum) for pair in zip(factors, previous, strict=True)]
         return self._sync().train(plan, factors, stopped)
 
 
 def make_replica(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
-    if problem.settings.method == "tied" or settles(problem):
+    settings = problem.settings
+    # The Poisson replica settles by itself, since only it knows the rows of a sample.
+    if settings.method == "tied" or (settings.loss != "poisson" and settles(problem)):
         return WithSyncSteps(problem, index, block, margins)
     return _replica_for_loss(problem, index, block, margins)
 

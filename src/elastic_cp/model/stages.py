@@ -5,7 +5,8 @@ EXPLORE  quick, noisy steps until the fit stalls, on a sample if the tensor is l
 SEARCH   for `elastic`: trials of reseeding
 CONVERT  after exploring as Poisson for another loss: fit the slice mode, and change over
 TRAIN    steps on all the data; each stall halves the step and raises the pull, up to their limits
-SETTLE   synchronous passes, which go on where training came to rest short of an optimum
+SETTLE   synchronous passes, which go on where training came to rest short of an optimum; before TRAIN
+         in a cold Poisson fit by `elastic` with private rows
 CHECK    for `tied`: synchronous passes, taken back afterwards, tell whether it rests at an optimum
 FINISH   fit the private rows to the final shared rows, and give the verdict
 """
@@ -77,6 +78,10 @@ def stage_after(problem: Problem, stage: Stage, came_far: bool) -> Stage:
             return Stage.SEARCH
         case Stage.EXPLORE | Stage.SEARCH if starts_as_poisson(problem):
             return Stage.CONVERT
+        case Stage.SEARCH if settles_early(problem):
+            return Stage.SETTLE
+        case Stage.SETTLE if settles_early(problem):
+            return Stage.TRAIN
         case Stage.WARM | Stage.EXPLORE | Stage.SEARCH | Stage.CONVERT:
             return Stage.TRAIN
         case Stage.TRAIN if method == "tied":
@@ -101,6 +106,13 @@ def redraws(problem: Problem) -> bool:
     return problem.settings.loss == "gaussian" and problem.settings.method == "elastic" and not problem.warm
 
 
+def settles_early(problem: Problem) -> bool:
+    """Whether a job settles before it trains, and so on the sample that it explored."""
+    settings = problem.settings
+    searched = settings.method == "elastic" and not problem.warm
+    return settings.loss == "poisson" and searched and problem.has_private_slices
+
+
 def settles(problem: Problem, came_far: bool = True) -> bool:
     """Whether a job ends with synchronous passes that it keeps. `tied` takes its own back.
 
@@ -108,6 +120,6 @@ def settles(problem: Problem, came_far: bool = True) -> bool:
     """
     loss, method = problem.settings.loss, problem.settings.method
     if loss == "poisson" and method == "elastic" and problem.has_private_slices:
-        # The search has shaken such a fit off its saddles. A warm start has none, and may have met new ones.
+        # A cold fit has settled early. A warm start may have met new saddles.
         return problem.warm and came_far
     return loss in ("poisson", "gaussian") and method != "tied"
