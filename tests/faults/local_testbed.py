@@ -30,6 +30,8 @@ class StandIn:
 
 
 class LocalTestbed(Testbed):
+    is_one_host = True
+
     def _make_machines(self, count, nodes, entry):
         self.path, self._entry = self.folder / "cluster", entry
         return [StandIn(self.path, number) for number in range(count * nodes)]

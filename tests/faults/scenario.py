@@ -87,12 +87,13 @@ def audit(bed, *, thorough=False):
             return False
         if thorough and any(surplus_versions(end, disks) for end in ends):
             return False
-        copies = 3 if thorough else 2
+        copies = 3 if thorough and not bed.is_one_host else 2
         return all(sum(files.get(name) == sound for files in disks) >= copies for name, sound in wanted)
 
     until(is_settled, LONG_SETTLE_S if thorough else SETTLE_S)
+    terms = {"scrubbed": bed.scrubs, "is_settled": thorough, "is_one_host": bed.is_one_host}
     for machine, files in bed.files().items():
-        bed.recorder.write("audit", machine=machine, files=files, scrubbed=bed.scrubs, is_settled=thorough)
+        bed.recorder.write("audit", machine=machine, files=files, **terms)
 
 
 @contextlib.contextmanager

@@ -47,6 +47,9 @@ def list_files(node_folders):
 class Testbed:
     """Machines on loopback addresses, with TLS and three etcd members. Faults last for a `with` block."""
 
+    is_one_host = False
+    """Whether the nodes know that they share a host, where they keep two copies and not three."""
+
     def __init__(self, folder, count, *, nodes=1, entry=recorded_node.ENTRY, environment=None):
         self.folder, self.record, self.data = folder, folder / "record", folder / "data"
         self.data.mkdir(parents=True)

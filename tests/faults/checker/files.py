@@ -73,7 +73,7 @@ def _check_audits(record, ledger, audits, findings):
         for name, checksum in (last["latest"]["files"] | last["labels"]).items():
             holders = [machine for machine, files in audits.items() if files.get(name) == checksum]
             findings.require(len(holders) >= 2, "P1 lost copies are replaced", f"{name} is on {holders}")
-            if is_settled:
+            if is_settled and not record["audit"][0].get("is_one_host"):
                 findings.require(len(holders) >= 3, "P1 a third copy follows", f"{name} is on {holders}")
             if record["audit"][0].get("scrubbed"):
                 rotten = [
