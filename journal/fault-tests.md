@@ -69,6 +69,7 @@ Seen, and open when this was written:
 | The time until a stall shows counted only calls begun after the fault. It gave 5.2 and 5.3 s where clients had been told at 2.4 and 2.5 s. | The first answer received after the fault. The limit is unchanged, and finding 3's record still fails. |
 | Filling two machines' disks once left 76 KB free, and the nodes never noticed. | Disks are filled continuously, and failed writes are recorded, which shows that the fault had its effect. |
 | A job that was deleted 0.11 s into a fault had no status to show, and was charged the fault's whole 8 s. | The clock stops when a delete succeeds, unless a later answer says `running`. The limit is unchanged; `test_stall_rule.py` has the cases. |
+| The long form asked for a third copy on a local cluster too, which keeps two by design. With `--local` it could not pass. | Two copies there, and three elsewhere. |
 
 ## Runs
 
@@ -137,4 +138,30 @@ The faults were timed by UDP echoes from the clients' machine. Each row is one r
 - The 16 s fit that wait and two of 6 s, in which each host asks whether the others serve while none does. This was read from the code, and not traced.
 - A command that started on a full disk ended, and took its ledger member with it. That was mended before the last run, except for an empty folder.
 - In the first run, a ledger host was paused while another's member was out. `status` waited 10.5 s and then said `stalled`, which broke the rule of 5 s.
-  No answer is promised without a majority, so that rule now leaves out faults that take the majority away, counting the members that were out before.
+  No answer is promised without a majority, so in the later runs that rule left out faults that take the majority away, counting the members that were out before.
+
+## The 5 s without a majority
+
+That exemption was reviewed by a reader who had not made it.
+
+**The old rule was wrong.** Readers learn a job's state from the ledger, and the promises had said since `6c29404`, before the run, that `status` fails
+without a majority. The target of 5 s is for lost owners, workers and coordinators.
+
+**The exemption was laxer than the promises.** It was in neither the checker nor the repository, so what the runs on `0ba0ed3` and `92245ec` left out can no longer be seen. The only way to leave
+out a fault was to omit it or its `--silent` nodes. That also turns off "nothing is saved while a shard is unreachable" and "a stall stays shown", which hold without
+a majority too. And it lasts for the whole fault, even if the majority returns at once.
+
+Now an outage is an event of the record, and the fault keeps its silent nodes. The 5 s count from the majority's return, and the other two rules are
+untouched. An outage that begins after the 5 s excuses nothing. A member is out while it does not answer `/version`, so an election is no outage. The long form on one host records no
+outages, and is as strict as before.
+
+With two of three members paused, `status` failed after 56, 56 and 58 s on `a99d810`, where 30 s were promised. One attempt takes 27 s, and the patience
+was looked at only between attempts.
+
+## Faults during settling
+
+The replay needed no change, since momentum is applied by the workers, and owners merge as in any step. But nothing could tell a fit that had settled from one that a recovery had
+cut short. Now the recorder notes which exchanges are settling passes, and the checker follows the last version back through its epochs. It counts passes, and does not judge the drift.
+
+Most trials are cancelled before they settle, so the long form meets this by chance: four Poisson recoveries and no Gaussian one in a run of 16 nodes (seed 455, `c5c9650`; 20 jobs,
+127 losses recomputed, stalls shown within 2.8 s, no rule broken). So named scenarios slow the passes until a version is saved among them, and then kill an owner and the coordinator.
