@@ -55,10 +55,11 @@ def slice_losses(problem: Problem, loss: Loss, model: Model, link=lambda m: m) -
     if loss.positive:
         return np.bincount(problem.coords[:, 0], loss.value(problem.values, m))
     present = np.bincount(problem.coords[:, 0], loss.value(problem.values, m) - loss.value(ZERO, m))
+    if loss.name == "gaussian":
+        gram = np.outer(model.weights, model.weights) * np.prod([each.T @ each for each in others], axis=0)
+        return present + np.einsum("ij,ij->i", rows @ gram, rows)
     rank = len(model.weights)
     across = reduce(lambda a, b: (a[:, None] * b).reshape(-1, rank), others, model.weights[None])
-    if loss.name == "gaussian":
-        return present + np.einsum("ij,ij->i", rows @ (across.T @ across), rows)
     runs = np.array_split(rows, math.ceil(len(rows) / max(8, CELLS_AT_ONCE // len(across))))
     return present + np.concatenate([loss.value(ZERO, link(run @ across.T)).sum(axis=1) for run in runs])
 

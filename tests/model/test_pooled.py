@@ -11,7 +11,7 @@ from elastic_cp.model.general.pool import Pool
 from elastic_cp.model.general.pooled import PooledLogLinkSteps
 from elastic_cp.model.general.solvers import conjugate_gradients
 from elastic_cp.model.losses import loss_named
-from tests.model.planted import full, planted
+from tests.model.planted import full, partitioned, planted
 from tests.model.test_general_fits import fitted
 
 LOG_LINKS = ["poisson-log", "bernoulli-logit"]
@@ -70,11 +70,27 @@ def test_pooled_steps_keep_up_with_exact_gradients(name, ridge, monkeypatch):
     assert pooled.fit() > listed.fit() - 0.03 * abs(listed.fit())
 
 
+def begun_steps():
+    _, data = planted("poisson", (6, 2, 2), 3, mean=1.0)
+    tensor = partitioned(data, (1, 1, 1))
+    random = np.random.default_rng(0)
+    kind = PooledLogLinkSteps(loss_named("poisson-log"), 0.0, tensor.blocks[0], 1, random, tensor.margins[1:])
+    kind.begin([random.random((2, 3), np.float32) for _ in range(2)])
+    return kind
+
+
+def test_a_jolted_slice_is_not_carried_on():
+    rows = np.ones((5, 3), np.float32)
+    rows[0] = 10
+    ahead = begun_steps().extrapolate_slices(rows, np.zeros_like(rows), 0.5)
+    assert ahead[:, 0].tolist() == [10, 1.5, 1.5, 1.5, 1.5]
+
+
 @pytest.mark.parametrize(
     ("step", "all_visited", "ahead"), [(1 / 8, True, True), (1 / 4, True, False), (1 / 8, False, False)]
 )
 def test_private_rows_start_ahead_only_after_short_steps_that_visited_them_all(step, all_visited, ahead):
-    momentum, kind = Momentum(private=True), object.__new__(PooledLogLinkSteps)
+    momentum, kind = Momentum(private=True), begun_steps()
     for period in range(5):
         center = [np.full((2, 3), period, np.float32) for _ in range(3)]
         rows, *others = momentum.ahead_of(center, kind, Plan(step=step))

@@ -16,13 +16,13 @@ class Momentum:
     def ahead_of(self, center: list[Array], steps: Steps, plan: Plan) -> list[Array]:
         """Where a period starts. The slice mode's rows come first."""
         before, self._last_center = self._last_center, list(center)
-        if self._private and plan.step > steps.private_momentum_below:
+        if self._private and plan.step > steps.fine_step:
             self.drop_slices()
         self.periods += 1
         part = min(steps.momentum * plan.caution, (self.periods - 2) / (self.periods + 2))
         if part <= 0:
             return center
-        rows = steps.extrapolate(center[0], before[0], part) if len(before[0]) else center[0]
+        rows = steps.extrapolate_slices(center[0], before[0], part) if len(before[0]) else center[0]
         pairs = zip(center[1:], before[1:], strict=True)
         return [rows, *(aligned(steps.extrapolate(now, then, part)) for now, then in pairs)]
 

@@ -31,6 +31,10 @@ SLICE_PRIOR, OTHERS_PRIOR = 0.1, 1.0
 """The weight of the Hessian that all rows share, which covers the directions that the nonzeros do not."""
 SHORTER_STEPS = (0.3, 0.09, 0.0)
 LEAST_SLICE_STEP = 1 / 8
+FULL_REFIT_POOLS, FULL_REFIT_STEP = 8, 0.5
+"""A period that only refits can afford pools this many times as large, and so longer steps."""
+JOLT = 4.0
+"""A slice whose last move changed its model this many times as much as the median's has no momentum."""
 HOT = 10.0
 """A slice that costs this many times its count is moved toward a level row, by `COOLING` at a time."""
 COOLING = 0.15
@@ -43,7 +47,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
     _loss: PoissonLog
     pace = 1.0
     momentum = 0.9
-    private_momentum_below = LEAST_SLICE_STEP
+    fine_step = LEAST_SLICE_STEP
     damping = 1e-3
     change_per_pass = math.inf
 
@@ -51,11 +55,23 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         super().begin(others)
         self._added: list[tuple[Chunk, Array]] = []
 
-    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+    def extrapolate_slices(self, rows: Array, before: Array, part: float) -> Array:
+        # A seldom drawn cell can jolt a slice. Carried on, that move would take hundreds of passes to undo.
+        moves = rows - before
+        squares = row_dots(moves @ self._slice_hessian.moments.astype(np.float32), moves)
+        moves[squares > JOLT**2 * np.median(squares)] = 0
+        return np.asarray(rows + np.float32(part) * moves)
+
+    def refit_fully(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        for _ in range(self.full_refits):
+            rows = self.refit(chunk, rows, max(step, FULL_REFIT_STEP), FULL_REFIT_POOLS)
+        return rows
+
+    def refit(self, chunk: Chunk, rows: Array, step: float, pool_scale: int = 1) -> Array:
         level = self._level_rows(chunk)
         rows = (rows if rows.any() else level).copy()
         runs = [range(len(rows))[first : first + POOL_SLICES] for first in range(0, len(rows), POOL_SLICES)]
-        self._pools = [self._draw_pool(chunk, rows, run) for run in runs]
+        self._pools = [self._draw_pool(chunk, rows, run, pool_scale) for run in runs]
         tiles = [
             (pool, tile) for pool, run in zip(self._pools, runs, strict=True) for tile in pool.tiles(run)
         ]
@@ -79,10 +95,10 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
         return self._backtracked(tiles, rows, move, costs, row_dots(rest - penalty * move / 2, move))
 
-    def _draw_pool(self, chunk: Chunk, rows: Array, run: range) -> Pool:
+    def _draw_pool(self, chunk: Chunk, rows: Array, run: range, scale: int) -> Pool:
         sampler = self._current_sampler(int(np.ptp(chunk.nonzeros.starts[[run.start, run.stop]])))
         guide = self._slice_guide(rows[run.start : run.stop], sampler.mass).mean(axis=0, keepdims=True)
-        draws = max(POOL_DRAWS_PER_ENTRY * self._mean_entries, LEAST_POOL_DRAWS)
+        draws = scale * max(POOL_DRAWS_PER_ENTRY * self._mean_entries, LEAST_POOL_DRAWS)
         drawn, stands_for = sampler.draw(guide, np.array([min(draws, MOST_POOL_NUMBERS // rows.shape[1])]))
         return Pool(drawn, stands_for, self.others, self._loss)
 

@@ -24,6 +24,8 @@ from elastic_cp.model.zeros import AllCells
 ENTRIES_PER_ROW = 40
 """A full local step rests on at least this many entries for each row that it moves."""
 MOST_STEPS_PER_PASS = 8
+FINE_ENTRIES_PER_ROW = 2000
+"""The same for a mini-batch of fine steps, which the noise of smaller ones would hold back."""
 LEAST_BATCH = 1 << 15
 """The end of a mini-batch costs about as much as this many entries. A small tensor can afford that."""
 RAMP_PERIODS = 5
@@ -85,7 +87,7 @@ class GeneralReplica:
     ) -> tuple[list[Proposal | None], Report]:
         slices = math.ceil(plan.sample * self._block.sizes[self._block.slice_mode])
         entries = int(self._block.starts[slices])
-        budget = Budget(self._problem.settings, plan, entries, self._default_batch(entries), stopped)
+        budget = Budget(self._problem.settings, plan, entries, self._default_batch(plan, entries), stopped)
         proposals: list[Proposal | None] = [None] * len(factors)
         probe, finite = Probe(0.0, 0.0) if plan.probe else None, True
         if all(self._block.sizes):
@@ -115,9 +117,11 @@ class GeneralReplica:
         """Adds what a kind of replica sees in the center. Of private rows, `probed` has the probe's alone."""
         return report
 
-    def _default_batch(self, entries: int) -> int:
+    def _default_batch(self, plan: Plan, entries: int) -> int:
         """Divides a pass evenly, so that a period of one pass visits no slice twice."""
         wanted = 1 if self._steps_per_pass < 2 else 2 * self._steps_per_pass
+        if plan.step <= self._steps.fine_step:
+            wanted = min(wanted, entries / (FINE_ENTRIES_PER_ROW * sum(other_sizes(self._block)) + 1))
         affordable = entries / max(1, min(LEAST_BATCH, self._problem.totals.nnz // 64))
         return math.ceil(entries / max(1, round(min(wanted, affordable))))
 
@@ -174,9 +178,10 @@ class GeneralReplica:
         probe = self._prober.probe(factors)
         worse = probe.loss > self._last_loss + MARKED_LOSS * abs(probe.null - self._last_loss)
         self._steps.adapt(worse, plan.caution)
-        # Where slices are replicated, one block's loss rises as another's falls. If that shortened its
-        # steps, the blocks would count unequally, and the center would never come to the optimum.
-        if worse or (probe.loss > self._last_loss and self._private and not self._steps.noisy):
+        # Near an optimum, or where slices are replicated, one block's loss rises as another's falls. If that
+        # shortened its steps, the blocks would count unequally, and the center would creep or rest short.
+        telling = self._private and not (self._steps.noisy or plan.as_sync)
+        if worse or (probe.loss > self._last_loss and telling):
             self._momentum.periods = 0 if worse else self._momentum.periods // 2
         self._last_loss = probe.loss
         return probe
@@ -186,11 +191,11 @@ class GeneralReplica:
         rows = center[0].copy()
         self._steps.begin(center[1:])
         self._momentum.periods = 0
+        refit = self._steps.refit_fully if self._private else self._steps.refit
         for run, chunk in self._chunker.chunks(len(rows)):
             if stopped():
                 break
-            for _ in range(self._steps.full_refits if self._private else 1):
-                rows[run] = self._steps.refit(chunk, rows[run], self._last_step)
+            rows[run] = refit(chunk, rows[run], self._last_step)
             self._keep_weights(run)
             budget.spend(len(chunk.x))
         return [rows]
@@ -230,9 +235,11 @@ class GeneralReplica:
     def _rate(self, plan: Plan, fraction: float) -> float:
         """How much of a full step to take on a mini-batch that held `fraction` of the block."""
         steps = self._steps
-        rate = plan.step
-        if self._problem.settings.method != "sync":
-            rate *= min(self._steps_per_pass * fraction, 1)
+        # The mini-batch holds enough entries for so many local steps.
+        worth = self._steps_per_pass * fraction
+        if self._problem.settings.method == "sync":
+            worth = max(worth, 1)
+        rate = plan.step * (worth if plan.step <= steps.fine_step else min(worth, 1))
         if not steps.noisy:
             # One step a pass already averages over all the data, so a stall is no reason to take less.
             rate = max(rate, plan.caution * fraction)

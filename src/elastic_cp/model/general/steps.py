@@ -20,7 +20,6 @@ class Steps:
     """Moves a replica's rows. A mini-batch is `begin`, then `refit` and `add` on each chunk, and `finish`."""
 
     full_refits = 8
-    """Times that a private row is refitted in a period that does nothing else."""
     pace: float
     """The part of the way to a mini-batch's own optimum that all modes can safely go at once."""
     replicated_pace = 1.0
@@ -29,8 +28,9 @@ class Steps:
     """Whether sampled zeros make even a whole pass's gradient so noisy that steps must keep shrinking."""
     momentum = 0.8
     """The part of the center's last move by which a period starts ahead of it."""
-    private_momentum_below = 0.0
-    """The step at or below which private rows start ahead too, since a visit takes them only so far."""
+    fine_step = 0.0
+    """From this step down, mini-batches are large. Private rows, which a visit takes only so far, then
+    start ahead too."""
 
     slice_weights: Array
     """For non-negative factors: what the last refit divided each entry's gradient by."""
@@ -59,6 +59,12 @@ class Steps:
         """The chunk's rows after one step toward their optimum."""
         raise NotImplementedError
 
+    def refit_fully(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        """The chunk's private rows, in a period that does nothing else."""
+        for _ in range(self.full_refits):
+            rows = self.refit(chunk, rows, step)
+        return rows
+
     def add(self, chunk: Chunk, rows: Array) -> None:
         """Adds the chunk that was just refitted to the gradients of the other modes."""
         raise NotImplementedError
@@ -82,6 +88,10 @@ class Steps:
     def extrapolate(self, rows: Array, before: Array, part: float) -> Array:
         """Carries on `part` of the way that led from `before` to `rows`."""
         return np.asarray(rows + part * (rows - before))
+
+    def extrapolate_slices(self, rows: Array, before: Array, part: float) -> Array:
+        """The same for the slice mode's rows."""
+        return self.extrapolate(rows, before, part)
 
     def adapt(self, worse: bool, caution: float) -> None:
         """Called after each probe, with whether the center has become markedly worse."""
