@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.exchange import Report, Verdict
+from elastic_cp.model.exchange import Plan, Probe, Report, Rule, Verdict
 from elastic_cp.model.general import settling, sparing
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.stages import Stage
@@ -49,12 +49,30 @@ def test_a_component_with_no_kin_costs_its_squares_and_leaves_the_others_alone(s
 
 @pytest.mark.parametrize(("growth", "settled"), [(1.0001, True), (1.002, False)])
 def test_one_quiet_group_that_gains_keeps_a_fit_from_settling(growth, settled):
-    watch, explained = settling.Settling(1.0), np.ones((2, settling.GROUPS))
+    watch, explained = settling.Settling(1.0, True, 0), np.ones((2, settling.GROUPS))
     explained[1, 0] = 1e-6
     while not watch.done:
         explained[1, 0] *= growth
         watch.record({0: Report(explained=explained.copy())})
     assert watch.settled == settled
+
+
+@pytest.mark.parametrize(("searched", "sees_it"), [(True, False), (False, True)])
+def test_a_fit_that_had_no_search_waits_at_a_saddle(searched, sees_it):
+    watch, passes = settling.Settling(1.0, searched, 0), 0
+    while not watch.done:
+        passes += 1
+        watch.record({0: Report(explained=np.full((2, settling.GROUPS), 1.0 if passes < 70 else 2.0))})
+    assert watch.settled
+    assert (passes > 70 + settling.UNSEARCHED_PASSES) == sees_it
+
+
+def test_a_pass_that_loses_is_followed_by_one_short_pass():
+    watch, cautions = settling.Settling(0.5, True, 0), []
+    for loss in (9.0, 8.0, 8.1, 8.0):
+        watch.record({0: Report(probe=Probe(loss, 10.0), explained=np.ones((2, settling.GROUPS)))})
+        cautions.append(watch.plan.caution)
+    assert cautions == [0.5, 0.5, 0.5 * settling.BRAKE, 0.5]
 
 
 def among_strays():
@@ -91,6 +109,9 @@ def test_no_slice_has_much_left_to_gain(grid, method):
 
 @pytest.mark.parametrize("ending", ["restart", "stop", "too many passes"])
 def test_only_a_fit_that_has_settled_is_called_converged(ending, monkeypatch):
+    if ending == "too many passes":
+        monkeypatch.setattr(settling, "MOST_PASSES", 10)
+        monkeypatch.setattr(settling, "SETTLED", -1.0)
     job = Job(partitioned(among_strays(), (3, 1, 1)), Settings(rank=4, loss="gaussian"), entry_s=1e-5)
     while job.controller.stage is not Stage.SETTLE:
         job.step()
@@ -99,6 +120,40 @@ def test_only_a_fit_that_has_settled_is_called_converged(ending, monkeypatch):
         job.restore()
     elif ending == "stop":
         job.controller.stop()
-    else:
-        monkeypatch.setattr(settling, "MOST_PASSES", 3)
     assert job.run().verdict is (Verdict.CONVERGED if ending == "restart" else Verdict.STOPPED)
+
+
+def test_settling_ends_although_recoveries_keep_cutting_it_short(monkeypatch):
+    monkeypatch.setattr(settling, "MOST_PASSES", 100)
+    settings = Settings(rank=4, loss="gaussian", method="average")
+    job = Job(partitioned(among_strays(), (3, 1, 1)), settings, entry_s=1e-5)
+    while job.verdict is Verdict.CONTINUE:
+        assert job.exchanges < 300
+        if job.exchanges % 40 == 39:
+            job.restore()
+        job.step()
+
+
+@pytest.mark.parametrize("ridge", [0.0, 0.1])
+def test_settling_on_a_split_grid_leaves_an_optimum_where_it_is(ridge):
+    data, settings = among_strays(), {"rank": 4, "loss": "gaussian", "ridge": ridge}
+    optimum = fitted(data, (1, 1, 1), method="sync", **settings).factors()
+    tensor = partitioned(data, (2, 3, 2))
+    job = Job(tensor, Settings(**settings))
+    job.center = [
+        [rows[layer] for layer in layers] for rows, layers in zip(optimum, tensor.rows, strict=True)
+    ]
+    for _ in range(30):
+        plan = Plan(as_sync=True)
+        proposals = {n: each.train(plan, job.read(n), bool)[0] for n, each in enumerate(job.replicas)}
+        job.center = job._merged(Rule(), proposals)
+    assert full(job.factors()) == pytest.approx(full(optimum), abs=1e-3)
+
+
+def test_huber_fits_find_the_strongest_patterns():
+    _, data = boxes(np.geomspace(3, 1, 8))
+    fits = [fitted(data, (2, 1, 1), rank=4, loss="huber", seed=seed).fit() for seed in range(4)]
+    plain = [
+        fitted(data, (2, 1, 1), rank=4, loss="huber", seed=seed, method="average").fit() for seed in range(4)
+    ]
+    assert min(fits) > np.median(plain)

@@ -22,7 +22,15 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.progress import Progress
 from elastic_cp.model.rules import Rules
 from elastic_cp.model.schedule import Schedule
-from elastic_cp.model.stages import Stage, recall, redraws, settles_early, stage_after, starts_as_poisson
+from elastic_cp.model.stages import (
+    Stage,
+    creeps,
+    recall,
+    redraws,
+    settles_early,
+    stage_after,
+    starts_as_poisson,
+)
 
 WARM_ROUNDS = 4
 """Where the slice mode is replicated, an exchange gives its rows just one step."""
@@ -150,7 +158,7 @@ class Controller:
                 self._end_stage()
         elif (before.step, before.pull) != (after.step, after.pull):
             state.steady_since = len(progress.losses)
-        elif state.stalls and progress.settled(state.steady_since):
+        elif state.stalls and progress.settled(state.steady_since, creeps(self._problem)):
             # A log link can come to rest far above the null model's loss, where its steps are tiny.
             state.unconverged = (
                 self._settings.loss != "poisson" and not self._settings.ridge and progress.lost()
@@ -223,7 +231,7 @@ class Controller:
         if self._settings.loss == "poisson":
             ends_fit = not settles_early(self._problem)
             return MomentumSettling(self._training_plan(), self._state.settling_passes, ends_fit)
-        return Settling(self.plan.caution)
+        return Settling(self.plan.caution, redraws(self._problem), self._state.settling_passes)
 
     def _usual_plan(self, blocks: Iterable[int] = ()) -> Plan:
         if self.stage in (Stage.WARM, Stage.CONVERT, Stage.FINISH):

@@ -22,7 +22,7 @@ SETTLED_PER_ROUND = 0.00005
 FAR = 0.005
 """A warm start gains a twentieth of this if the patterns are the same, and three times it if one is new."""
 DIVERGENCE = 0.5
-LEAST_WINDOW = 2
+LEAST_WINDOW, LEAST_NOISY_WINDOW = 2, 20
 MOST_WINDOW = 60
 
 
@@ -83,7 +83,7 @@ class Progress:
     def stalled(self) -> bool:
         return len(self.losses) > 1 and self.losses[-2] - self.losses[-1] < STALL * self.gain
 
-    def settled(self, since: int) -> bool:
+    def settled(self, since: int, creeping: bool = False) -> bool:
         """Whether the last third of the rounds gained next to nothing, with every block heard from twice.
 
         None of them may come before round `since`, when the steps stopped being noisy.
@@ -95,5 +95,14 @@ class Progress:
         # A straggler's probe shows only what happened before its period began.
         if self._probed_in.min() <= start + 1:
             return False
+        if creeping:
+            return self._levelled(since, window)
         gained = min(self.losses[since : start + 1]) - min(self.losses[start + 1 :])
         return gained < min(SETTLED, SETTLED_PER_ROUND * window) * self.gain
+
+    def _levelled(self, since: int, window: int) -> bool:
+        """For a fit that gains for ever, under so much noise that one lucky round would end it."""
+        if window < LEAST_NOISY_WINDOW or len(self.losses) - 2 * window < since:
+            return False
+        gained = np.median(self.losses[-2 * window : -window]) - np.median(self.losses[-window:])
+        return bool(gained < SETTLED_PER_ROUND * window * self.gain)

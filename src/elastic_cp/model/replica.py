@@ -43,7 +43,8 @@ class WithSyncSteps:
     def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
         self._own = _replica_for_loss(problem, index, block, margins)
         as_sync = replace(problem, settings=problem.settings.as_sync)
-        self._sync = functools.cache(lambda: _replica_for_loss(as_sync, index, block, margins))
+        kind = SettlingReplica if problem.settings.loss == "gaussian" else _replica_for_loss
+        self._sync = functools.cache(lambda: kind(as_sync, index, block, margins))
         self._marked: list[Array] = []
 
     def score(self, factors: list[Array]) -> Score:
@@ -78,6 +79,4 @@ def _replica_for_loss(problem: Problem, index: int, block: Block, margins: list[
         return PoissonFirstReplica(problem, index, block, margins)
     if redraws(problem):
         return RedrawingReplica(problem, index, block, margins)
-    if settles(problem):
-        return SettlingReplica(problem, index, block, margins)
     return GeneralReplica(problem, index, block, margins)

@@ -43,6 +43,8 @@ TRIAL_BATCHES = 10
 """The halves of a split begin almost alike, and move apart by a factor with each mini-batch."""
 REPLICATED_REDRAW_PERIODS = 12
 """A component that is drawn afresh has further to go than one that is split."""
+HUBER_PERIODS = 4
+"""Its steps are short, and have no momentum."""
 MOST_SHORT_PERIODS = 100
 
 
@@ -56,6 +58,8 @@ def trial_periods(problem: Problem, reports: Mapping[int, Report]) -> int:
     periods, most = TRIAL_PERIODS
     if not problem.has_private_slices:
         periods = REPLICATED_REDRAW_PERIODS if redraws(problem) else most
+    elif problem.settings.loss.startswith("huber"):
+        periods = HUBER_PERIODS
     elif batches := [report.batches for report in reports.values() if report.batches]:
         periods = min(max(periods, math.ceil(TRIAL_BATCHES * passes / statistics.median(batches))), most)
     return min(round(periods / passes), MOST_SHORT_PERIODS)

@@ -15,7 +15,7 @@ import enum
 
 import msgspec
 
-from elastic_cp.model.losses import loss_named
+from elastic_cp.model.losses import PoissonLog, loss_named
 from elastic_cp.model.problem import Problem
 
 FORMAT = 1
@@ -103,7 +103,8 @@ def starts_as_poisson(problem: Problem) -> bool:
 
 def redraws(problem: Problem) -> bool:
     """Whether a job explores with its own loss, and then searches by drawing weak components afresh."""
-    return problem.settings.loss == "gaussian" and problem.settings.method == "elastic" and not problem.warm
+    settings = problem.settings
+    return loss_named(settings.loss).signed and settings.method == "elastic" and not problem.warm
 
 
 def settles_early(problem: Problem) -> bool:
@@ -111,6 +112,11 @@ def settles_early(problem: Problem) -> bool:
     settings = problem.settings
     searched = settings.method == "elastic" and not problem.warm
     return settings.loss == "poisson" and searched and problem.has_private_slices
+
+
+def creeps(problem: Problem) -> bool:
+    """Whether a log link takes its long steps. A slice with few entries has its optimum at infinity."""
+    return isinstance(loss_named(problem.settings.loss), PoissonLog) and problem.has_private_slices
 
 
 def settles(problem: Problem, came_far: bool = True) -> bool:

@@ -9,7 +9,7 @@ from elastic_cp.model.general.newton import NewtonSteps
 from elastic_cp.model.general.pooled import PooledLogLinkSteps
 from elastic_cp.model.general.squares import GaussianSteps, SparseHuberSteps
 from elastic_cp.model.general.steps import Steps, lists_its_cells
-from elastic_cp.model.general.units import unit_of
+from elastic_cp.model.general.units import ridge_in_units, unit_of
 from elastic_cp.model.losses import FreeLoss, Gaussian, NonnegativeLoss, loss_named
 from elastic_cp.model.problem import Problem
 
@@ -20,8 +20,7 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
     loss = loss_named(settings.loss).in_units(unit)
     private = problem.is_private(block.slice_mode)
     random = np.random.default_rng([settings.seed % 2**64, index, 1])
-    ridge = min(settings.ridge * unit ** (2 - (loss.degree or 0)), 1e20)
-    common = ridge, block, problem.blocks, random
+    common = ridge_in_units(problem), block, problem.blocks, random
     if isinstance(loss, NonnegativeLoss):
         return MultiplicativeSteps(loss, *common, replicated=not private)
     assert isinstance(loss, FreeLoss)

@@ -18,7 +18,6 @@ from elastic_cp.model.general.solvers import Hessian
 from elastic_cp.model.general.steps import NO_VALUE, Steps
 from elastic_cp.model.losses import FreeLoss
 
-LARGEST_GROWTH = 0.5
 LARGEST_DAMPING = 0.1
 
 
@@ -45,6 +44,7 @@ class NewtonSteps(Steps):
     momentum = 0.5
     damping = 1e-2
     draws_per_entry = 1.0
+    largest_growth = 0.5
 
     def __init__(
         self, loss: FreeLoss, ridge: float, block: Block, blocks: int, random: np.random.Generator
@@ -125,7 +125,9 @@ class NewtonSteps(Steps):
             # The modes move at once, and their steps multiply, so none may outgrow the rows that it moves.
             sizes = np.diag(systems[mode].hessian.moments)
             growth = np.sqrt(sizes @ column_sums(move * move) / (sizes @ self._squares[mode] + 1e-300))
-            moves[mode] = self._trusted(move / max(1.0, float(rate * growth / LARGEST_GROWTH)), other, rate)
+            moves[mode] = self._trusted(
+                move / max(1.0, float(rate * growth / self.largest_growth)), other, rate
+            )
         return moves
 
     def _solve(self, systems: Sequence[System], fraction: float) -> list[Array]:
@@ -134,7 +136,7 @@ class NewtonSteps(Steps):
     def _trusted(self, move: Array, rows: Array, rate: float) -> Array:
         """Holds each row's step to the size of its columns, since other blocks' slices will meet it too."""
         growth = np.abs(move / (np.abs(rows).max(axis=0) + np.float32(1e-6))).max(axis=1)
-        return np.asarray(move / np.maximum(1, rate * growth / LARGEST_GROWTH)[:, None])
+        return np.asarray(move / np.maximum(1, rate * growth / self.largest_growth)[:, None])
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
         grams = [len(other) * moment(other, self._row_weights(mode)) for mode, other in enumerate(others)]

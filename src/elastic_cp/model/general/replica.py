@@ -178,10 +178,9 @@ class GeneralReplica:
         probe = self._prober.probe(factors)
         worse = probe.loss > self._last_loss + MARKED_LOSS * abs(probe.null - self._last_loss)
         self._steps.adapt(worse, plan.caution)
-        # Near an optimum, or where slices are replicated, one block's loss rises as another's falls. If that
-        # shortened its steps, the blocks would count unequally, and the center would creep or rest short.
-        telling = self._private and not (self._steps.noisy or plan.as_sync)
-        if worse or (probe.loss > self._last_loss and telling):
+        # Where slices are replicated, one block's loss rises as another's falls. If that shortened its
+        # steps, the blocks would count unequally, and the center would never come to the optimum.
+        if worse or (probe.loss > self._last_loss and self._private and not self._steps.noisy):
             self._momentum.periods = 0 if worse else self._momentum.periods // 2
         self._last_loss = probe.loss
         return probe

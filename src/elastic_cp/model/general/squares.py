@@ -30,6 +30,9 @@ class GaussianSteps(NewtonSteps):
         return [Term(chunk.nonzeros, -2 * chunk.x, NO_VALUE)]
 
     def _slice_curvatures(self, chunk: Chunk, terms: Sequence[Term]) -> Array:
+        return self._each_slice_curvature()
+
+    def _each_slice_curvature(self) -> Array:
         return np.array([2.0 * math.prod(map(len, self.others))], np.float32)
 
     def _trusted(self, move: Array, rows: Array, rate: float) -> Array:

@@ -43,3 +43,8 @@ def rescaled(problem: Problem, mode: int, rows: Array) -> Array:
     unit = unit_of(problem)
     power = 1 / len(problem.shape) - (mode == problem.slice_mode)
     return np.asarray(rows * np.float64(unit**power), np.float32)
+
+
+def ridge_in_units(problem: Problem) -> float:
+    degree = loss_named(problem.settings.loss).degree or 0
+    return min(problem.settings.ridge * unit_of(problem) ** (2 - degree), 1e20)
