@@ -149,3 +149,17 @@ machines with 1, 2 or 4 nodes each, of which one machine restarts every 1 to 8 s
 The first guess does pay where the crashing machine starts as the leader and its nodes restart out of step: a node that has just started looks at the
 seat sooner than one that must first miss a heartbeat. With 2 and 4 nodes a machine, 100 runs each, the median job fell from 24 and 30 s to 19 and 22 s.
 Both changes were kept. The second costs 1.25 s when no other machine can take the seat.
+
+## A node that meets its cuts one at a time
+
+With the seat no longer changing hands so readily, seed 13050 showed the weakness behind 93918. One node reached only the leader, in a job with one owner. It
+complained of that owner alone, so each cut was a tie, and the tie went to the end that had been set aside before. That was always a healthy one. The leader set aside 15
+owners in turn, and the job waited 170 s.
+
+| Option | |
+|---|---|
+| In a tie, blame the caller | Wrong whenever a callee's firewall is at fault, and then as endless. Not tried. |
+| Have both ends probe a few other nodes | The best evidence, but new messages and a new wait. Not built. |
+| Remember for two minutes whom each end has had set aside (kept) | One wrong guess remains. The seed's faulty node is set aside at 30 s. |
+
+The memory only breaks ties, and comes after the leader's own benefit of the doubt, so what is seen at once still decides.

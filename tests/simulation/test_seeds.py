@@ -39,6 +39,7 @@ RARE = {
     "nor do the two ends of a one-way cut": 82565,
     "a node that reaches only the leader does not hold the job up": 93918,
     "a machine that keeps crashing is not offered the seat": 94689,
+    "a node that meets its cuts one at a time is blamed for them": 13050,
 }
 
 

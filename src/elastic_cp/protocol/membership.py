@@ -37,6 +37,8 @@ class Presence:
     aside_for_s: float = 0.0
     blamed_for_cut: bool = False
     """Why it was last set aside. The other reason is that it keeps being lost."""
+    mended_cuts: dict[str, float] = field(default_factory=dict)
+    """When the other end of a cut was last set aside in this node's favour, by its machine."""
     retired: set[str] = field(default_factory=set)
     """Earlier incarnations, whose late heartbeats mean nothing."""
 
@@ -161,18 +163,31 @@ class Membership:
     def mend_cuts(self, leader: Member) -> None:
         """Sets aside one end of each cut that lasts.
 
-        That is the end which is cut off from more machines. In a tie it is not the leader, and then it is the
-        one that has been set aside more often.
+        That is the end which is cut off from more machines. In a tie it is not the leader. Then it is the one
+        for which more machines were lately set aside, since a node may meet its cuts one at a time; and then
+        the one that has been set aside more often.
         """
         while suspects := self._cut_from(self.patience_s):
             cut_from = self._cut_from(0.0)
-            blame = {end: (cut_from[end], end != leader, self.nodes[end.id].aside_for_s) for end in suspects}
+            blame = {end: (cut_from[end], end != leader, *self._past_blame(end)) for end in suspects}
             worst = max(blame, key=blame.__getitem__)
             if any(map(self.is_aside, self.usable())):
                 if self.clock - self._set_aside_at > 2 * self.patience_s:  # By now every cut has shown.
                     self._judge_again(worst, cut_from)
                 return
-            self._set_aside(self.nodes[worst.id], for_cut=True)
+            self._blame(worst)
+
+    def _past_blame(self, end: Member) -> tuple[int, float]:
+        presence = self.nodes[end.id]
+        lately = sum(self.clock - time < FLAKY_WINDOW_S for time in presence.mended_cuts.values())
+        return lately, presence.aside_for_s
+
+    def _blame(self, worst: Member) -> None:
+        for cut in self.cuts(0.0):
+            if worst in cut:
+                other = cut[1 - cut.index(worst)]
+                self.nodes[other.id].mended_cuts[worst.machine] = self.clock
+        self._set_aside(self.nodes[worst.id], for_cut=True)
 
     def _judge_again(self, worst: Member, cut_from: dict[Member, int]) -> None:
         """Too many were set aside, so all are in use again. Their cuts now show who was wrongly blamed."""
@@ -182,7 +197,7 @@ class Membership:
             self.nodes[member.id].aside_until = self.nodes[member.id].aside_for_s = 0.0
             self._change()
         if better == others and not self.is_aside(worst):
-            self._set_aside(self.nodes[worst.id], for_cut=True)
+            self._blame(worst)
 
     def _cut_from(self, lasting_s: float) -> dict[Member, int]:
         """The ends of cuts between usable nodes, and how many machines each is cut off from."""
