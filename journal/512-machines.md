@@ -1,8 +1,19 @@
 # The full tensor on 512 machines
 
-The figures are in docs/performance.md. This is what we looked at, changed and left. All of it comes from one cluster in 45 minutes, on
+Today's figures are in docs/performance.md. This is what we looked at, changed and left. All but the last section comes from one cluster in 45 minutes, on
 VMs whose speed drifted: the same shuffle took 7 s in the first quarter of an hour and 10 to 12 s later. So single runs of two
 versions of the code cannot be compared by their totals, and we judged changes by the coordinator's timeline of steps.
+
+| Commit | Seed | First job | Load | Train and save | Export | **In all** | Exchanges | Fit |
+|---|---|---|---|---|---|---|---|---|
+| `43f6144` | 1 | Yes | 34 | 27 | 29 | **92** | 17 | 0.2332 |
+| `43f6144` | 2 | | 12 | 28 | 24 | **66** | 17 | 0.2335, recomputed |
+| `5913101` | 3 | Yes | 43 | 51 | 33 | **130** | 26 | 0.2332 |
+| `5913101` | 1 | | 16 | 38 | 30 | **86** | 20 | 0.2332 |
+| `da2bcc0` | 1 | | 23 | 41 | 26 | **93** | 21 | 0.2332 |
+| `da2bcc0` | 2 | | 21 | 28 | 28 | **79** | 14 | 0.2330, recomputed |
+
+`sync` took 99 and 120 s, and `average` 67 and 86. One TCP stream moved 143 to 176 MB/s, and disks wrote 285 to 636 MB/s with fsync.
 
 ## What the rehearsal did not show
 
@@ -62,6 +73,35 @@ a machine that dies before its block is copied takes its part of the input with 
 
 The third fix bought less than we expected. The new leader needs four connections with every node, and waited 10 s before it had heard
 from all. It was still accepting connections when the workers died, which is our guess for why that stall showed only after 6.7 s. Keeping one
-successor connected to everyone should remove this, at 4,000 sockets on that node in a cluster of 1,000. It is the thing to try next.
+successor connected to everyone should remove this, at 4,000 sockets on that node in a cluster of 1,000.
 
 Those 45 s alone exceed the 39 that a ratio of 1.5 allows a job of 79 s, so keeping the survivors' replicas would not have been enough either.
+
+## A second cluster: standing by, and saving sooner
+
+The next leader and three spare owners now stay connected to every node (`standby.py`), and a recovery restores blocks and shards at once, calling only the nodes whose blocks change.
+On a new cluster, at `c5c9650` with a few added lines that read the policy below from a file:
+
+| From the failure until training resumed | First cluster | Second, rank 32 and 64 |
+|---|---|---|
+| An owner lost | 5.5 s | 2.4, 2.1 s |
+| An owner paused | 11 s | 8.4, 8.7 s |
+| The coordinator lost | 17 s | 3.4, 3.5 s |
+| Five workers lost | 11 s | 2.8, 2.5 s |
+| The slowest `stalled` | 6.7 s | 2.2 s |
+
+This is no controlled comparison. The second cluster was faster at everything (the same export took 16 s, not 28), and its machines' processes were killed where the first
+lost power. That would explain a factor of about 1.8, and not the coordinator's 5. `benchmarks/takeover.py` times the same recoveries on one machine.
+
+The ratio stayed at 1.7, since the clean job had become faster too. Now about half of the extra time is repeated training. So we tried the obvious: after a failure, save at the first
+step instead of the third, and wait half a save's duration instead of 1.5; and give up on a silent node after 5 s instead of 8. The three went together, with the same seed and times of failure:
+
+| Rank | Policy | Versions | Seconds of training, recovery and saving | In all |
+|---|---|---|---|---|
+| 32 | Default | 4 | 41.4 | 76.5 |
+| 32 | Eager | 7 | 41.1 | 73.6 |
+| 64 | Default | 5 | 63.4 | 102.9 |
+| 64 | Eager | 8 | 71.9 | 107.4 |
+
+One run each, and the eager results were not recomputed. The pause cost 3 s less, as planned. But a save takes 2 to 4 s and slows the steps beside it, and no version may be saved in the middle of a trial. At rank 64 both
+policies met the last failure with a version of exchange 5. We expected a gain of 9 s and saw none, and the defaults stay. What is left to try is keeping the survivors' shared rows and the controller's memory across an epoch.
