@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.exchange import Plan
+from elastic_cp.model.exchange import Plan, Probe, Report
 from elastic_cp.model.general import steps
 from elastic_cp.model.general.absent import Sampler
 from elastic_cp.model.general.momentum import Momentum
@@ -11,6 +11,7 @@ from elastic_cp.model.general.pool import Pool
 from elastic_cp.model.general.pooled import PooledLogLinkSteps
 from elastic_cp.model.general.solvers import conjugate_gradients
 from elastic_cp.model.losses import loss_named
+from elastic_cp.model.progress import Progress
 from tests.model.planted import full, partitioned, planted
 from tests.model.test_general_fits import fitted
 
@@ -98,3 +99,13 @@ def test_private_rows_start_ahead_only_after_short_steps_that_visited_them_all(s
             momentum.drop_slices()
     assert all((other > period).all() for other in others)
     assert np.array_equal(rows, others[0] if ahead else center[0])
+
+
+@pytest.mark.parametrize(("gain_a_round", "ends"), [(1e-4, False), (2e-5, True)])
+def test_one_lucky_probe_does_not_end_a_fit_that_still_creeps(gain_a_round, ends):
+    progress, verdicts = Progress(1, []), []
+    for number in range(120):
+        loss = 1 - gain_a_round * number - 0.01 * (number == 30)
+        progress.record({0: Report(probe=Probe(loss, 2.0))})
+        verdicts.append(progress.settled(0, creeping=True))
+    assert any(verdicts) == ends

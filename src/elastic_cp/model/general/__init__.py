@@ -5,7 +5,7 @@ Start at `replica.py`, which runs a period, and `steps.py`, which says what it a
     the kinds of step    choice, multiplicative, newton, squares, log_link, pooled
     what they walk over  chunks, cells, absent, pool
     the center           first_rows, merging, momentum, units, scoring
-    before training      poisson_first, or for the Gaussian loss redrawing and sparing
+    before training      poisson_first, or for the Gaussian and Huber losses redrawing and sparing
     after training       settling, for the Gaussian loss
     mathematics          arithmetic, solvers
 

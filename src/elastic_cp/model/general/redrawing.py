@@ -1,4 +1,4 @@
-"""Reseeding for the Gaussian loss: the components that can best be spared are drawn afresh.
+"""Reseeding for the Gaussian and Huber losses: the components that can best be spared are drawn afresh.
 
 Least squares leads a random component to a strong pattern in what the others leave unexplained. Counts
 merge and split instead (`model/reseed.py`), but signed components that are alike may cancel.

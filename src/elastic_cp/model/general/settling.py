@@ -36,12 +36,13 @@ NEGLIGIBLE = 1e-10
 LEAST_PASSES, MOST_PASSES = 6, 1000
 UNSEARCHED_PASSES = 80
 """A fit that had no search is mostly tangled, and may rest at a saddle. It must stay at rest for so long."""
-OVERSHOOT = 1e-5
-"""Of the gain over the null model. A pass that loses more is followed by a short one."""
+OVERSHOOT = 1e-3
+"""Of the gain over the null model. A pass that loses more is followed by a short one. The probes are a
+sample, whose loss can rise by less for hundreds of passes while the whole tensor's falls."""
 BRAKE = 0.1
 """The part of the step and of the momentum that such a pass keeps."""
 JOINT_PACE = 1.2
-"""Shared among the modes that move at once. Their steps can add up, and past 1.36 the momentum swings."""
+"""Shared among the modes that move at once. Their steps can add up, and past 4/3 the momentum swings."""
 
 
 class Settling:
@@ -77,7 +78,8 @@ class Settling:
             allowed = min(SETTLED, per_pass * window) * np.abs(latest)
             change = np.abs(latest - self._explained[-1 - window])
             at_rest = (change <= allowed + NEGLIGIBLE * np.abs(latest).mean()).all()
-            self._passes_at_rest = self._passes_at_rest + 1 if at_rest else 0
+            braking = self.plan is self._braking_plan
+            self._passes_at_rest = self._passes_at_rest + 1 if at_rest and not braking else 0
 
     def _brake_if_worse(self, probes: Sequence[Probe]) -> None:
         """No block can judge this, since its loss may rise as another's falls."""
@@ -93,8 +95,7 @@ class SettlingSteps(GaussianSteps):
     shortened on its own, and each is weighed by the very matrix that it was solved with.
     """
 
-    momentum = 0.9
-    damping = 1e-4
+    momentum = 0.95
     largest_growth = math.inf
 
     def begin(self, others: Sequence[Array]) -> None:
