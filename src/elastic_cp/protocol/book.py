@@ -131,14 +131,17 @@ class Book:
         return written
 
     async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
-        began = now()
-        while True:
-            try:
-                return await self._timed(attempt())
-            except LedgerUnavailable:
-                if self._patience_s is not None and now() - began > self._patience_s:
-                    raise
-            await asyncio.sleep(RETRY_S)
+        failure = LedgerUnavailable("the ledger is unavailable (no answer in time); any write may yet land")
+        try:
+            async with asyncio.timeout(self._patience_s):
+                while True:
+                    try:
+                        return await self._timed(attempt())
+                    except LedgerUnavailable as error:
+                        failure = error
+                    await asyncio.sleep(RETRY_S)
+        except TimeoutError:
+            raise failure from None
 
     async def _timed(self, call: Awaitable[T]) -> T:
         began = now()
