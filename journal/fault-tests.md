@@ -165,3 +165,8 @@ cut short. Now the recorder notes which exchanges are settling passes, and the c
 
 Most trials are cancelled before they settle, so the long form meets this by chance: four Poisson recoveries and no Gaussian one in a run of 16 nodes (seed 455, `c5c9650`; 20 jobs,
 127 losses recomputed, stalls shown within 2.8 s, no rule broken). So named scenarios slow the passes until a version is saved among them, and then kill an owner and the coordinator.
+
+## A queued job that lost its place
+
+A second run of 16 nodes (seed 527, `361c086`) broke "jobs start in order". Each failure raises the epoch of a waiting job too, and these counted as epochs without a version. At its
+eleventh, a job that had never had a turn rested for 5 s, and one submitted 142 s later passed it. The rule is unchanged.
