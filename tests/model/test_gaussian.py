@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.exchange import Plan, Probe, Report, Rule, Verdict
+from elastic_cp.model.exchange import Plan, Report, Rule, Verdict
 from elastic_cp.model.general import settling, sparing
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.stages import Stage
@@ -49,7 +49,7 @@ def test_a_component_with_no_kin_costs_its_squares_and_leaves_the_others_alone(s
 
 @pytest.mark.parametrize(("growth", "settled"), [(1.0001, True), (1.002, False)])
 def test_one_quiet_group_that_gains_keeps_a_fit_from_settling(growth, settled):
-    watch, explained = settling.Settling(1.0, True, 0), np.ones((2, settling.GROUPS))
+    watch, explained = settling.Settling(1.0, 0, searched=True, sampled=True), np.ones((2, settling.GROUPS))
     explained[1, 0] = 1e-6
     while not watch.done:
         explained[1, 0] *= growth
@@ -59,7 +59,7 @@ def test_one_quiet_group_that_gains_keeps_a_fit_from_settling(growth, settled):
 
 @pytest.mark.parametrize(("searched", "sees_it"), [(True, False), (False, True)])
 def test_a_fit_that_had_no_search_waits_at_a_saddle(searched, sees_it):
-    watch, passes = settling.Settling(1.0, searched, 0), 0
+    watch, passes = settling.Settling(1.0, 0, searched=searched, sampled=True), 0
     while not watch.done:
         passes += 1
         watch.record({0: Report(explained=np.full((2, settling.GROUPS), 1.0 if passes < 70 else 2.0))})
@@ -67,12 +67,15 @@ def test_a_fit_that_had_no_search_waits_at_a_saddle(searched, sees_it):
     assert (passes > 70 + settling.UNSEARCHED_PASSES) == sees_it
 
 
-def test_a_pass_that_loses_is_followed_by_one_short_pass():
-    watch, cautions = settling.Settling(0.5, True, 0), []
-    for loss in (9.0, 8.0, 8.1, 8.0):
-        watch.record({0: Report(probe=Probe(loss, 10.0), explained=np.ones((2, settling.GROUPS)))})
+@pytest.mark.parametrize(
+    ("sampled", "lost", "brakes"), [(False, 1e-4, True), (True, 1e-4, False), (True, 0.01, True)]
+)
+def test_a_pass_that_clearly_loses_is_followed_by_one_short_pass(sampled, lost, brakes):
+    watch, cautions = settling.Settling(0.5, 0, searched=True, sampled=sampled), []
+    for explained in (0.9, 1.0, 1.0 - lost, 1.0):
+        watch.record({0: Report(explained=np.full((2, settling.GROUPS), explained))})
         cautions.append(watch.plan.caution)
-    assert cautions == [0.5, 0.5, 0.5 * settling.BRAKE, 0.5]
+    assert cautions == [0.5, 0.5, 0.5 * settling.BRAKE if brakes else 0.5, 0.5]
 
 
 def among_strays():

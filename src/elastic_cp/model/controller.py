@@ -231,7 +231,8 @@ class Controller:
         if self._settings.loss == "poisson":
             ends_fit = not settles_early(self._problem)
             return MomentumSettling(self._training_plan(), self._state.settling_passes, ends_fit)
-        return Settling(self.plan.caution, redraws(self._problem), self._state.settling_passes)
+        searched, sampled = redraws(self._problem), self._problem.has_private_slices
+        return Settling(self.plan.caution, self._state.settling_passes, searched=searched, sampled=sampled)
 
     def _usual_plan(self, blocks: Iterable[int] = ()) -> Plan:
         if self.stage in (Stage.WARM, Stage.CONVERT, Stage.FINISH):

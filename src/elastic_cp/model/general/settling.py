@@ -36,9 +36,10 @@ NEGLIGIBLE = 1e-10
 LEAST_PASSES, MOST_PASSES = 6, 1000
 UNSEARCHED_PASSES = 80
 """A fit that had no search is mostly tangled, and may rest at a saddle. It must stay at rest for so long."""
-OVERSHOOT = 1e-3
-"""Of the gain over the null model. A pass that loses more is followed by a short one. The probes are a
-sample, whose loss can rise by less for hundreds of passes while the whole tensor's falls."""
+OVERSHOOT = 1e-5
+"""Of the gain over the null model. A pass that loses more is followed by a short one."""
+SAMPLE_OVERSHOOT = 1e-3
+"""Private slices are only sampled. A sample can lose a little for hundreds of passes while the rest gains."""
 BRAKE = 0.1
 """The part of the step and of the momentum that such a pass keeps."""
 JOINT_PACE = 1.2
@@ -48,7 +49,7 @@ JOINT_PACE = 1.2
 class Settling:
     """The controller's side."""
 
-    def __init__(self, caution: float, searched: bool, earlier_passes: int) -> None:
+    def __init__(self, caution: float, earlier_passes: int, *, searched: bool, sampled: bool) -> None:
         """`earlier_passes` were taken before a recovery."""
         self.plan = self._usual_plan = Plan(barrier=True, as_sync=True, step=caution, caution=caution)
         self._braking_plan = replace(self.plan, step=BRAKE * caution, caution=BRAKE * caution)
@@ -56,7 +57,7 @@ class Settling:
         self._most_passes = max(MOST_PASSES - earlier_passes, LEAST_PASSES)
         self._needed_at_rest = 1 if searched else UNSEARCHED_PASSES
         self._explained: deque[Array] = deque(maxlen=MOST_WINDOW + 1)
-        self._last_loss = math.inf
+        self._overshoot = SAMPLE_OVERSHOOT if sampled else OVERSHOOT
 
     @property
     def done(self) -> bool:
@@ -67,9 +68,12 @@ class Settling:
         return self.done and self._passes_at_rest > 0
 
     def record(self, reports: Mapping[int, Report]) -> None:
-        self._brake_if_worse([report.probe for report in reports.values() if report.probe is not None])
         groups = [report.explained for report in reports.values() if report.explained is not None]
         latest = np.array(groups, np.float64).sum(axis=0)
+        # No block can judge this, since its loss may rise as another's falls.
+        lost = self._explained[-1].sum() - latest.sum() if self._explained else 0.0
+        braking = lost > self._overshoot * abs(latest.sum())
+        self.plan = self._braking_plan if braking else self._usual_plan
         self._explained.append(latest)
         self._passes += 1
         if self._passes >= LEAST_PASSES:
@@ -78,14 +82,7 @@ class Settling:
             allowed = min(SETTLED, per_pass * window) * np.abs(latest)
             change = np.abs(latest - self._explained[-1 - window])
             at_rest = (change <= allowed + NEGLIGIBLE * np.abs(latest).mean()).all()
-            braking = self.plan is self._braking_plan
             self._passes_at_rest = self._passes_at_rest + 1 if at_rest and not braking else 0
-
-    def _brake_if_worse(self, probes: Sequence[Probe]) -> None:
-        """No block can judge this, since its loss may rise as another's falls."""
-        loss, null = sum(probe.loss for probe in probes), sum(probe.null for probe in probes)
-        worse = loss > self._last_loss + OVERSHOOT * abs(null - loss)
-        self.plan, self._last_loss = self._braking_plan if worse else self._usual_plan, loss
 
 
 class SettlingSteps(GaussianSteps):
@@ -96,6 +93,7 @@ class SettlingSteps(GaussianSteps):
     """
 
     momentum = 0.95
+    damping = 1e-4
     largest_growth = math.inf
 
     def begin(self, others: Sequence[Array]) -> None:
@@ -140,11 +138,12 @@ class SettlingReplica(GeneralReplica):
         return replace(report, explained=np.array(sums, np.float32))
 
     def _explained(self, probed: Sequence[Array]) -> Array:
-        """For each slice, the null model's loss less the model's, in the data's unit."""
+        """For each slice, its gain on the null model less its ridge penalty, in the data's unit."""
         rows, *others = (
             scaled(probed[mode], 1 / by) for mode, by in zip(self._modes, self._scales, strict=True)
         )
         gram = np.prod([other.T @ other.astype(np.float64) for other in others], axis=0)
+        gram += ridge_in_units(self._problem) * np.diag(np.diag(gram))
         explained = np.empty(len(rows))
         for run, chunk in self._chunker.chunks(len(rows)):
             agreement = 2 * chunk.nonzeros.sum_into_slices(chunk.x, others)
