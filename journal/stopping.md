@@ -106,6 +106,44 @@ wrong**, with up to 1.35% overall and 103% on a 512th. It has no search, so it n
 On the tests' planted tensor, 6 of 200 baseline fits had 13 to 20% to gain, and now none has 0.3%. [Convergence](../docs/convergence.md) has the audits on
 new seeds and tensors, and the price: the baselines take longer to their own stop.
 
+## Saddles: the search is not enough
+
+A cold `elastic` fit with private rows did not settle, on the guess that its search clears the saddles. That held for the tensors that it was tried on.
+On a new one (`heavy-label --seed 23`, 16×1, uneven speeds), **5 of 96 runs were wrong**, with 27 to 35% to gain on a 512th and 0.10 to 0.24% overall. All
+were of the second kind: a component grew by a third or more, within 10 to 80 passes.
+
+| Option | Verdict |
+|---|---|
+| Settle only if the counts drifted in Train | No signal. One wrong run drifted 0.19% a round, and right ones up to 2.4%. |
+| Settle only if the last survey had a cheap merge or a good split | No signal. The wrong runs had merges of 146 to 170 and splits of 81 to 97, like the rest. |
+| Settle after Train, like the others | Not built. It takes 14 or more passes over all the data, at 2.4 s each at full size, and further copies of the private rows. |
+| Settle before Train, on the explored sample (kept) | It takes about 22 passes of the sample, and Train falls from 7 to 9 rounds to 3. |
+
+The doubt was whether a sample has the same saddles. So the same tensor was also fitted with a sample forced to 25 nonzeros for each entry of the shared
+rows, a quarter of the least that is ever used.
+
+| Same seeds, before and after | Runs | Wrong | Worst 512th | Mean rounds of Settle, and of Train |
+|---|---|---|---|---|
+| No sample, before | 96 | 5 | 35% | 0, 8.7 |
+| No sample, after | The first 60 | 0 | 4.4% | 22.5, 3.0 |
+| Forced sample, before | 48 | 1 | 29% | 0, 6.4 |
+| Forced sample, after | 48 | 0 | 4.4% | 24.9, 3.0 |
+
+The price, as the median of three seeds of the whole command on 8 cores:
+
+| Tensor | Seconds before | After | Exchanges before | After |
+|---|---|---|---|---|
+| Stand-in, 3 million | 1.48 | 1.61 | 21 | 33 |
+| Stand-in, 30 million | 2.36 | 2.51 | 22 | 38 |
+| Three large modes | 2.9 | 3.5 | 48 | 64 |
+| Bike trips | 2.2 | 2.5 | 250 | 314 |
+
+The bike trips hold fewer than 32 clear patterns, and settle for about 240 passes, until the allowance has grown.
+
+**One wrong stop remains**, in 63 runs of `average` on that tensor at 8×2 (seed 110): 45% on a 512th, and 0.15% overall. The guess was that the blur had
+made a saddle stable. But a second spell of momentum without blur left the counts still to 0.01%, and the audit still found 46%, after some 70 passes.
+That spell costs 10 or more passes, and was not kept.
+
 ## The tied rule
 
 It reported convergence 14 to 20% short, and was taken to be hopeless. It was under-tuned. Its least step was 1/16 for any number
