@@ -73,3 +73,20 @@ def test_machines_are_drained_and_join_during_a_job(tmp_path):
         with s.bed.emptied(leaving):
             s.finish(job)
             assert s.clients.export(done, patience_s=120)
+
+
+def test_failures_under_another_job_cost_a_queued_one_no_place(tmp_path):
+    with scenario(tmp_path, 5, nodes=3) as s:
+        running, first = s.held_job(), s.submit(seed=1)
+        victims = [node["id"] for node in s.clients.nodes() if "coordinator" not in node["roles"]]
+        while (epoch := s.clients.status(first)["epoch"]) < 10:
+            s.bed.kill_nodes([victims.pop()])
+            s.wait(first, lambda status, epoch=epoch: status["epoch"] > epoch)
+            s.running(running)
+        second = s.submit(seed=2)
+        assert s.clients.cancel(running)
+        s.release()
+        s.wait(second, lambda status: status["version"])
+        assert s.clients.cancel(second)
+        s.wait(first, lambda status: status["version"])
+        assert s.clients.cancel(first) and s.clients.export(first, patience_s=120)

@@ -212,6 +212,8 @@ class Coordinator:
         if not turns.take(job):
             self._pen.enter(QUEUE_PHASE)
             crew.go_on("queued")
+            if self._pen.record.fruitless_epochs < MOST_FRUITLESS_EPOCHS:
+                await self._pen.write(lambda record: replace(record, waited_in=record.epoch))
             await turns.wait(job)
             raise Recover  # The wait may have been long, so the crew is chosen afresh.
 
@@ -228,8 +230,7 @@ class Coordinator:
     async def _rest_if_fruitless(self) -> None:
         """A job whose epochs keep failing before a version may be what crashes the nodes. Let others by."""
         record, turns = self._pen.record, self._cluster.turns
-        fruitless = record.epoch - (record.latest.epoch if record.latest else 0)
-        if fruitless >= MOST_FRUITLESS_EPOCHS and self._stalled_in != record.epoch - 1:
+        if record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS and self._stalled_in != record.epoch - 1:
             self._crew = None
             turns.leave(record.id)
             await asyncio.sleep(FRUITLESS_REST_S)

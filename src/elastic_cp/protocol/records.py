@@ -190,6 +190,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     coordinator: str | None = None
     term: int = 0
     """The leader's term in which the epoch was raised."""
+    waited_in: int = 0
+    """An epoch in which the job waited for its turn. The failures before it were no fault of the job's."""
     setbacks: int = 0
     layout: Layout | None = None
     manifests: tuple[Manifest, ...] = ()
@@ -223,6 +225,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def latest(self) -> Manifest | None:
         return self.manifests[-1] if self.manifests else None
+
+    @property
+    def fruitless_epochs(self) -> int:
+        return self.epoch - max(self.waited_in, self.latest.epoch if self.latest else 0)
 
     @property
     def fit_seconds(self) -> float:
