@@ -282,6 +282,19 @@ def test_a_fit_that_is_restored_while_settling_still_leaves_its_saddle():
     assert_converged(running.run())
 
 
+def test_settling_ends_although_it_is_restored_every_twenty_passes():
+    running = job(tensor((2, 2, 1, 1)), rank=2 * RANK)
+    while running.controller.stage is not Stage.SETTLE:
+        running.step()
+    for step in range(1, 400):
+        running.step()
+        if running.verdict is not Verdict.CONTINUE:
+            break
+        if step % 20 == 0:
+            running.restore()
+    assert_converged(running)
+
+
 @pytest.mark.parametrize(("batch", "periods"), [(1000, 2), (7000, 4), (90_000, 6)])
 def test_a_trial_of_few_mini_batches_a_period_takes_more_periods(batch, periods, hopeless_trials):
     running = job(tensor(), batch=batch)

@@ -24,6 +24,8 @@ PLAIN_PASSES = 3
 WINDOW = 10
 GATHERING_PASSES = 30
 """A recovery loses the momentum, and so many passes build it up again."""
+AMPLE_PASSES = 200
+"""After so many in all, a fit need not gather momentum again. Frequent failures would never let it."""
 STILL = 0.004
 """The widest range of a component's count over the window, as a part of that count."""
 DOUBLING_PASSES = 80
@@ -40,7 +42,8 @@ class MomentumSettling:
         self.plan = Plan(barrier=True, as_sync=True, momentum=momentum, sample=training.sample)
         self.settled = False
         self._passes, self._plain_passes = earlier_passes, PLAIN_PASSES if ends_fit else 0
-        self._earliest_end = earlier_passes + max(WINDOW, min(earlier_passes, GATHERING_PASSES))
+        gathering = min(earlier_passes, GATHERING_PASSES) if earlier_passes < AMPLE_PASSES else 0
+        self._earliest_end = earlier_passes + max(WINDOW, gathering)
         self._masses: deque[Array] = deque(maxlen=WINDOW + 1)
 
     @property
