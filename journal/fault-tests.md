@@ -155,8 +155,18 @@ Now an outage is an event of the record, and the fault keeps its silent nodes. T
 untouched. An outage that begins after the 5 s excuses nothing. A member is out while it does not answer `/version`, so an election is no outage. The long form on one host records no
 outages, and is as strict as before.
 
+A second reader, who wrote neither the rule nor the product, agreed that the old rule was wrong, and found the new one too lax in one case. "A stall stays shown" looked
+only at calls begun after the 5 s. A call begun before them, held up by the outage and then answered `running`, passed both rules, and had broken the old one. That is
+just the call that a waiting client has open. So where an outage delays the limit, an answer now counts by when it arrived. A made-up record of this case passed before and fails now.
+
 With two of three members paused, `status` failed after 56, 56 and 58 s on `a99d810`, where 30 s were promised. One attempt takes 27 s, and the patience
 was looked at only between attempts.
+
+## No third copy on a local cluster
+
+The same second reader checked this change, and left it as it is. The promises give a third copy "where there are three machines", and say of a local cluster that its machines are
+stand-ins and "both copies are on one host". Both sentences date from `6c29404`, so the old rule asked for what was never promised. The new one still asks for two copies there. The testbed decides
+which rule applies, and not the product's own report, so a cluster that wrongly took itself for one host would still fail. The packed cluster with etcd, and separate machines, still need three.
 
 ## Faults during settling
 

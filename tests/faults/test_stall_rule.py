@@ -61,3 +61,11 @@ def test_a_ledger_without_a_majority_excuses_only_silence_while_it_lasts(
     write("status", began=last_running_at - 0.05, t=last_running_at, job="job", reply=RUNNING)
     write("status", began=last_running_at, t=shown_at, job="job", reply={"state": "stalled", "epoch": 1})
     assert is_found_broken(tmp_path) == is_broken
+
+
+def test_a_call_that_waits_out_an_outage_must_not_then_say_running(tmp_path):
+    write = paused_owner(tmp_path, until=30.0)
+    write("no majority", t=0.0, until=10.0)
+    write("status", began=0.1, t=10.2, job="job", reply=RUNNING)
+    write("status", began=10.2, t=10.5, job="job", reply={"state": "stalled", "epoch": 1})
+    assert is_found_broken(tmp_path)

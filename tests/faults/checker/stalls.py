@@ -69,7 +69,8 @@ def _check_shown(fault, due_from, then, later, deleted_at, findings, limit_s):
         findings.require(end - due_from <= limit_s, f"P4 a stall shows within {limit_s:g} s", detail)
         # One early answer must not excuse the rest, and a ledger without a majority excuses only silence.
         for event in later:
-            if fault["t"] + limit_s < event["began"] and event["t"] < fault.get("until", math.inf):
+            as_of = event["t"] if due_from > fault["t"] else event["began"]
+            if fault["t"] + limit_s < as_of and event["t"] < fault.get("until", math.inf):
                 detail = f"job {then['job']} at {event['t']:.3f}, after {fault['what']} at {fault['t']:.3f}"
                 findings.require(not misleads(event), "P4 a stall stays shown", detail)
 
