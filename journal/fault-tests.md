@@ -160,7 +160,7 @@ only at calls begun after the 5 s. A call begun before them, held up by the outa
 just the call that a waiting client has open. So where an outage delays the limit, an answer now counts by when it arrived. A made-up record of this case passed before and fails now.
 
 With two of three members paused, `status` failed after 56, 56 and 58 s on `a99d810`, where 30 s were promised. One attempt takes 27 s, and the patience
-was looked at only between attempts.
+was looked at only between attempts. Since `59a5bdd` the 30 s also cut an attempt short.
 
 ## No third copy on a local cluster
 
@@ -176,7 +176,11 @@ cut short. Now the recorder notes which exchanges are settling passes, and the c
 Most trials are cancelled before they settle, so the long form meets this by chance: four Poisson recoveries and no Gaussian one in a run of 16 nodes (seed 455, `c5c9650`; 20 jobs,
 127 losses recomputed, stalls shown within 2.8 s, no rule broken). So named scenarios slow the passes until a version is saved among them, and then kill an owner and the coordinator.
 
+Each recovery asked for 30 passes to gather momentum again. In one process, a Poisson fit that was restored every 20 steps had not converged after 1,500, with 3 of 3 seeds (`a99d810`).
+Since `35b4d3f` a fit that has taken 200 passes in all need not gather it again, and such a fit converged after 236.
+
 ## A queued job that lost its place
 
 A second run of 16 nodes (seed 527, `361c086`) broke "jobs start in order". Each failure raises the epoch of a waiting job too, and these counted as epochs without a version. At its
-eleventh, a job that had never had a turn rested for 5 s, and one submitted 142 s later passed it. The rule is unchanged.
+eleventh, a job that had never had a turn rested for 5 s, and one submitted 142 s later passed it. The rule is unchanged. Since `ee526e2` the count starts again whenever a job
+waits for its turn, and `failures_under_another_job_cost_a_queued_one_no_place` stages the case.
