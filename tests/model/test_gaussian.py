@@ -160,3 +160,15 @@ def test_huber_fits_find_the_strongest_patterns():
         fitted(data, (2, 1, 1), rank=4, loss="huber", seed=seed, method="average").fit() for seed in range(4)
     ]
     assert min(fits) > np.median(plain)
+
+
+def test_a_warm_start_waits_long_only_if_it_had_far_to_go():
+    data, settings = among_strays(), {"rank": 4, "loss": "gaussian"}
+    good = fitted(data, (3, 1, 1), **settings).factors()
+    poor = [np.random.default_rng(0).normal(size=rows.shape).astype(np.float32) for rows in good]
+    near, far = (
+        fitted(data, (3, 1, 1), [rows / np.linalg.norm(rows, axis=0) for rows in earlier], **settings)
+        for earlier in (good, poor)
+    )
+    assert near.verdict is far.verdict is Verdict.CONVERGED
+    assert near.exchanges < settling.UNSEARCHED_PASSES < far.exchanges

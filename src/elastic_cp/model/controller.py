@@ -127,10 +127,12 @@ class Controller:
             replace(self._problem, settings=settings), self._pacing, self._state.setbacks
         )
 
+    def _came_far(self) -> bool:
+        return self._progress.came_far() or self._state.setbacks > 0  # A setback clears the losses.
+
     def _end_stage(self) -> None:
         state = self._state
-        came_far = self._progress.came_far() or state.setbacks > 0  # A setback clears the losses.
-        state.stage = stage_after(self._problem, self.stage, came_far)
+        state.stage = stage_after(self._problem, self.stage, self._came_far())
         if self.stage in (Stage.SEARCH, Stage.CONVERT, Stage.TRAIN):
             state.stalls = state.steady_since = 0
             self._progress.restart()
@@ -231,7 +233,9 @@ class Controller:
         if self._settings.loss == "poisson":
             ends_fit = not settles_early(self._problem)
             return MomentumSettling(self._training_plan(), self._state.settling_passes, ends_fit)
-        searched, sampled = redraws(self._problem), self._problem.has_private_slices
+        # A warm start that had little to gain owes its components to the earlier fit's search.
+        searched = redraws(self._problem) or (self._problem.warm and not self._came_far())
+        sampled = self._problem.has_private_slices
         return Settling(self.plan.caution, self._state.settling_passes, searched=searched, sampled=sampled)
 
     def _usual_plan(self, blocks: Iterable[int] = ()) -> Plan:
