@@ -1,6 +1,7 @@
 """Counts the Gaussian fits that end tangled, or with much left to gain, over many seeds in one process.
 
     python -m experiments.gaussian_tangles DATA FIRST_SEED SEEDS [--audit-all] [--rank R] [--grid 3x4x1]
+        [--method M] [--no-handover]
 
 Without `--audit-all`, only the tangled fits are audited.
 """
@@ -12,6 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.every_loss import RANK, Model, Problem, audit
+from elastic_cp.model.general import sparing
 from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
 
@@ -32,12 +34,16 @@ def main() -> None:
     parser.add_argument("--audit-all", action="store_true")
     parser.add_argument("--rank", type=int, default=RANK)
     parser.add_argument("--grid", type=lambda text: [int(layers) for layers in text.split("x")])
+    parser.add_argument("--method", default="elastic")
+    parser.add_argument("--no-handover", action="store_true", help="no component is alike enough to inherit")
     args = parser.parse_args()
+    if args.no_handover:
+        sparing.ALIKE = 2.0
     problem = Problem(args.data, "gaussian")
     grid = args.grid or [BLOCKS] + [1] * (len(problem.shape) - 1)
     tensor = Partitioned(problem.coords, problem.values, problem.shape, grid)
     for seed in range(args.first_seed, args.first_seed + args.seeds):
-        settings = Settings(rank=args.rank, loss="gaussian", seed=seed)
+        settings = Settings(rank=args.rank, loss="gaussian", seed=seed, method=args.method)
         job = Job(tensor, settings, entry_s=4e-8, exchange_s=0.005).run()
         factors = [rows.astype(np.float64) for rows in job.factors()]
         line = {"seed": seed, "verdict": job.verdict.name, "fit": job.fit(), "exchanges": job.exchanges}

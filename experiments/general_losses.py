@@ -2,7 +2,7 @@
 
     PYTHONPATH=. python experiments/general_losses.py TENSOR.npz LOSS GRID VARIANT [SEED]
 
-journal/general-losses.md has the results.
+journal/general-losses.md and journal/log-links.md have the results.
 """
 
 import sys
@@ -10,7 +10,8 @@ import sys
 import numpy as np
 
 from elastic_cp.model import controller, replica, stages
-from elastic_cp.model.general import choice, log_link, multiplicative, squares, steps
+from elastic_cp.model.general import choice, log_link, multiplicative, pooled, squares, steps
+from elastic_cp.model.general import replica as general_replica
 from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
 
@@ -43,6 +44,8 @@ VARIANTS = {
     "no-momentum": without_momentum,
     "no-poisson-start": without_poisson_start,
     "no-pools": without_pools,
+    "no-jolt-guard": lambda: delattr(pooled.PooledLogLinkSteps, "extrapolate_slices"),
+    "small-fine-batches": lambda: setattr(general_replica, "FINE_ENTRIES_PER_ROW", 0),
     "nonzeros-in-sample": with_nonzeros_in_the_sample,
 }
 
