@@ -1,7 +1,7 @@
 # One replica for every loss but Poisson
 
 Figures are at rank 32 on 3 million nonzeros, in one process, unless they say otherwise. The machine was heavily loaded, so
-exchanges and fits are reliable and times are not. Most are single runs. `experiments/general_losses.py` turns off three of the
+exchanges and fits are reliable and times are not. Most are single runs. `experiments/general_losses.py` turns off some of the
 choices; the other losers were edits made on the way, and were not kept.
 
 ## Loops that know no loss
@@ -26,7 +26,8 @@ ahead of the center, by a part of the center's last move, which needs no state o
 | stand-in, `sync`: exchanges | over 150 | 27–33 | 26–29 |
 | commuters, `elastic`: fit | 0.0557–0.0565 | 0.0573–0.0592 | 0.0587–0.0601 |
 
-It is 0.8, for the baselines too. It made the sampled log link diverge at 0.5, so log links and sparse Huber have none.
+It is 0.8, for the baselines too. It made the sampled log link diverge at 0.5, so that and sparse Huber have none. The pooled steps
+have [their own](log-links.md#momentum-for-the-slices), and so has [Gaussian settling](gaussian-settling.md).
 
 ## Bernoulli-odds
 
