@@ -35,7 +35,7 @@ used for any of this (seed 7), through the command:
 The search is also what made "converged" right. Before it, two of four fits left over 25% to gain on some 512th of the slices, taken
 by activity. With the weakest alone redrawn, one of nine still did, for the reason below.
 
-It costs about 25 exchanges, behind barriers. Huber has no search, and its seeds differ by 1% or more.
+It costs about 25 exchanges, behind barriers.
 
 ## Tangled components
 
@@ -101,3 +101,30 @@ waits for four failures; what that costs at full size was not measured.
 
 In the fit with 360%, all 20,000 slices had a null loss of 5,810,000, of which the fit explained 4,050,000 and 200 more passes 9,100. Its worst
 512th had a null loss of 111, of which the fit explained 0.060, and one slice then gained 0.215.
+
+## Handing a component's part over
+
+The tangle of three on seed 11 survived because a component that is taken out leaves a gap. The gap is then the strongest pattern, and the fresh
+component falls straight back. So the model less that component is first fitted to the model itself, which needs only Gram matrices. The same fit prices a spare
+component at nearly nothing, so the trials by overlap went. Tensor of seed 11, job seeds 200 to 259:
+
+| Search | Tangled | Over the limit | Mean fit | Mean exchanges |
+|---|---|---|---|---|
+| Overlap by any mode, no settling (above) | 1 | 1 | 0.7114 | 50.2 |
+| Handover, and settling | 0 | 0 | 0.7115 | 54.0 |
+
+On a tensor that has no such trouble (seed 21), 35 fits by the old search and 40 by the new were all right, with mean fits of 0.7218 and 0.7221.
+[gaussian-settling.md](gaussian-settling.md) is about how these fits end.
+
+## Huber
+
+Without a search, two of three Huber fits on a `signed` tensor of a million nonzeros were wrong, with 408% and 48% to gain on a 512th. It now takes the Gaussian search as it is:
+components are priced by their squares, and trials are judged by Huber's loss. With trials of 2 periods, one of two fits was still wrong (48%). With 4, none of 11 was.
+On the tensor of seed 31, through the command:
+
+| | Fits of three seeds | Worst 512th | Seconds |
+|---|---|---|---|
+| No search (`a9777e4`) | 0.568, 0.587, 0.594 | 58% | 5.1 to 10.1 |
+| Search | 0.605, 0.608, 0.623 | 2.7% | 6.3 to 8.6 |
+
+Starting Huber as Gaussian was not tried, since outliers would draw the components. Its sampled steps never come to rest, so it cannot settle, and its baselines can still stop tangled.

@@ -34,7 +34,7 @@ Passes with more momentum go further, so we guessed that they could be allowed t
 
 ## Replicated slices
 
-On the grid 8×4×1, the first version's loss swung by 3% and never came to rest. There each block's own step stays large at the optimum, and only the weighted sum vanishes.
+On the grid 8×4×1, the first version's loss swung by up to 4% and never came to rest. There each block's own step stays large at the optimum, and only the weighted sum vanishes.
 So whatever one block does on its own is a bias. One hard seed of `sync`, which had "converged" at 0.648 without settling, with 1.9% to gain:
 
 | Change, each on top of the last | Fit |

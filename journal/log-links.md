@@ -35,12 +35,53 @@ The clean version then fell to 0.36, where its prototype had 0.53. The only diff
 shared: taking a component's scale out of the gradient, which spreads a correction over all rows. A quiet row divides that by
 a tiny curvature, which is the likely harm. Without it the old steps gain too (0.462 to 0.473 on a 2x4 grid).
 
-## What it costs, and what is left
+A pass costs about twice as much, and 12 of them pass what 200 reached. The optimum of a slice with few entries is at infinity, so the fit still creeps.
 
-A pass costs about twice as much, and 12 of them pass what 200 reached. The optimum of a slice with few entries is at
-infinity, so the fit still creeps, and the stopping rule takes over 100 exchanges to be satisfied. Most of the time goes to the
-last 2%. With a noisy probe the rule can also stop early: on 0.3 million nonzeros the logit stopped at 0.3706, where a
-setting with larger pools went on to 0.3767.
+## Momentum for the slices
+
+The fit creeps along a valley in which slices and shared rows must move together, so momentum in the shared rows alone was pulled back. Both now have 0.9, the slices
+once the step is down to 1/8. Figures from here on are for `bernoulli-logit` on a `binary` tensor of 0.5 million nonzeros, as the gain over the null model, in thousands.
+
+That made "converged" wrong, with 81% to gain on a 512th. We suspected hot cells that the pools had missed, but pools 16 times as large left 47%. The bad slices were cold:
+their 1s had logits down to −85, and a Newton step wins back a fraction of 1. Momentum had carried on a single large move. So a slice whose last move was
+over 4 times the median's gets none.
+
+| After 150 exchanges | Gain | Slices worse than the null model |
+|---|---|---|
+| No momentum for the slices | 852.3 | 0 |
+| Momentum for all | 857.4 | 19 |
+| The same, with less curvature at cold 1s | 858.5 | 7 |
+| None after a jolt (kept) | 858.7 | 0 |
+
+## Large mini-batches at the end
+
+With that, three of four fits had 1.1 to 1.2% to gain overall. From one of those stops, 80 more passes gained 0.29% by `elastic` and 0.73% by `sync`. A quarter of the step (0.18%), larger pools
+(0.27%) and a momentum of 0.97 (0.18%) did not close that gap. What remained was the size of the mini-batch.
+
+| Once the step is 1/8 | Gain after 50 exchanges | After 100 |
+|---|---|---|
+| 16 mini-batches a pass | 848.1 | 855.1 |
+| One, with a step of 1/8 | 848.3 | 855.0 |
+| One, with the whole step that the 16 added up to (kept) | 851.8 | 859.4 |
+| One from the very start, with a step of 1/8 | 833.7 | 846.3 |
+
+A mini-batch then has 2,000 entries for each shared row, so large blocks still have several. `sync` takes the same longer step. The last refit of the slices uses pools 8 times as large and half steps,
+which gained 2.6 more. `experiments/general_losses.py` has the variants `no-jolt-guard` and `small-fine-batches`.
+
+## When to stop
+
+The usual rule compares least losses, so one lucky probe ended a fit: anywhere from 87 to 313 exchanges, and on a small stand-in with 1.08% to gain. The log links now compare the medians of two
+windows. That stand-in then had 0.93% and 0.89% in two seeds, which is little margin. Through the command, on 3 million nonzeros of seed 31 and 6 cores of a busy machine:
+
+| Loss | Code | Seconds | Exchanges | Fit |
+|---|---|---|---|---|
+| `bernoulli-logit` | `a9777e4` | 73 | 148 | 0.391 |
+| | Today's, two seeds | 74, 72 | 184, 204 | 0.399, 0.395 |
+| `poisson-log` | `a9777e4` | 104 | 296 | 0.559 |
+| | Today's, two seeds | 60, 42 | 198, 118 | 0.564, 0.561 |
+
+## Shared slices are not cured
 
 Where blocks share slices, a block's Newton step would follow its own part of the slice, so those grids keep the old steps.
-`experiments/general_losses.py ... no-pools` runs them anywhere.
+`experiments/general_losses.py ... no-pools` runs them anywhere. On the grid 4×2×1 the logit "converges" at 0.373 after 617 exchanges, where private slices reach 0.392, and the audit's
+pooled passes gain 5.7%. A momentum of 0.8 or 0.9 at short steps ended at 0.367 to 0.372.
