@@ -54,8 +54,11 @@ class Tap:
                 self._is_trapped = True
                 if linger_s:
                     await asyncio.sleep(linger_s)
-                self.write("fault", what=f"{action} at {point}", silent=[self.me.id])
-                os.kill(os.getpid(), number)
+                fault = {"what": f"{action} at {point}", "silent": [self.me.id], "t": self.now()}
+                if action == "kill":
+                    self.write("fault", **fault)
+                signal.raise_signal(number)
+                self.write("fault", **fault, until=self.now())
                 self._is_trapped = False
 
 

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from tests.faults.local_testbed import LocalTestbed
+from tests.faults.record import Record
 from tests.faults.scenario import scenario
 
 RESUMED = "P1 recovery resumes from the latest saved version"
@@ -84,9 +85,11 @@ def test_a_coordinator_wakes_from_a_pause_with_a_commit_in_hand(tmp_path):
         job = s.submit()
         sleeper = s.bed.trapped("commit", "pause")
         s.wait(job, lambda status: status["version"])
+        resumed_at = s.bed.recorder.now()
         s.bed.resume_nodes([sleeper])
         s.finish(job)
-    assert s.findings.faults["pause at commit"]
+    (pause,) = (fault for fault in Record(s.bed.record)["fault"] if fault["what"] == "pause at commit")
+    assert pause["t"] < resumed_at < pause["until"]
 
 
 def test_ledger_members_are_killed_and_paused(tmp_path):
