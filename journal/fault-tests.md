@@ -70,6 +70,7 @@ Seen, and open when this was written:
 | Filling two machines' disks once left 76 KB free, and the nodes never noticed. | Disks are filled continuously, and failed writes are recorded, which shows that the fault had its effect. |
 | A job that was deleted 0.11 s into a fault had no status to show, and was charged the fault's whole 8 s. | The clock stops when a delete succeeds, unless a later answer says `running`. The limit is unchanged; `test_stall_rule.py` has the cases. |
 | The long form asked for a third copy on a local cluster too, which keeps two by design. With `--local` it could not pass. | Two copies there, and three elsewhere. |
+| A trap's pause was recorded with no end, so the node counted as silent for ever. | The node records the pause when it wakes. [No rule changed](#a-pause-without-an-end). |
 
 ## Runs
 
@@ -184,3 +185,32 @@ Since `35b4d3f` a fit that has taken 200 passes in all need not gather it again,
 A second run of 16 nodes (seed 527, `361c086`) broke "jobs start in order". Each failure raises the epoch of a waiting job too, and these counted as epochs without a version. At its
 eleventh, a job that had never had a turn rested for 5 s, and one submitted 142 s later passed it. The rule is unchanged. Since `ee526e2` the count starts again whenever a job
 waits for its turn, and `failures_under_another_job_cost_a_queued_one_no_place` stages the case.
+
+## A pause without an end
+
+Both checks ran once on `8058d53`, with seeds chosen beforehand and the stall rule as tightened above.
+
+| Cluster | Seconds of faults | Jobs | Reads replayed | Versions recomputed | Recoveries while settling | Slowest stall | Broken |
+|---|---|---|---|---|---|---|---|
+| 256 nodes on 20 vCPUs, at load averages of 114 to 241; seed 2601 | 550 | 18 | 1,579,047 | 148 | 7 Poisson | 4.12 s | "A stall stays shown", by three answers |
+| 40 nodes on 10 separate machines; seed 2602 | 520 | 33 | 612,056 | 261 | 9 Poisson, 1 Gaussian | 3.2 s; 9.9 to 11.3 s in three ledger outages of 10 to 11 s | None |
+
+On 256 nodes a trap paused the coordinator just after a commit, and the test woke it 8 s later.
+
+| Seconds | Event |
+|---|---|
+| 2.55 to 7.96 | Every answer says `stalled` |
+| 8.08 | The node records a ledger write, so it is awake |
+| 8.11 | Three answers say `running`, in the old epoch |
+| 8.93 | `stalled` again |
+| 9.46 | A new coordinator raises the epoch |
+
+No shard was out of reach at 8.11 s, so P4 held. But a trapped node wrote its fault before it stopped, with no end, and the checker takes such a fault for a death. That shows
+only if the node wakes before its epoch is over. Since `9773920` the node records the pause when it wakes. That also holds these pauses to "nothing is saved while a shard is
+unreachable", which had passed over them.
+
+The run was not repeated. Its record was checked again by the same checker, with each of the two pauses by a trap ended at its node's next event (8.08 and 9.90 s), which is no earlier than
+it woke. That broke no rule. It is a reading of a failed run, and not a run that passed.
+
+On the separate machines, one planned kill of an owner, on slow disks, fell between two jobs and struck nobody. Owners were still lost with their machines. Four submissions were refused
+while nine disks were full, since a file could not be kept on two machines. No job that converged on 256 nodes was one that must settle, so only the separate machines applied the two rules on settling.
