@@ -79,7 +79,7 @@ def plot(runs: list[dict], reference: float | None, path: Path) -> None:
             axes.xaxis.set_minor_formatter(NullFormatter())
             axes.grid(alpha=0.25)
     links = f"{runs[0]['mbit_s']} Mbit/s links" if runs[0]["mbit_s"] else "Fast links"
-    figure.suptitle(f"{links} (● converged, × stopped by the time limit)", fontsize=11)
+    figure.suptitle(f"{links} (● converged, × stopped)", fontsize=11)
     figure.legend(*grid[0][0].get_legend_handles_labels(), loc="outside lower center", ncols=6, frameon=False)
     figure.savefig(path, dpi=90)
 
