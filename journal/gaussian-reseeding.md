@@ -111,7 +111,8 @@ component at nearly nothing, so the trials by overlap went. Tensor of seed 11, j
 | Search | Tangled | Over the limit | Mean fit | Mean exchanges |
 |---|---|---|---|---|
 | Overlap by any mode, no settling (above) | 1 | 1 | 0.7114 | 50.2 |
-| Handover, and settling | 0 | 0 | 0.7115 | 54.0 |
+| Settling, with neither overlap nor handover (`--no-handover`) | 6 | 1 | 0.7096 | 87.0 |
+| Settling and handover | 0 | 0 | 0.7115 | 54.0 |
 
 On a tensor that has no such trouble (seed 21), 35 fits by the old search and 40 by the new were all right, with mean fits of 0.7218 and 0.7221.
 [gaussian-settling.md](gaussian-settling.md) is about how these fits end.

@@ -80,6 +80,8 @@ windows. That stand-in then had 0.93% and 0.89% in two seeds, which is little ma
 | `poisson-log` | `a9777e4` | 104 | 296 | 0.559 |
 | | Today's, two seeds | 60, 42 | 198, 118 | 0.564, 0.561 |
 
+Today's audit gains 1.76% and 1.06% from the two older results, and at most 0.55% from the newer.
+
 ## Shared slices are not cured
 
 Where blocks share slices, a block's Newton step would follow its own part of the slice, so those grids keep the old steps.
