@@ -40,6 +40,7 @@ RARE = {
     "a node that reaches only the leader does not hold the job up": 93918,
     "a machine that keeps crashing is not offered the seat": 94689,
     "a node that meets its cuts one at a time is blamed for them": 13050,
+    "a leader that keeps crashing does not win the seat back on a slow ledger": 78862,
 }
 
 

@@ -90,7 +90,8 @@ class Election:
         if seat is None:
             return 0.0
         if seat.leader.id == self._me.id:
-            return LEASE_IF_GONE_S
+            # It crashed while leading. A slow ledger delays the others, who must still go first.
+            return self._pulse.patience_s
         try:
             while (await self._beat(seat.leader)).fit_to_lead:
                 await self._prompted.wait(self._pulse.interval_s)
