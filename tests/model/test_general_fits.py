@@ -64,6 +64,19 @@ def test_every_method_converges(name, method):
     assert congruence(job.factors(), truth) > 0.9
 
 
+@pytest.mark.parametrize(
+    ("name", "method", "grid"), [("huber", "sync", (2, 1, 1)), ("bernoulli-logit", "elastic", (2, 2, 1))]
+)
+def test_a_doubtful_fit_that_rests_too_early_is_not_called_converged(name, method, grid, monkeypatch):
+    monkeypatch.setattr("elastic_cp.model.progress.Progress.settled", lambda *_: True)
+    monkeypatch.setattr("elastic_cp.model.progress.Progress.stalled", lambda _: True)
+    monkeypatch.setattr("elastic_cp.model.progress.Progress.lost", lambda _: False)
+    _, data = planted(name, SHAPE, 3)
+    job = fitted(data, grid, rank=6, loss=name, method=method)
+    assert job.verdict is Verdict.STOPPED
+    assert job.exchanges < 400
+
+
 @pytest.mark.parametrize("name", ["gaussian", "gamma", "rayleigh", "beta", "huber"])
 @pytest.mark.parametrize("unit", [1e-50, 1e50])
 def test_the_datas_unit_does_not_matter(name, unit):

@@ -1,7 +1,8 @@
 """Tells whether a center that has come to rest is at an optimum, by synchronous steps that are taken back.
 
 The tied rule rests wherever its weak pull balances the replicas' drift, which can be far from any optimum.
-Its own losses cannot show that. The center is put back afterwards, so the result is the rule's own.
+So can Huber without a search, and a log link's short steps. Their own losses cannot show that.
+The center is put back afterwards, so the result is the method's own.
 This is the controller's side, and `replica.WithSyncSteps` the worker's.
 """
 

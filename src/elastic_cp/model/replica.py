@@ -16,7 +16,7 @@ from elastic_cp.model.general.settling import SettlingReplica
 from elastic_cp.model.pieces import PiecewiseReplica, needs_pieces
 from elastic_cp.model.poisson import PoissonReplica
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.stages import redraws, settles, starts_as_poisson
+from elastic_cp.model.stages import is_checked, redraws, settles, starts_as_poisson
 
 
 class Replica(Protocol):
@@ -66,7 +66,7 @@ def make_replica(problem: Problem, index: int, block: Block, margins: list[Array
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
     settings = problem.settings
     # The Poisson replica settles by itself, since only it knows the rows of a sample.
-    if settings.method == "tied" or (settings.loss != "poisson" and settles(problem)):
+    if is_checked(problem) or (settings.loss != "poisson" and settles(problem)):
         return WithSyncSteps(problem, index, block, margins)
     return _replica_for_loss(problem, index, block, margins)
 

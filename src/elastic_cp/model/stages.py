@@ -7,7 +7,7 @@ CONVERT  after exploring as Poisson for another loss: fit the slice mode, and ch
 TRAIN    steps on all the data; each stall halves the step and raises the pull, up to their limits
 SETTLE   synchronous passes, which go on where training came to rest short of an optimum; before TRAIN
          in a cold Poisson fit by `elastic` with private rows
-CHECK    for `tied`: synchronous passes, taken back afterwards, tell whether it rests at an optimum
+CHECK    synchronous passes, taken back afterwards, tell whether a doubtful fit rests at an optimum
 FINISH   fit the private rows to the final shared rows, and give the verdict
 """
 
@@ -84,7 +84,7 @@ def stage_after(problem: Problem, stage: Stage, came_far: bool) -> Stage:
             return Stage.TRAIN
         case Stage.WARM | Stage.EXPLORE | Stage.SEARCH | Stage.CONVERT:
             return Stage.TRAIN
-        case Stage.TRAIN if method == "tied":
+        case Stage.TRAIN if is_checked(problem):
             return Stage.CHECK
         case Stage.TRAIN if settles(problem, came_far):
             return Stage.SETTLE
@@ -117,6 +117,14 @@ def settles_early(problem: Problem) -> bool:
 def creeps(problem: Problem) -> bool:
     """Whether a log link takes its long steps. A slice with few entries has its optimum at infinity."""
     return isinstance(loss_named(problem.settings.loss), PoissonLog) and problem.has_private_slices
+
+
+def is_checked(problem: Problem) -> bool:
+    """Whether a job often comes to rest short of an optimum, in a way that its own losses do not show."""
+    settings = problem.settings
+    short_steps = isinstance(loss_named(settings.loss), PoissonLog) and not problem.has_private_slices
+    unsearched_huber = loss_named(settings.loss).name == "huber" and settings.method != "elastic"
+    return settings.method == "tied" or short_steps or unsearched_huber
 
 
 def settles(problem: Problem, came_far: bool = True) -> bool:
