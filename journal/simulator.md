@@ -163,3 +163,9 @@ owners in turn, and the job waited 170 s.
 | Remember for two minutes whom each end has had set aside (kept) | One wrong guess remains. The seed's faulty node is set aside at 30 s. |
 
 The memory only breaks ties, and comes after the leader's own benefit of the doubt, so what is seen at once still decides.
+
+## A crashing leader on a slow ledger
+
+Of 89,000 seeds on `35b4d3f`, only 78862 failed. The leader crashed every 3.9 s, and won the seat back each time. The other nodes lengthen their lease by four of the ledger's slowest answers,
+here about a second, and a node that has just started knows of none. Giving it the same allowance would depend on the few calls that it has made. It now waits a whole patience instead. A job needs a
+second machine anyway, and that one takes the seat meanwhile, so this should cost nothing.

@@ -168,3 +168,17 @@ Its own losses cannot tell such a rest from an optimum, so a check takes steps o
 steps would have made the baseline partly another method. The first check ended once `sync` had settled, after about 7 steps, and passed
 a run with 1.1% to gain. It now takes all 200 unless it fails sooner. That is a quarter to a third of the exchanges of a run with 16
 workers. The other losses get the check but not the new tuning.
+
+## What settling costs the weekly job
+
+Exchanges are cheap on 8 cores and dear among hundreds of nodes, so we timed `a9777e4` and `35b4d3f` alternately, three seeds each, without recomputing:
+
+| Stand-in | Seconds before | After | Exchanges before | After |
+|---|---|---|---|---|
+| 3 million, 8 cores | 2.2 (2.1–2.3) | 2.4 (2.4–2.8) | 22 | 59 |
+| 30 million, 8 cores | 3.7 (3.1–4.2) | 4.5 (4.0–5.3) | 19 | 57 |
+| 300 million, 8 cores | 15.6 (15.5–21.6) | 16.7 (15.3–17.6) | 27 | 53 |
+| 300 million, 256 nodes on 32 cores | 18.3 (17.3–20.1) | 28.8 (25.2–32.6) | 20 | 60 |
+
+The fits were the same to four digits or nearly so: on this tensor it buys nothing. The full tensor takes about 10 more exchanges and no more time on one machine, since Train is shorter. We kept it, because
+no signal tells the one run in twenty that needs it. It was not timed on 512 machines.
