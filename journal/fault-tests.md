@@ -209,8 +209,60 @@ No shard was out of reach at 8.11 s, so P4 held. But a trapped node wrote its fa
 only if the node wakes before its epoch is over. Since `9773920` the node records the pause when it wakes. That also holds these pauses to "nothing is saved while a shard is
 unreachable", which had passed over them.
 
-The run was not repeated. Its record was checked again by the same checker, with each of the two pauses by a trap ended at its node's next event (8.08 and 9.90 s), which is no earlier than
+The failed run's record was checked again by the same checker, with each of the two pauses by a trap ended at its node's next event (8.08 and 9.90 s), which is no earlier than
 it woke. That broke no rule. It is a reading of a failed run, and not a run that passed.
 
-On the separate machines, one planned kill of an owner, on slow disks, fell between two jobs and struck nobody. Owners were still lost with their machines. Four submissions were refused
-while nine disks were full, since a file could not be kept on two machines. No job that converged on 256 nodes was one that must settle, so only the separate machines applied the two rules on settling.
+Two other readers found the old test wrong and the new one as strict. The 256-node run was then made once more, on `9773920` with the same arguments and seed. It broke no rule, with 14 jobs
+and 91 losses recomputed. Every loss and method recovered, and the slowest stall showed after 4.23 s.
+
+That reading also found that `a056eb8`, which lets no outage excuse an answer of `running`, only tightened the rule. It found two gaps, which remain:
+
+- A node that is killed while a trap has it paused would leave no fault in the record.
+- A `status` call begun within the 5 s may answer `running` after them, if another call has already shown the stall.
+
+On the separate machines of `8058d53`, one planned kill of an owner, on slow disks, fell between two jobs and struck nobody. Owners were still lost with their machines. Four submissions were refused
+while nine disks were full, since a file could not be kept on two machines. No job that converged in either run on 256 nodes was one that must settle, so only the separate machines applied the two rules on settling.
+
+## Two rules broken on separate machines
+
+Two more fixes followed: to the election after a leader's crash (`f4729d0`), and the Check stage for more losses (`559e9bf`). So both checks ran once more, side by side, on `559e9bf`
+with seeds chosen beforehand. Every loss and method recovered in both. Neither was repeated, and no rule was changed.
+
+| Cluster | Seconds of faults | Jobs | Reads replayed | Versions recomputed | Recoveries while settling | Slowest stall | Broken |
+|---|---|---|---|---|---|---|---|
+| 256 nodes on 20 vCPUs; seed 2603 | 400 | 14 | 1,287,856 | 99 | 2 Poisson | 2.86 s | None |
+| 40 nodes on 10 separate machines; seed 2604 | 520 | 27 | 686,423 | 241 | 9 Poisson | 4.58 s; 12.2 s in a ledger outage of 10.1 s | "A stall stays shown", by 31 answers; "cleanup spares a version that is being exported", once |
+
+The separate machines had the same plan of faults as on `8058d53`. The planned kill of an owner on slow disks again struck nobody. Both findings are open.
+
+### A coordinator that wakes before its owners
+
+Two ledger hosts were paused together. One had the coordinator, and the other the owners of three shards.
+
+| Seconds | Event |
+|---|---|
+| 0 to 10.1 | The ledger has no majority, so `status` waits and nobody can take the seat |
+| 10.1 | The coordinator's machine wakes |
+| 10.16 to about 12 | 31 answers say `running`, in the old epoch, most of them to calls begun after it woke |
+| 12.22 | `stalled`, naming the silent owners |
+| 13.6 | The epoch is raised |
+| 18.1 | The owners' machine wakes |
+
+Shards were out of reach, so this is the product's fault. No version was saved meanwhile. By reading: the leader measures silence on a clock that runs only while it does (`membership.py`), so
+that its own pause condemns nobody. On waking it therefore trusts owners that have been silent for 10 s, until that clock has counted 3 s. That file is the same on `8058d53`, whose run passed.
+An untried fix is for a leader that wakes to show a stall until it has heard from its whole crew.
+
+### A version removed before its export returned
+
+The machine with the coordinator and etcd's leader was paused for 8 s, while one of its nodes was delaying a shard of an export of version 4.
+
+| Seconds | Event |
+|---|---|
+| −7.89 | The export begins. Its delay of 8 s starts 0.1 s later. |
+| 0 to 7.0 | No node leads, and the job's record is written at least once |
+| 7.04 to 7.87 | Under a new leader, three nodes remove version 4 |
+| 8.01 | The paused node wakes, and its delay ends |
+| 8.35 | The export returns version 4, and passes the rules on exports |
+
+Probably the export gave up on the paused node, read another copy, released its hold, and then waited to tell the paused leader. The rule would then be wrong, since it takes every delay within
+the call for one that the export still waits on. This is not proven: the record says whether a job has holds, but not on which versions, so a hold that was lost early is not ruled out.
