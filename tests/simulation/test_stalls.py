@@ -4,7 +4,16 @@ import asyncio
 
 from elastic_cp.client.job import status_of
 from tests.simulation import users
-from tests.simulation.scenarios import finished, followers, holders, scenario, stalled, training, written
+from tests.simulation.scenarios import (
+    finished,
+    followers,
+    holders,
+    role,
+    scenario,
+    stalled,
+    training,
+    written,
+)
 
 
 async def resumed(world, job, within_s):
@@ -95,3 +104,19 @@ async def test_status_does_not_say_running_before_a_new_coordinator_has_written_
     status = await status_of(world.control, before)
     assert (status.state, status.reason) == ("stalled", "the coordinator was lost")
     lost.start()
+
+
+@scenario()
+async def test_a_leader_that_wakes_before_an_owner_does_not_say_running(world):
+    job = await training(world, exchanges=60)
+    owner = await role(world, "owner")
+    world.ledger.stranded.extend(world.places)  # So that no other node takes the seat.
+    wake_owner, wake_leader = owner.pause(), world.leader.pause()
+    await asyncio.sleep(10)
+    wake_leader()
+    for _ in range(10):
+        progress = await world.control.progress(job)
+        assert owner.id in progress.failure
+        await asyncio.sleep(0.2)
+    wake_owner()
+    world.ledger.stranded.clear()

@@ -27,12 +27,12 @@ from elastic_cp.protocol.crew import (
     Superseded,
     some,
 )
-from elastic_cp.protocol.membership import SUSPECT_AFTER_S, TICK_S
+from elastic_cp.protocol.membership import TICK_S
 from elastic_cp.protocol.ports import Member, Refused
 from elastic_cp.protocol.records import JobRecord, Layout
 from elastic_cp.protocol.stalls import Stalls
 from elastic_cp.protocol.steps import Diverged, Steps
-from elastic_cp.protocol.tasks import Signal, every, first
+from elastic_cp.protocol.tasks import Signal, every, first, now
 from elastic_cp.protocol.versions import Versions
 
 MOST_SETBACKS = 8
@@ -306,7 +306,7 @@ class Coordinator:
         await every([end_on_loss(), show_state()])
 
     def _holdup(self, crew: Crew) -> str | None:
-        late = [node for node in self._cluster.members.silent_for(SUSPECT_AFTER_S) if node.id in crew.by_id]
+        late = [node for node in self._cluster.members.in_doubt(now()) if node.id in crew.by_id]
         if late:
             return f"no answer from {_described(crew, late)}"
         cuts = self._cluster.members.cuts(CUT_SHOWN_AFTER_S)

@@ -4,6 +4,7 @@ Silence is measured on a clock that runs only while the leader itself does, so a
 blames nobody. A wrong verdict costs time, never safety.
 """
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -13,6 +14,8 @@ from elastic_cp.protocol.tasks import Signal
 
 TICK_S = 0.25
 SUSPECT_AFTER_S = 3.0
+ASLEEP_AFTER_S = 2.0
+"""A leader that stood still for so long vouches for no node until it hears from it again."""
 PATIENCE_S = 4.0
 PATIENCE_PER_NODE_S = 1 / 128
 CONGESTED_SHARE = 0.1
@@ -52,6 +55,7 @@ class Membership:
         """Rises whenever the nodes that are alive or usable change."""
         self.clock = 0.0
         self._ticked_at = now
+        self._awake_from = -math.inf
         self._set_aside_at = 0.0
 
     @property
@@ -98,6 +102,8 @@ class Membership:
 
     def tick(self, now: float) -> None:
         self.clock += min(now - self._ticked_at, 2 * TICK_S)
+        if now - self._ticked_at > ASLEEP_AFTER_S:
+            self._awake_from = self.clock + TICK_S / 2  # Heartbeats read before the next tick may be old.
         self._ticked_at = now
         late = self.silent_for(SUSPECT_AFTER_S)
         congested = len(late) > max(2, CONGESTED_SHARE * len(self.nodes))
@@ -113,6 +119,12 @@ class Membership:
         """Nodes that are late but not yet given up."""
         since = self.clock - seconds
         return [p.member for p in self.nodes.values() if p.alive is not False and p.heard_at < since]
+
+    def in_doubt(self, now: float) -> list[Member]:
+        """Nodes that may be down, for all that the leader knows."""
+        if now - self._ticked_at > ASLEEP_AFTER_S:
+            return self.silent_for(-math.inf)
+        return self.silent_for(min(SUSPECT_AFTER_S, self.clock - self._awake_from))
 
     def settled(self) -> bool:
         """Whether every node of the roster has been heard from or given up."""
