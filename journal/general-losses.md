@@ -93,3 +93,10 @@ typically small, which exact sums decide: a sample cannot tell, since it misses 
 
 The null loss leaves out the `1e-10`. It then splits by mode, so workers need no pass over the entries for it, and `verify` needs
 no second one. The difference is about 1e-10 times the number of cells: by that estimate, about 3e-7 of the stand-in's null loss.
+
+## Fits that rest short, and say so
+
+Audits found `huber` wrongly converged in 3 of 3 runs of `sync` (up to 4.0% to gain) and 1 of 3 of `average` (69% on a 512th), and `bernoulli-logit` on a replicating grid in its one run (5.7%).
+The cures would be a search for the baselines and long steps for replicated rows, and neither is built. The check of `tied` already tests the definition itself, so these fits now take it too, and end as `stopped`
+where it fails. That corrects the verdict and not the fit, and a fit that passes pays 200 more exchanges. Of four Huber runs audited since, the two that passed were right and the two that failed had 1.2% and 6.7% left.
+The check sees only the whole loss, and runs at the last training step, so a gain confined to a few slices can still pass.
