@@ -251,7 +251,7 @@ Two ledger hosts were paused together. One had the coordinator, and the other th
 Shards were out of reach, so this is the product's fault. No version was saved meanwhile. By reading: the leader measures silence on a clock that runs only while it does (`membership.py`), so
 that its own pause condemns nobody. On waking it therefore trusts owners that have been silent for 10 s, until that clock has counted 3 s. That file is the same on `8058d53`, whose run passed.
 Since `a4812e6`, a leader that stood still for over 2 s shows a stall until it has heard from its whole crew. A simulated story reproduces the fault without that, and passes with it.
-The run on separate machines has not been repeated.
+The 256-node run, repeated on that commit with the same arguments, broke no rule. The run on separate machines has not been repeated.
 
 ### A version removed before its export returned
 

@@ -221,8 +221,8 @@ def test_a_leaked_task(plant):
 
 def test_a_stall_that_is_not_reported(plant):
     @plant(Membership, "tick")
-    def timeless(*_):
-        pass
+    def timeless(_, members, now):
+        members._ticked_at = now  # Awake, but counting no silence.
 
     async def story(world):
         job = await training(world)
