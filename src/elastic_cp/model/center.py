@@ -27,7 +27,7 @@ def uniform_rows(hashes: Array, seed: int, rank: int) -> Array:
 
 def initial_rows(problem: Problem, mode: int, margins: Array, hashes: Array, earlier: Array | None) -> Array:
     """The first center for some rows of a mode. `earlier` has a row of NaN for each new label."""
-    if problem.settings.loss == "poisson":
+    if problem.settings.is_poisson:
         return _nonnegative_rows(problem, mode, margins, hashes, earlier)
     loss = loss_named(problem.settings.loss)
     if not loss.nonnegative:
@@ -64,7 +64,7 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
         return center
     if rule.put_back:
         return proposals[0].rows
-    if problem.settings.loss == "poisson":
+    if problem.settings.is_poisson:
         return _merge_counts(problem, rule, mode, center, proposals)
     if rule.mass is not None:
         scale = units.poisson_scale(problem, mode)

@@ -162,9 +162,7 @@ class Controller:
             state.steady_since = len(progress.losses)
         elif state.stalls and progress.settled(state.steady_since, creeps(self._problem)):
             # A log link can come to rest far above the null model's loss, where its steps are tiny.
-            state.unconverged = (
-                self._settings.loss != "poisson" and not self._settings.ridge and progress.lost()
-            )
+            state.unconverged = not self._settings.is_poisson and not self._settings.ridge and progress.lost()
             self._end_stage()
 
     def _settle(self, reports: Mapping[int, Report]) -> None:
@@ -230,7 +228,7 @@ class Controller:
         return replace(plan, barrier=True) if self.plan.as_sync else plan
 
     def _new_settling(self) -> MomentumSettling | Settling:
-        if self._settings.loss == "poisson":
+        if self._settings.is_poisson:
             ends_fit = not settles_early(self._problem)
             return MomentumSettling(self._training_plan(), self._state.settling_passes, ends_fit)
         # A warm start that had little to gain owes its components to the earlier fit's search.

@@ -44,6 +44,12 @@ class Loss:
     """Whether every cell must be above zero, so that none may be absent."""
     log_linear: ClassVar[bool] = False
     """Whether, under the null model, a cell costs `x * log(mean)` less than if it were absent."""
+    log_link: ClassVar[bool] = False
+    """Whether `m` is a logarithm. A slice with few entries then has its optimum at infinity."""
+    quadratic: ClassVar[bool] = False
+    """Whether least squares solves for a row exactly, so that steps can be long and have momentum."""
+    robust: ClassVar[bool] = False
+    """Whether large residuals pull no harder than small ones. Steps are then short, with no momentum."""
     degree: float | None = None
     """The power of the data's unit in the loss. None if the data has no unit, as with counts."""
     near_zero: NearZero | None = None
@@ -271,7 +277,7 @@ class Beta(NonnegativeLoss):
 
 class Gaussian(FreeLoss):
     name = "gaussian"
-    signed = True
+    signed = quadratic = True
     degree = 2.0
     near_zero = NearZero(1.0, 2, math.inf)
 
@@ -289,7 +295,7 @@ class Huber(FreeLoss):
     """Squared error up to a residual of `parameter`, and linear beyond it."""
 
     name = "huber"
-    signed = True
+    signed = robust = True
     degree = 2.0
 
     def __init__(self, threshold: float = 1.0) -> None:
@@ -317,7 +323,7 @@ class PoissonLog(FreeLoss):
     """`m` is the logarithm of the rate."""
 
     name = "poisson-log"
-    log_linear = True
+    log_linear = log_link = True
     null_near_zero = NearZero(1.0, 1, math.inf)
 
     def value(self, x: Array, m: Array) -> Array:

@@ -22,6 +22,11 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
 
     @property
+    def is_poisson(self) -> bool:
+        """The Poisson loss has a kernel, and so a schedule, of its own."""
+        return self.loss == "poisson"
+
+    @property
     def as_sync(self) -> "Settings":
         """For whole passes of `sync`."""
         return msgspec.structs.replace(self, method="sync", period=None, batch=None)

@@ -13,6 +13,7 @@ from elastic_cp.model.general.poisson_first import PoissonFirstReplica
 from elastic_cp.model.general.redrawing import RedrawingReplica
 from elastic_cp.model.general.replica import GeneralReplica
 from elastic_cp.model.general.settling import SettlingReplica
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.pieces import PiecewiseReplica, needs_pieces
 from elastic_cp.model.poisson import PoissonReplica
 from elastic_cp.model.problem import Problem
@@ -43,7 +44,7 @@ class WithSyncSteps:
     def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
         self._own = _replica_for_loss(problem, index, block, margins)
         as_sync = replace(problem, settings=problem.settings.as_sync)
-        kind = SettlingReplica if problem.settings.loss == "gaussian" else _replica_for_loss
+        kind = SettlingReplica if loss_named(problem.settings.loss).quadratic else _replica_for_loss
         self._sync = functools.cache(lambda: kind(as_sync, index, block, margins))
         self._marked: list[Array] = []
 
@@ -66,13 +67,13 @@ def make_replica(problem: Problem, index: int, block: Block, margins: list[Array
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
     settings = problem.settings
     # The Poisson replica settles by itself, since only it knows the rows of a sample.
-    if is_checked(problem) or (settings.loss != "poisson" and settles(problem)):
+    if is_checked(problem) or (not settings.is_poisson and settles(problem)):
         return WithSyncSteps(problem, index, block, margins)
     return _replica_for_loss(problem, index, block, margins)
 
 
 def _replica_for_loss(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
-    if problem.settings.loss == "poisson":
+    if problem.settings.is_poisson:
         kind = PiecewiseReplica if needs_pieces(problem, block) else PoissonReplica
         return kind(problem, index, block, margins)
     if starts_as_poisson(problem):

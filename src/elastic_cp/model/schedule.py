@@ -40,15 +40,15 @@ class Schedule:
     def plan(self, *, exploring: bool, stalls: int) -> Plan:
         settings = self._settings
         waits = settings.method in ("sync", "average")
-        if settings.method == "elastic" and settings.loss != "poisson":
+        if settings.method == "elastic" and not settings.is_poisson:
             # Each block holds a different part of a replicated slice, so a step without some would mislead.
             waits = not self._problem.has_private_slices
         free = exploring and self._problem.has_private_slices
         sample = self._sample() if free else 1.0
         # Replicated rows take one step an exchange, however long the period is.
-        long = free or (settings.loss != "poisson" and self._problem.has_private_slices)
+        long = free or (not settings.is_poisson and self._problem.has_private_slices)
         passes = self._passes(sample) if long else min(self._tuning.passes, 1)
-        if settings.method == "sync" and settings.loss == "poisson" and free:
+        if settings.method == "sync" and settings.is_poisson and free:
             passes = self._batch_passes(sample, stalls)
         halvings = stalls + (0 if exploring else self._tuning.head_start)
         return Plan(
@@ -100,13 +100,13 @@ class Schedule:
         least, batch = self._tuning.least_step, self._settings.batch
         if self._settings.method == "sync" and batch:
             least = min(least, self._least_batch_step(batch))
-        if self._settings.method == "tied" and self._settings.loss == "poisson":
+        if self._settings.method == "tied" and self._settings.is_poisson:
             least = min(least, TIED_STEP_PER_PULL * self._pull(halvings))
         return max(0.5**halvings, least) * 0.5**self._setbacks
 
     def _least_batch_step(self, batch: int) -> float:
         """Small batches need an average over most of a pass. Poisson's step is already a rate per pass."""
-        if self._settings.loss == "poisson":
+        if self._settings.is_poisson:
             return 1 / 8
         return 2 * batch * self._problem.blocks / self._problem.totals.nnz
 
@@ -120,4 +120,4 @@ class Schedule:
         most_halvings = max(1.0, -math.log2(self._tuning.least_step))
         pull = min(halvings / most_halvings, 1) * self._tuning.most_pull + self._setbacks
         replicated = not self._problem.has_private_slices
-        return pull + REPLICATED_PULL if replicated and self._settings.loss == "poisson" else pull
+        return pull + REPLICATED_PULL if replicated and self._settings.is_poisson else pull

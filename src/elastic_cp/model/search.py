@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.exchange import Merge, Move, Plan, Report, Split
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.reseed import rank_splits
 from elastic_cp.model.stages import redraws
@@ -43,8 +44,7 @@ TRIAL_BATCHES = 10
 """The halves of a split begin almost alike, and move apart by a factor with each mini-batch."""
 REPLICATED_REDRAW_PERIODS = 12
 """A component that is drawn afresh has further to go than one that is split."""
-HUBER_PERIODS = 4
-"""Its steps are short, and have no momentum."""
+ROBUST_PERIODS = 4
 MOST_SHORT_PERIODS = 100
 
 
@@ -58,8 +58,8 @@ def trial_periods(problem: Problem, reports: Mapping[int, Report]) -> int:
     periods, most = TRIAL_PERIODS
     if not problem.has_private_slices:
         periods = REPLICATED_REDRAW_PERIODS if redraws(problem) else most
-    elif problem.settings.loss.startswith("huber"):
-        periods = HUBER_PERIODS
+    elif loss_named(problem.settings.loss).robust:
+        periods = ROBUST_PERIODS
     elif batches := [report.batches for report in reports.values() if report.batches]:
         periods = min(max(periods, math.ceil(TRIAL_BATCHES * passes / statistics.median(batches))), most)
     return min(round(periods / passes), MOST_SHORT_PERIODS)

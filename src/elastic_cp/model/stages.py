@@ -15,7 +15,7 @@ import enum
 
 import msgspec
 
-from elastic_cp.model.losses import PoissonLog, loss_named
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
 
 FORMAT = 1
@@ -64,7 +64,7 @@ def recall(problem: Problem, saved: bytes | None, setbacks: int) -> Memory:
 
 
 def _first_stage(problem: Problem) -> Stage:
-    is_poisson = problem.settings.loss == "poisson"
+    is_poisson = problem.settings.is_poisson
     if problem.warm:
         # Poisson fits a private row at each visit, before it has any effect.
         return Stage.TRAIN if is_poisson and problem.has_private_slices else Stage.WARM
@@ -98,33 +98,29 @@ def starts_as_poisson(problem: Problem) -> bool:
     suitable = not problem.warm and not settings.ridge and settings.method != "tied"
     loss = loss_named(settings.loss)
     # Gamma and Rayleigh weigh small cells as much as large ones, and gain nothing.
-    return suitable and loss.name != "poisson" and loss.nonnegative and not loss.positive
+    return suitable and not settings.is_poisson and loss.nonnegative and not loss.positive
 
 
 def redraws(problem: Problem) -> bool:
     """Whether a job explores with its own loss, and then searches by drawing weak components afresh."""
-    settings = problem.settings
-    return loss_named(settings.loss).signed and settings.method == "elastic" and not problem.warm
+    return loss_named(problem.settings.loss).signed and _is_cold_elastic(problem)
 
 
 def settles_early(problem: Problem) -> bool:
     """Whether a job settles before it trains, and so on the sample that it explored."""
-    settings = problem.settings
-    searched = settings.method == "elastic" and not problem.warm
-    return settings.loss == "poisson" and searched and problem.has_private_slices
+    return problem.settings.is_poisson and _is_cold_elastic(problem) and problem.has_private_slices
 
 
 def creeps(problem: Problem) -> bool:
-    """Whether a log link takes its long steps. A slice with few entries has its optimum at infinity."""
-    return isinstance(loss_named(problem.settings.loss), PoissonLog) and problem.has_private_slices
+    """Whether a log link takes its long steps, which never stop gaining."""
+    return loss_named(problem.settings.loss).log_link and problem.has_private_slices
 
 
 def is_checked(problem: Problem) -> bool:
     """Whether a job often comes to rest short of an optimum, in a way that its own losses do not show."""
-    settings = problem.settings
-    short_steps = isinstance(loss_named(settings.loss), PoissonLog) and not problem.has_private_slices
-    unsearched_huber = loss_named(settings.loss).name == "huber" and settings.method != "elastic"
-    return settings.method == "tied" or short_steps or unsearched_huber
+    loss, method = loss_named(problem.settings.loss), problem.settings.method
+    short_steps = loss.log_link and not creeps(problem)
+    return method == "tied" or short_steps or (loss.robust and method != "elastic")
 
 
 def settles(problem: Problem, came_far: bool = True) -> bool:
@@ -132,8 +128,12 @@ def settles(problem: Problem, came_far: bool = True) -> bool:
 
     `came_far` says whether training gained much.
     """
-    loss, method = problem.settings.loss, problem.settings.method
-    if loss == "poisson" and method == "elastic" and problem.has_private_slices:
+    settings = problem.settings
+    if settings.is_poisson and settings.method == "elastic" and problem.has_private_slices:
         # A cold fit has settled early. A warm start may have met new saddles.
         return problem.warm and came_far
-    return loss in ("poisson", "gaussian") and method != "tied"
+    return (settings.is_poisson or loss_named(settings.loss).quadratic) and settings.method != "tied"
+
+
+def _is_cold_elastic(problem: Problem) -> bool:
+    return problem.settings.method == "elastic" and not problem.warm

@@ -35,4 +35,4 @@ _OTHER_LOSSES = {
 
 
 def tuning_for(settings: Settings) -> Tuning:
-    return (_POISSON if settings.loss == "poisson" else _OTHER_LOSSES)[settings.method]
+    return (_POISSON if settings.is_poisson else _OTHER_LOSSES)[settings.method]

@@ -10,7 +10,7 @@ from elastic_cp.model.general.pooled import PooledLogLinkSteps
 from elastic_cp.model.general.squares import GaussianSteps, SparseHuberSteps
 from elastic_cp.model.general.steps import Steps, lists_its_cells
 from elastic_cp.model.general.units import ridge_in_units, unit_of
-from elastic_cp.model.losses import FreeLoss, Gaussian, NonnegativeLoss, loss_named
+from elastic_cp.model.losses import FreeLoss, NonnegativeLoss, loss_named
 from elastic_cp.model.problem import Problem
 
 
@@ -24,10 +24,10 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
     if isinstance(loss, NonnegativeLoss):
         return MultiplicativeSteps(loss, *common, replicated=not private)
     assert isinstance(loss, FreeLoss)
-    if isinstance(loss, Gaussian):
+    if loss.quadratic:
         return GaussianSteps(loss, *common)
     listed = lists_its_cells(block, problem.blocks)
-    if loss.signed:
+    if loss.robust:
         return NewtonSteps(loss, *common) if listed else SparseHuberSteps(loss, *common)
     if listed:
         return LogLinkSteps(loss, *common)
