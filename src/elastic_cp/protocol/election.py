@@ -71,27 +71,31 @@ class Election:
                 continue
             lease_s = await self._follow(self.seat)
             await self._follow_callers()
-            if self.seat is not None and self.seat.leader.machine == self._me.machine:
-                # Other machines go first, or one that keeps crashing would keep leading.
-                lease_s += LEASE_IF_GONE_S
-            if now() - led_until < DEPOSED_S:
-                # Others go first, or two nodes that are cut off would pass the seat between them for ever.
-                lease_s += self._pulse.patience_s
-            if self._pulse.heir not in (None, self._me.address):
-                lease_s += HEIRS_HEAD_START * self._pulse.interval_s
-            if now() - watched_since >= lease_s:
+            if now() - watched_since >= lease_s + self._deference_s(now() - led_until < DEPOSED_S):
                 await self._book.claim_seat(Seat(self._me, self.seat.term + 1 if self.seat else 1), revision)
             else:
                 # Every read is a write to etcd's log, so most nodes wait for a new leader to call them.
                 await self._prompted.wait(LOOK_EVERY_S if self._pulse.successor else self._pulse.patience_s)
 
+    def _deference_s(self, deposed: bool) -> float:
+        """How long past the lease this node lets others go first: the heir, and last whoever just led.
+
+        Otherwise a machine that keeps crashing would keep leading, and two nodes that are cut off from each
+        other would pass the seat between them for ever. A patience covers others that a slow ledger delays.
+        """
+        me, pulse, leader = self._me, self._pulse, self.seat.leader if self.seat else None
+        waits = (
+            (pulse.heir not in (None, me.address), HEIRS_HEAD_START * pulse.interval_s),
+            (leader is not None and leader.machine == me.machine, LEASE_IF_GONE_S),
+            (leader is not None and leader.id == me.id, pulse.patience_s),
+            (deposed, pulse.patience_s),
+        )
+        return sum(seconds for applies, seconds in waits if applies)
+
     async def _follow(self, seat: Seat | None) -> float:
         """Sends heartbeats while they are answered. Returns the lease that the leader then deserves."""
-        if seat is None:
+        if seat is None or seat.leader.id == self._me.id:
             return 0.0
-        if seat.leader.id == self._me.id:
-            # It crashed while leading. A slow ledger delays the others, who must still go first.
-            return self._pulse.patience_s
         try:
             while (await self._beat(seat.leader)).fit_to_lead:
                 await self._prompted.wait(self._pulse.interval_s)
