@@ -266,4 +266,40 @@ The machine with the coordinator and etcd's leader was paused for 8 s, while one
 | 8.35 | The export returns version 4, and passes the rules on exports |
 
 Probably the export gave up on the paused node, read another copy, released its hold, and then waited to tell the paused leader. The rule would then be wrong, since it takes every delay within
-the call for one that the export still waits on. This is not proven: the record says whether a job has holds, but not on which versions, so a hold that was lost early is not ruled out.
+the call for one that the export still waits on. This is not proven: the record says whether a job has holds, but not on which versions, so a hold that was lost early is not ruled out. [The case was later staged](#when-an-export-is-done-with-its-version).
+
+## When an export is done with its version
+
+That record is gone, so the case was staged. The record now has each revision's holds and kept versions. Each export notes the revisions that it saw, the swaps that it
+sent, and when its requests for the version began and ended.
+
+On three machines, the coordinator's node kept an export waiting while three newer versions were saved. Then its machine was paused until the version had gone from the others. Of eight runs
+on `d005fd9`, with the pause at different phases of the export's roll call, one broke the old rule:
+
+| Seconds into the pause | Event |
+|---|---|
+| 4.39 | The export has given up on the paused node, and has its last file from another |
+| 4.40 | It releases its hold, and the ledger drops the version |
+| 4.41 | It nudges the leader. The seat still names the paused node. |
+| 4.63 | Under a new leader, the version is removed |
+| 5.27 | The paused node has woken, and ends a delay that nobody waits for |
+| 5.43 | The nudge has ended, and the export returns the right version |
+
+In the other seven, the last file came at 5.1 to 6.2 s, the nudge went to the new leader, and the export returned before the removal. No hold was lost in any. So **the old rule was wrong**: it took
+every delay that began and ended within an export's call for one that the export waited on. The run on separate machines has the same shape, though its own record cannot be asked.
+
+`test_holds.py` stages that order without a race: a switch keeps the export from returning after its release, as the nudge did. The old rule fails on its record too.
+
+Only shortening the old rule's window would have trusted the export to release at the right time. So there are four rules, in `checker/holds.py`:
+
+| Rule | Requires | Forgeries |
+|---|---|---|
+| "An export holds its version" | Before its first request, the ledger has its own hold on that version, unless it is the last version of a job that has succeeded | No hold; a hold on another version; a request before the hold |
+| "An export lets go only when it has its files" | Its release is sent after its last request for the version has ended | A release before the last file |
+| "A hold ends only by its own export" | The revision without the hold replaced the one that the export's release was sent against. Or it is a restart or a delete, or the export has ended and began ten minutes ago. | Dropped by another writer; lost before the release; expired under a live export |
+| "Cleanup spares a version that is being exported" | Until the release, or the return if there is none, the ledger keeps the version and no node removes any undamaged file of it | A folder or one file removed, also under an export that fails or needs no hold; a held version that the ledger drops |
+
+They allow one thing that the old rule did not: a removal after the export's own release, once its requests have ended. Otherwise they are stricter. They apply to every export, and not only to delayed ones, and to single
+files and the ledger as well as folders. A restart or a delete excuses only what follows it in the ledger; before, any earlier call for one excused the whole job.
+
+"Exports during cleanup", which a long run must meet, now counts an export only if two newer versions were saved before its last request ended.

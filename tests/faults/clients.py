@@ -14,9 +14,9 @@ import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 
-import elastic_cp
 from elastic_cp.errors import ElasticError
 from tests.faults import tensors
+from tests.faults.recorded_export import TracedCluster
 
 RANK = 2 * tensors.PLANTED_RANK
 READERS = 2
@@ -65,7 +65,7 @@ class Clients:
     def cluster(self):
         """Each thread has a connection of its own."""
         if not hasattr(self._own, "cluster"):
-            self._own.cluster = self._cleanup.enter_context(elastic_cp.Cluster(self._path))
+            self._own.cluster = self._cleanup.enter_context(TracedCluster(self._path, self.recorder))
             self._own.jobs = {}
         return self._own.cluster
 
@@ -119,17 +119,19 @@ class Clients:
     def export(self, job, version=None, *, keep=False, patience_s=EXPORT_PATIENCE_S):
         """Returns the result's folder, which is gone unless `keep` is set."""
         folder = self._work / f"result-{next(self._exports)}"
+        trace = {"revisions": [], "swaps": [], "reads": {}}
 
         def export():
             try:
-                self._job(job).export(folder, version=version, stall_timeout=patience_s)
+                with self.cluster.tracing(trace):
+                    self._job(job).export(folder, version=version, stall_timeout=patience_s)
             except ElasticError as error:
                 if folder.exists():
                     raise AssertionError(f"a failed export left {folder}") from error
                 raise
             return _read_result(folder)
 
-        exported = self._call("export", job, export, version=version)
+        exported = self._call("export", job, export, version=version, trace=trace)
         if not keep:
             shutil.rmtree(folder, ignore_errors=True)
         return folder if exported else None

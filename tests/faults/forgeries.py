@@ -2,6 +2,7 @@
 
 import copy
 import math
+from types import SimpleNamespace
 
 from tests.faults.checker import Ledger
 from tests.faults.checker.findings import Findings
@@ -62,6 +63,20 @@ class Story:
     def silence_owners(self, began, until):
         silent = [event["node"] for event in self.in_first_epoch("start")]
         self["fault"].append({"what": "pause", "t": began, "until": until, "silent": silent})
+
+    def held_export(self):
+        """The first export of the deleted job. That was running, so the export held its version."""
+        event = self.where("export", job=self.deleted, error=None)[0]
+        trace = event["trace"]
+        ((folder, read),) = trace["reads"].items()
+        release = trace["swaps"][-1]
+        found = next(each for each in trace["revisions"] if each["revision"] == release["replaces"])
+        (key,) = found["holds"].keys() - release["holds"].keys()
+        seen = self["ledger"] + [each for export in self["export"] for each in export["trace"]["revisions"]]
+        revisions = [each for each in seen if key in each["holds"]]
+        return SimpleNamespace(
+            event=event, trace=trace, folder=folder, read=read, key=key, revisions=revisions
+        )
 
     def disks(self):
         return list({event["machine"]: event["files"] for event in self["audit"]}.values())
@@ -179,7 +194,7 @@ def a_damaged_copy_in_the_end(story):
 @breaks("cleanup leaves only the kept versions")
 def an_old_version_in_the_end(story):
     story.disks()[0].update(story.first["latest"]["files"])
-    story.history[-1]["is_held"] = False
+    story.history[-1]["holds"] = {}
 
 
 @breaks("a deleted job leaves no file")
@@ -321,10 +336,73 @@ def a_warm_start_with_other_numbers(story):
 
 @breaks("cleanup spares a version that is being exported")
 def a_sweep_during_an_export(story):
-    t = story.last["t"] + 3600
-    story.repeat(story.answer("export"), began=t, t=t + 4, version=story.last["latest"]["version"])
-    story["slow render"].append({"name": story.file, "began": t + 1, "t": t + 3})
-    story["deleted"].append({"node": "any", "name": story.file.rpartition("/")[0], "t": t + 2})
+    held = story.held_export()
+    story["deleted"].append({"node": "any", "name": held.folder, "t": held.read["until"] - 1e-6})
+
+
+@breaks("cleanup spares a version that is being exported")
+def one_file_removed_during_an_export(story):
+    held = story.held_export()
+    story["deleted"].append({"node": "any", "name": f"{held.folder}/0", "t": held.read["began"]})
+
+
+@breaks("cleanup spares a version that is being exported")
+def a_sweep_during_an_export_that_then_fails(story):
+    a_sweep_during_an_export(story)
+    story.held_export().event.update(reply=None, error="Stalled")
+
+
+@breaks("cleanup spares a version that is being exported")
+def a_sweep_during_the_export_of_a_final_version(story):
+    folder, t = story.file.rpartition("/")[0], story.answer("export")["t"]
+    story["deleted"].append({"node": "any", "name": folder, "t": t - 1e-6})
+
+
+@breaks("cleanup spares a version that is being exported")
+def a_held_version_that_the_ledger_drops(story):
+    for revision in story.held_export().revisions:
+        revision["kept"] = []
+
+
+@breaks("a hold ends only by its own export")
+def a_hold_that_another_writer_drops(story):
+    story.held_export().trace["swaps"].pop()
+
+
+@breaks("a hold ends only by its own export")
+def a_hold_that_is_lost_before_its_release(story):
+    story.held_export().trace["swaps"][-1]["replaces"] += 1
+
+
+@breaks("a hold ends only by its own export")
+def a_hold_that_expires_under_a_live_export(story):
+    story.held_export().event["began"] -= 3600
+    story.held_export().event["t"] += 3600
+    a_hold_that_another_writer_drops(story)
+
+
+@breaks("an export lets go only when it has its files")
+def a_release_before_the_last_file(story):
+    held = story.held_export()
+    held.trace["swaps"][-1]["t"] = held.read["until"] - 1e-6
+
+
+@breaks("an export holds its version")
+def an_export_that_never_holds(story):
+    story.held_export().trace["swaps"].clear()
+
+
+@breaks("an export holds its version")
+def a_hold_on_another_version(story):
+    held = story.held_export()
+    for revision in held.revisions:
+        revision["holds"][held.key] += 1
+
+
+@breaks("an export holds its version")
+def a_request_before_the_hold(story):
+    held = story.held_export()
+    held.read["began"] = held.trace["swaps"][0]["t"]
 
 
 @breaks("P4 nothing is saved while a shard is unreachable")

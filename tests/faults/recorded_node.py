@@ -170,15 +170,22 @@ def summary_of(job):
         "files": files(job.latest.shards),
     }
     labels = files(job.layout.dictionaries) if job.layout else {}
-    return {
+    return retention_of(job) | {
         "job": job.id,
-        "run": job.run,
         "epoch": job.epoch,
-        "state": job.state,
         "reason": job.reason,
         "latest": latest,
         "labels": labels,
-        "is_held": bool(job.holds),
+    }
+
+
+def retention_of(job):
+    return {
+        "run": job.run,
+        "state": job.state,
+        "is_deleted": job.deleted,
+        "kept": [manifest.version for manifest in job.manifests],
+        "holds": {key: hold.version for key, hold in job.holds.items()},
     }
 
 
@@ -235,11 +242,16 @@ class RecordedNode(Node):
             await asyncio.sleep(0.05)
 
     async def _delay_some(self, render):
-        name = render.rows.name
-        if self._slow_export_s and name.endswith("/0") and self._random.random() < SLOW_EXPORTS:
-            began = self._tap.now()
+        name, began, switch = render.rows.name, self._tap.now(), f"withhold-{self._tap.me.id}"
+        if switch in self._tap.switches:
+            self._tap.write("render withheld", name=name)
+            while switch in self._tap.switches:
+                await asyncio.sleep(0.05)
+        elif self._slow_export_s and name.endswith("/0") and self._random.random() < SLOW_EXPORTS:
             await asyncio.sleep(self._slow_export_s)
-            self._tap.write("slow render", name=name, began=began)
+        else:
+            return
+        self._tap.write("slow render", name=name, began=began)
 
     def _record_request(self, request):
         write = self._tap.write

@@ -97,9 +97,9 @@ def audit(bed, *, thorough=False):
 
 
 @contextlib.contextmanager
-def scenario(folder, machines=5, *, planted=False, kind=Testbed, **options):
+def scenario(folder, machines=5, *, planted=False, kind=Testbed, exporters=1, **options):
     with kind(folder, machines, **options) as bed:
-        with Clients(bed.path, bed.recorder, bed.data, folder / "results") as clients:
+        with Clients(bed.path, bed.recorder, bed.data, folder / "results", exporters=exporters) as clients:
             assert until(lambda: sum(node["alive"] for node in clients.nodes() or ()) == len(bed.members()))
             yield (played := Scenario(bed, clients))
         if not planted:

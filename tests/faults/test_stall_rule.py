@@ -13,7 +13,7 @@ RUNNING = {"state": "running", "epoch": 1}
 def paused_owner(folder, until):
     """Returns the function that adds to the record."""
     write = Recorder(folder, node="owner").write
-    write("ledger", t=-1.0, job="job", revision=1, run=0, latest=None, **RUNNING)
+    write("ledger", t=-1.0, job="job", revision=1, run=0, latest=None, kept=[], holds={}, **RUNNING)
     write("start", t=-1.0, job="job", epoch=1)
     write("fault", t=0.0, until=until, what="pause", silent=["owner"])
     return write

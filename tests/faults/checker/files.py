@@ -29,7 +29,7 @@ def surplus_versions(last, disks):
         name for files in disks for name in files if name.startswith(last["job"]) and "-version/" in name
     )
     folders = sorted({name.rpartition("/")[0] for name in names})
-    return folders if kept and len(folders) > kept and not last["is_held"] else []
+    return folders if kept and len(folders) > kept and not last["holds"] else []
 
 
 def _copies(record):

@@ -3,13 +3,15 @@
 import itertools
 from collections import defaultdict
 
+COMPARED = ("run", "epoch", "state", "latest", "kept", "holds")
+
 
 class Ledger:
     def __init__(self, record, findings):
         by_revision = defaultdict(dict)
         for event in record["ledger"]:
             first = by_revision[event["job"]].setdefault(event["revision"], event)
-            same = all(first[field] == event[field] for field in ("run", "epoch", "state", "latest"))
+            same = all(first[field] == event[field] for field in COMPARED)
             findings.require(same, "P5 a revision of the ledger has one value", _named(event))
         self.histories = {job: [seen[key] for key in sorted(seen)] for job, seen in by_revision.items()}
         """Each revision's time is when a node first knew of it."""

@@ -1,15 +1,12 @@
-"""What a standing cluster promises its users: the queue's order, warm starts, and exports during cleanup."""
+"""What a standing cluster promises its users: the queue's order, and warm starts."""
 
 import numpy as np
 
-KEPT_VERSIONS = 2
 
-
-def check(record, ledger, findings, clock_error_s):
+def check(record, ledger, findings):
     submits = {event["reply"]: event for event in record["submit"] if event["reply"]}
     _check_queue(record, ledger, submits, findings)
     _check_warm_starts(record, submits, findings)
-    _check_slow_exports(record, ledger, findings, clock_error_s)
 
 
 def _check_queue(record, ledger, submits, findings):
@@ -60,36 +57,3 @@ def _cosines(first, second, mode):
     columns = [result["factors"][mode][each] for result, each in zip((first, second), rows, strict=True)]
     left, right = (each / np.maximum(np.linalg.norm(each, axis=0), 1e-30) for each in columns)
     return left.T @ right
-
-
-def _check_slow_exports(record, ledger, findings, clock_error_s):
-    """An export that a node has kept waiting must still find its version, however many have followed it."""
-    versions = {name: key for key, commit in ledger.commits.items() for name in commit["latest"]["files"]}
-    for wait in record["slow render"]:
-        job, version = versions[wait["name"]]
-        for export in record["export"]:
-            asked = export["reply"]["version"] if export["reply"] else export["version"]
-            if export["job"] != job or asked not in (version, None):
-                continue
-            if not export["began"] < wait["began"] < wait["t"] < export["t"]:
-                continue
-            newer = [
-                number for (each, number), e in ledger.commits.items() if each == job and e["t"] < wait["t"]
-            ]
-            if export["reply"] and sum(number > version for number in newer) >= KEPT_VERSIONS:
-                findings.seen["exports during cleanup"] += 1
-            if asked is not None and not any(
-                e["job"] == job and e["began"] < export["t"] for e in record["delete"]
-            ):
-                removed = [
-                    event["node"]
-                    for event in record["deleted"]
-                    if event["name"] == wait["name"].rpartition("/")[0]
-                    and wait["began"] < event["t"] < wait["t"] - clock_error_s
-                ]
-                restarted = any(e["job"] == job and e["began"] < export["t"] for e in record["restart"])
-                findings.require(
-                    restarted or not removed,
-                    "cleanup spares a version that is being exported",
-                    f"job {job}, version {version} was removed from {removed[:3]} before {wait['t']:.3f}",
-                )

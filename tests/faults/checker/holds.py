@@ -1,0 +1,113 @@
+"""Cleanup spares a version for as long as an export needs it: the hold, the ledger's list, and the files."""
+
+import itertools
+import math
+from collections import defaultdict
+
+KEPT_VERSIONS = 2
+HOLD_S = 600.0
+"""After so long, the hold of a client that has gone may be dropped."""
+SPARED = "cleanup spares a version that is being exported"
+
+
+def check(record, ledger, findings, clock_error_s):
+    versions = {
+        name.rpartition("/")[0]: version
+        for (_, version), commit in ledger.commits.items()
+        for name in commit["latest"]["files"]
+    }
+    histories, removals = _histories(record), _removals(record)
+    # Ordinary nodes record neither the ledger nor their disks.
+    for export in (export for export in record["export"] if export["job"] in ledger.histories):
+        job, reads = export["job"], export["trace"]["reads"]
+        name = f"job {job}, the export begun at {export['began']:.3f}"
+        if export["reply"]:
+            read = [versions.get(folder) for folder in reads]
+            findings.require(read == [export["reply"]["version"]], "an export holds its version", name)
+        for folder, read in reads.items():
+            version, history = versions.get(folder), histories[job]
+            key = _check_held(export, version, read, findings, name)
+            until = export["t"]
+            if key:
+                until = _check_hold(export, key, version, read, history, findings, name, clock_error_s)
+            removed = removals[folder] + removals[job]
+            _check_spared(version, until, history, removed, findings, name, clock_error_s)
+            newer = [n for (each, n), e in ledger.commits.items() if each == job and e["t"] < read["until"]]
+            if export["reply"] and version and sum(number > version for number in newer) >= KEPT_VERSIONS:
+                findings.seen["exports during cleanup"] += 1
+
+
+def _histories(record):
+    """Each job's revisions, as nodes or exports first saw them."""
+    seen = [(event["job"], event) for event in record["ledger"]]
+    seen += [(export["job"], each) for export in record["export"] for each in export["trace"]["revisions"]]
+    revisions = defaultdict(dict)
+    for job, event in sorted(seen, key=lambda pair: (pair[1]["revision"], pair[1]["t"])):
+        revisions[job].setdefault(event["revision"], event)
+    return {job: list(each.values()) for job, each in revisions.items()}
+
+
+def _removals(record):
+    """By a version's folder, or by job for all of its files. A damaged file may go at any time."""
+    damaged = {name for fault in record["fault"] for name in fault.get("files", ())}
+    removals = defaultdict(list)
+    for event in record["deleted"]:
+        if event["name"] not in damaged:
+            removals["/".join(event["name"].split("/")[:2])].append(event)
+    return removals
+
+
+def _check_held(export, version, read, findings, name):
+    """Returns the key of the export's hold. The last version of a job that has succeeded needs none."""
+    before = [each for each in export["trace"]["revisions"] if each["t"] <= read["began"]]
+    found = {each["revision"]: each["holds"] for each in before}
+    added = {
+        key
+        for swap in export["trace"]["swaps"]
+        for key in swap["holds"]
+        if swap["t"] <= read["began"] and key not in found[swap["replaces"]]
+    }
+    last = before[-1]
+    key = next((key for key in added if last["holds"].get(key) == version), None)
+    is_final = last["state"] in ("converged", "stopped") and last["kept"][-1:] == [version]
+    findings.require(key or is_final, "an export holds its version", f"{name}: version {version}")
+    return key
+
+
+def _check_hold(export, key, version, read, history, findings, name, clock_error_s):
+    """Returns when the export let go of the version, or when its last request ended if that was later."""
+    releases = [swap for swap in export["trace"]["swaps"] if key not in swap["holds"]]
+    released_at = min((swap["t"] for swap in releases if swap["t"] > read["began"]), default=export["t"])
+    findings.require(released_at >= read["until"], "an export lets go only when it has its files", name)
+    for before, after in itertools.pairwise(history):
+        detail = f"{name}: version {version}, in revision {after['revision']}"
+        if after["holds"].get(key) == version:
+            findings.require(version in after["kept"], SPARED, detail)
+        elif key in before["holds"]:
+            is_released = any(swap["replaces"] == before["revision"] for swap in releases)
+            has_expired = after["t"] + clock_error_s > max(export["t"], export["began"] + HOLD_S)
+            findings.require(
+                is_released or has_expired or _gives_up(before, after),
+                "a hold ends only by its own export",
+                detail,
+            )
+    return max(released_at, read["until"])
+
+
+def _check_spared(version, until, history, removals, findings, name, clock_error_s):
+    """Only a restart or a delete may take the version sooner, and only once the ledger has it."""
+    dropped_at = given_up_at = math.inf
+    for before, after in itertools.pairwise(history):
+        if version in before["kept"] and version not in after["kept"]:
+            if _gives_up(before, after):
+                given_up_at = min(each["t"] for each in history if each["revision"] >= after["revision"])
+            else:
+                dropped_at = after["t"]
+    detail = f"{name}: the ledger dropped version {version}"
+    findings.require(dropped_at + clock_error_s >= until, SPARED, detail)
+    early = [event["node"] for event in removals if event["t"] + clock_error_s < min(until, given_up_at)]
+    findings.require(not early, SPARED, f"{name}: version {version} was removed from {early[:3]}")
+
+
+def _gives_up(before, after):
+    return after["is_deleted"] or after["run"] > before["run"]

@@ -1,0 +1,92 @@
+"""A client's connection that notes what an export does between its call and its return."""
+
+import asyncio
+import contextlib
+
+import elastic_cp
+from elastic_cp.protocol import book
+from elastic_cp.protocol import messages as m
+from elastic_cp.protocol.control import Control
+from elastic_cp.protocol.ports import Entry
+from elastic_cp.protocol.records import JobRecord
+from tests.faults.recorded_node import Wrapper, retention_of
+from tests.faults.switches import Switches
+
+
+class TracedCluster(elastic_cp.Cluster):
+    """For one thread, so that all that passes during an export is the export's."""
+
+    def __init__(self, path, recorder):
+        super().__init__(path)
+        self.now, self.switches, self.trace = recorder.now, Switches(recorder.folder / "switches"), None
+        ledger = TracedLedger(self._control.book._ledger, self)
+        self._control = Control(TracedNetwork(self._control.network, self), ledger)
+
+    @contextlib.contextmanager
+    def tracing(self, trace):
+        """Fills `trace` with these.
+
+        revisions   the job's, as they were read or written
+        swaps       those that landed or may have, each with its holds, the revision that it replaces, and
+                    when it was sent
+        reads       by version's folder, when the first request for it was sent and when the last one ended
+        """
+        self.trace = trace
+        try:
+            yield
+        finally:
+            self.trace = None
+
+
+class TracedLedger(Wrapper):
+    async def read(self, key):
+        entry = await self._inner.read(key)
+        if entry and self._is_traced(key):
+            self._seen(entry)
+        return entry
+
+    async def swap(self, key, revision, value):
+        if not self._is_traced(key):
+            return await self._inner.swap(key, revision, value)
+        swaps, holds = self._tap.trace["swaps"], _retention(Entry(value, revision))["holds"]
+        swaps.append(swap := {"t": self._tap.now(), "replaces": revision, "holds": holds})
+        if not (written := await self._inner.swap(key, revision, value)):
+            swaps.remove(swap)
+            return written
+        self._seen(Entry(value, written))
+        while self._tap.trace["reads"] and "linger" in self._tap.switches:
+            await asyncio.sleep(0.05)
+        return written
+
+    def _is_traced(self, key):
+        return self._tap.trace is not None and key.startswith("jobs/")
+
+    def _seen(self, entry):
+        seen = {"t": self._tap.now(), "revision": entry.revision}
+        self._tap.trace["revisions"].append(seen | _retention(entry))
+
+
+class TracedNetwork(Wrapper):
+    async def call(self, address, request):
+        trace, began = self._tap.trace, self._tap.now()
+        folders = filter(_is_version, _folders_in(request) if trace else ())
+        reads = [trace["reads"].setdefault(each, {"began": began, "until": began}) for each in folders]
+        try:
+            return await self._inner.call(address, request)
+        finally:
+            for read in reads:
+                read["until"] = self._tap.now()
+
+
+def _retention(entry):
+    return retention_of(book.decode(entry, JobRecord))
+
+
+def _folders_in(request):
+    if isinstance(request, m.Render):
+        return [request.rows.name.rpartition("/")[0]]
+    return request.paths if isinstance(request, m.ListFolders) else ()
+
+
+def _is_version(folder):
+    return folder.endswith("-version")
