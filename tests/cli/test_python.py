@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import numpy as np
+import pandas as pd
 import polars as pl
 import pytest
 import pyttb
@@ -33,9 +34,20 @@ def test_tables_give_the_same_patterns(cluster, convert):
     assert elastic_cp.verify(result, taps()).agrees
 
 
-def test_the_index_of_a_grouped_frame_holds_labels(cluster):
-    counts = taps().to_pandas().groupby(["card", "station"]).size().to_frame("count")
-    assert elastic_cp.fit(counts, 3, cluster=cluster).modes == ("card", "station")
+def test_the_index_of_grouped_counts_holds_labels(cluster):
+    counts = taps().to_pandas().groupby(["card", "station"]).size()
+    for data in (counts, counts.to_frame("count")):
+        result = elastic_cp.fit(data, 3, cluster=cluster)
+        assert result.modes == ("card", "station")
+        assert result.weights.sum() == pytest.approx(counts.sum(), rel=1e-3)
+
+
+def test_periods_and_intervals_are_labelled_as_pandas_prints_them(cluster):
+    months = pd.PeriodIndex(["2025-01", "2025-02", "2025-02"], freq="M")
+    frame = pd.DataFrame({"month": months, "age": pd.cut([10, 40, 99], [0, 18, 65])})
+    result = elastic_cp.fit(frame, 1, cluster=cluster, drop_incomplete=True)
+    assert sorted(result.labels("month").to_pylist()) == ["2025-01", "2025-02"]
+    assert sorted(result.labels("age").to_pylist()) == ["(0, 18]", "(18, 65]"]
 
 
 def test_a_sptensor_comes_back_as_the_planted_ktensor(cluster):
@@ -65,6 +77,7 @@ def test_a_fit_of_its_own_works_inside_an_event_loop_and_cleans_up():
         (np.ones((2, 2)), {}, "cannot fit a ndarray"),
         ([], {}, "no input"),
         ({"a": [1], "b": [1, 2]}, {}, "table"),
+        ({"a": 1, "b": 2}, {}, "table"),
         (Coordinates([[0.5, 1]], [1]), {}, "integers"),
         (Coordinates([[0, 5]], [1], shape=(2, 2)), {}, "outside the shape"),
         ({"a": [1], "b": [1]}, {"speed": 1}, "unknown option"),
@@ -75,6 +88,18 @@ def test_a_fit_of_its_own_works_inside_an_event_loop_and_cleans_up():
 def test_mistakes_are_named(cluster, data, options, cause):
     with pytest.raises(InputError, match=cause):
         elastic_cp.fit(data, 2, cluster=cluster, **options)
+
+
+def test_a_missing_work_folder_is_named(tmp_path):
+    with pytest.raises(InputError, match=r"cannot make a folder in .*absent"):
+        elastic_cp.fit(taps(), 2, work_dir=tmp_path / "absent")
+
+
+def test_a_closed_cluster_says_so(cluster):
+    with elastic_cp.Cluster(cluster.config.path) as closed:
+        pass
+    with pytest.raises(elastic_cp.ElasticError, match="has been closed"):
+        closed.jobs()
 
 
 def test_every_exported_name_exists():

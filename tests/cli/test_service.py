@@ -122,7 +122,8 @@ def test_jobs_survive_a_restart_and_a_stall_gives_status_4(taps_csv, tmp_path):
             queued = cluster.submit(taps_csv, 3, modes=TAP_MODES)
             run("cluster", "down", folder)
             assert interrupted.status().state == "stalled"
-            run("wait", interrupted.id, *at, "--stall-timeout", 0.2, "--out", tmp_path / "no", status=4)
+            for job in (interrupted, done):
+                run("wait", job.id, *at, "--stall-timeout", 0.2, "--out", tmp_path / "no", status=4)
             epoch = interrupted.status().epoch
 
             run("cluster", "up", folder)

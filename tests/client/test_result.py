@@ -68,6 +68,9 @@ def test_predict_is_the_model_and_nan_for_unknown_labels(result):
     assert values[0] > 0 and np.isnan(values[1])
     with pytest.raises(InputError, match="no column 'station'"):
         result.predict({"rider": ["new"]})
+    for not_a_table in (cells | {"hour-of-week": 8}, cells | {"fare": ["child"]}, [cells]):
+        with pytest.raises(InputError, match="equally long lists"):
+            result.predict(not_a_table)
 
 
 def test_conversions_put_rows_in_the_order_of_their_labels(result):
@@ -102,7 +105,7 @@ def test_report_names_patterns_keeps_labels_as_text_and_hides_the_long_mode(resu
     assert "script" not in page.tags
     assert all(link.startswith("#") for link in page.links)
     assert "secret" not in (result.path / "report.html").read_text()
-    shown = Page(result.report(show=["rider"], hide=["station"])).text
+    shown = Page(result.report(show=["rider"], hide="station")).text
     assert "secret" in shown and "Stop 4" not in shown
 
 

@@ -1,11 +1,12 @@
 import errno
 import os
 import stat
+from pathlib import Path
 
 import pytest
 
 from elastic_cp import ElasticError, InputError
-from elastic_cp.client.staging import check_destination, staged
+from elastic_cp.client.staging import check_destination, staged, write_whole
 
 
 def publish(folder, text, overwrite=False):
@@ -56,7 +57,7 @@ def test_every_name_on_the_way_to_a_result_is_synced(tmp_path, monkeypatch):
     assert synced == {path.stat().st_ino for path in (tmp_path, *tmp_path.rglob("*"))}
 
 
-def test_a_drive_may_refuse_to_syncs_but_not_files(tmp_path, monkeypatch):
+def test_a_drive_may_refuse_to_sync_folders_but_not_files(tmp_path, monkeypatch):
     def refuse(descriptor):
         if is_refused(os.fstat(descriptor).st_mode):
             raise OSError(errno.EINVAL, "Invalid argument")
@@ -68,3 +69,15 @@ def test_a_drive_may_refuse_to_syncs_but_not_files(tmp_path, monkeypatch):
     with pytest.raises(ElasticError, match="cannot write"):
         publish(tmp_path / "out", "second", overwrite=True)
     assert (tmp_path / "out/result.json").read_text() == "first"
+
+
+def test_a_file_is_written_through_a_link_and_replaces_nothing_but_a_file(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    os.mkfifo("pipe")
+    os.symlink("page", "link")
+    write_whole(Path("link"), "text")
+    assert Path("page").read_text() == "text"
+    for place, cause in {".": "a folder", "pipe": "a device", "page/deeper": "cannot write"}.items():
+        with pytest.raises(InputError, match=cause):
+            write_whole(Path(place), "other")
+    assert sorted(os.listdir()) == ["link", "page", "pipe"] and Path("pipe").is_fifo()

@@ -106,6 +106,9 @@ def test_each_file_must_be_counted_once(tmp_path):
     with pytest.raises(InputError, match=r"day-0.parquet is counted twice"):
         verify_parts(result, [*parts, parts[0]])
 
+    with pytest.raises(InputError, match=r"no part counts .*day-1.parquet"):
+        verify_parts(result, str(parts[0]))
+
     moved = (tmp_path / "day-1.parquet").rename(tmp_path / "moved.parquet")
     save_part(result, [tmp_path / "day-0.parquet", moved], both := tmp_path / "both")
     assert verify_parts(result, [both, parts[2]]).agrees
@@ -135,5 +138,8 @@ def test_saving_a_part_refuses_other_labels_and_never_overwrites_its_input(tmp_p
     result, _ = case(tmp_path)
     with pytest.raises(ElasticError, match="'card 400', and the result has no row"):
         save_part(result, {"card": ["card 1", "card 400"], "stop": [9, 9], "hour": [1, 1]}, tmp_path / "p")
-    with pytest.raises(InputError, match="one of the input files"):
-        save_part(result, tmp_path / "day-0.parquet", tmp_path / "day-0.parquet")
+    before = (tmp_path / "day-0.parquet").read_bytes()
+    for summed in ("day-0.parquet", "day-1.parquet"):
+        with pytest.raises(InputError, match="is not an earlier part"):
+            save_part(result, tmp_path / summed, tmp_path / "day-0.parquet")
+    assert (tmp_path / "day-0.parquet").read_bytes() == before

@@ -110,7 +110,8 @@ def wait(
         with watching(cluster) as on_status:
             final = connected.job(job).wait(stall_timeout=stall_timeout, on_status=on_status)
         if out:
-            announce(connected.job(job).export(out, overwrite=overwrite).summary, out, as_json)
+            result = connected.job(job).export(out, overwrite=overwrite, stall_timeout=stall_timeout)
+            announce(result.summary, out, as_json)
         elif as_json:
             answer_json(final)
         else:

@@ -8,6 +8,8 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from elastic_cp.errors import ElasticError
+
 T = TypeVar("T")
 
 _CLEANUP_PATIENCE_S = 10.0
@@ -23,6 +25,9 @@ class Bridge:
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         """If the caller is interrupted, the work is cancelled and cleans up before the interrupt goes on."""
+        if self._loop.is_closed():
+            work.close()
+            raise ElasticError("this Cluster has been closed; open it again, and get its jobs with `job(id)`")
         ended = threading.Event()
 
         async def tracked() -> T:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.client.exporting import events_of, export_into, history_of
-from elastic_cp.client.options import Location
+from elastic_cp.client.options import Location, several
 from elastic_cp.client.result import Result
 from elastic_cp.client.staging import staged
 from elastic_cp.client.status import STALL_TIMEOUT_S, JobFailed, OnStatus, Stalled, Status
@@ -104,7 +104,7 @@ class Job:
         With `began`, a reading of `time.monotonic`, the result's total time counts from then. `on_status`
         is called, from another thread, as each shard is written.
         """
-        omit = [omit] if isinstance(omit, str) else omit
+        omit = several(omit)
         status = self.status() if on_status else None
 
         def progress(done: int, total: int) -> None:

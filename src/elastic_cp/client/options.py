@@ -2,8 +2,8 @@
 
 import math
 import os
-from collections.abc import Sequence
-from typing import Any, Literal, TypeAlias, TypedDict
+from collections.abc import Iterable, Sequence
+from typing import Any, Literal, TypeAlias, TypedDict, TypeVar, cast
 
 import msgspec
 
@@ -12,6 +12,7 @@ from elastic_cp.model.problem import Method
 
 MAX_RANK = 256
 Location: TypeAlias = str | os.PathLike[str]
+T = TypeVar("T", bound=Location)
 
 
 class Options(TypedDict, total=False):
@@ -70,6 +71,11 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
     if values.get("method") == "tied" and not 0 < (values.get("pull") or 1) <= 1:
         raise InputError("--pull is a fraction of the way for --method tied, so it must be at most 1")
     return values
+
+
+def several(given: Iterable[T] | T) -> list[T]:
+    """A name or a path that is given alone, and not in a list, is not taken letter by letter."""
+    return list(cast(Iterable[T], [given] if isinstance(given, str | os.PathLike) else given))
 
 
 def paths_in(data: object) -> list[str] | None:

@@ -65,6 +65,14 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         return part
 
 
+def check_replaceable(path: Path) -> None:
+    """With its name forgotten, as in `--save-part *.csv`, a part would land on the first input file."""
+    if path.is_file():
+        with path.open("rb") as file:
+            if file.read(len(packing.MAGIC)) not in (b"", packing.MAGIC):
+                raise InputError(f"{path} exists and is not an earlier part; name a new file for the part")
+
+
 def check_coverage(summary: Summary, parts: Sequence[tuple[Path, list[Fingerprint]]]) -> None:
     """Every file of the job must be in exactly one part. Files are known by content, not by path."""
     left: dict[tuple[int, str], list[str]] = defaultdict(list)

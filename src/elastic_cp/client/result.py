@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from elastic_cp.client.factor import Factor, damage_named
+from elastic_cp.client.options import several
 from elastic_cp.client.prediction import RowsByLabel, predict
 from elastic_cp.client.staging import PREVIOUS, REPORT, write_whole
 from elastic_cp.client.summary import Summary
@@ -96,7 +97,10 @@ class Result:
 
         `cells` is a table or a dict with a column of labels for each mode. What is read stays in memory.
         """
-        table = pa.table(cells)
+        try:
+            table = pa.table(cells)
+        except (pa.ArrowException, TypeError, ValueError) as error:
+            raise InputError(f"the cells must be a table, or a dict of equally long lists: {error}") from None
         for mode in self.modes:
             if mode not in table.column_names:
                 raise InputError(f"the cells have no column {mode!r}; they need {', '.join(self.modes)}")
@@ -128,7 +132,7 @@ class Result:
         from elastic_cp.client.report import report_page
 
         target = self.path / REPORT if path is None else Path(path)
-        write_whole(target, report_page(self, show, hide))
+        write_whole(target, report_page(self, several(show), several(hide)))
         return target
 
     def _sorted_matrices(self) -> list[Array]:

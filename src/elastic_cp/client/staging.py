@@ -6,7 +6,7 @@ import secrets
 import shutil
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from elastic_cp.cluster import files
@@ -97,15 +97,19 @@ def _publish(draft: Path, folder: Path, overwrite: bool) -> None:
 
 def write_whole(path: Path, content: str | bytes) -> None:
     """Replaces one file in a single step."""
-    draft = _hidden_beside(path, "partial")
+    if path.exists() and not path.is_file():
+        raise InputError(f"{path} is a folder or a device; name a file to write")
+    target = Path(os.path.realpath(path))
+    draft = _hidden_beside(target, "partial")
     try:
         draft.write_bytes(content.encode() if isinstance(content, str) else content)
         _sync(draft)
-        draft.replace(path)
+        draft.replace(target)
     except OSError as error:
         raise InputError(f"{path}: cannot write: {error.strerror}") from error
     finally:
-        draft.unlink(missing_ok=True)
+        with suppress(OSError):
+            draft.unlink()
 
 
 def _hidden_beside(path: Path, suffix: str) -> Path:

@@ -64,7 +64,11 @@ def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
     table = _as_table(data)
     if not table.num_rows:
         raise InputError("the input has no entries")
-    with tempfile.TemporaryDirectory(prefix=".elastic-cp-", dir=parent) as folder:
+    try:
+        scratch = tempfile.TemporaryDirectory(prefix=".elastic-cp-", dir=parent)
+    except OSError as error:
+        raise InputError(f"cannot make a folder in {parent}: {error.strerror}") from error
+    with scratch as folder:
         for number, start in enumerate(range(0, table.num_rows, _ROWS_A_FILE)):
             part = table.slice(start, _ROWS_A_FILE)
             pq.write_table(part, Path(folder, f"table-{number}.parquet"), row_group_size=_ROWS_A_GROUP)
@@ -76,23 +80,39 @@ def _as_table(data: Any) -> pa.Table:
         data = Coordinates(data.subs, data.vals, data.shape)
     elif isinstance(data, tuple) and len(data) in (2, 3):
         data = Coordinates(*data)
+    elif _is_a(data, "pandas", "Series"):
+        data = data.to_frame("value")
     try:
         if isinstance(data, Coordinates):
             return data.to_arrow()
         if _is_a(data, "pandas", "DataFrame"):
-            # A named index holds labels, as after a groupby. An unnamed one only numbers the rows.
-            named = [name for name in data.index.names if name is not None and name not in data.columns]
-            return pa.Table.from_pandas(data.reset_index(named) if named else data, preserve_index=False)
+            return _from_pandas(data)
         if isinstance(data, Mapping):
             return pa.table(dict(data))
         if hasattr(data, "__arrow_c_stream__"):
             return pa.table(data)
-    except (pa.ArrowException, ValueError, OverflowError) as error:
-        raise InputError(f"the data cannot be made into a table: {error}") from error
+    except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
+        cause = "; ".join(map(str, error.args))
+        raise InputError(f"the data cannot be made into a table: {cause}") from error
     raise InputError(
         f"cannot fit a {type(data).__name__}; give paths, a pandas, Polars or Arrow table, Coordinates, "
         "or a pyttb sptensor"
     )
+
+
+def _from_pandas(frame: Any) -> pa.Table:
+    # A named index holds labels, as after a groupby. An unnamed one only numbers the rows.
+    if named := [name for name in frame.index.names if name is not None and name not in frame.columns]:
+        frame = frame.reset_index(named)
+    # Arrow would keep a period as a bare ordinal, and an interval as a pair of numbers.
+    spans = {name: "string" for name, kind in frame.dtypes.items() if _holds_spans(kind)}
+    return pa.Table.from_pandas(frame.astype(spans) if spans else frame, preserve_index=False)
+
+
+def _holds_spans(kind: Any) -> bool:
+    if _is_a(kind, "pandas", "CategoricalDtype"):
+        kind = kind.categories.dtype
+    return _is_a(kind, "pandas", "PeriodDtype") or _is_a(kind, "pandas", "IntervalDtype")
 
 
 def _is_a(data: object, package: str, name: str) -> bool:

@@ -17,8 +17,8 @@ import pyarrow.compute as pc
 from elastic_cp import resources
 from elastic_cp.client.entries import Entries, Input, OnStep, Piece, comparable, unknown_label
 from elastic_cp.client.lookup import ABSENT, RowLookup
-from elastic_cp.client.options import Location
-from elastic_cp.client.part_files import Margin, Part, check_coverage
+from elastic_cp.client.options import Location, several
+from elastic_cp.client.part_files import Margin, Part, check_coverage, check_replaceable
 from elastic_cp.client.result import Result
 from elastic_cp.client.summary import Fingerprint, Summary
 from elastic_cp.client.tables import as_paths
@@ -45,10 +45,9 @@ def save_part(
     """
     result = result if isinstance(result, Result) else Result(result)
     tell = on_step or (lambda step, done: None)
+    check_replaceable(Path(out))
     with as_paths(data) as paths, resources.thread_pool() as pool:
         files = local_files(paths)
-        if any(Path(out).resolve() == Path(file.path).resolve() for file in files):
-            raise InputError(f"{out} is one of the input files; choose another name for the part")
         fingerprints = msgspec.convert(files, list[Fingerprint], from_attributes=True)
         part = Part(job=result.summary.job, version=result.summary.version, files=fingerprints)
         if any(file.rows for file in files):
@@ -57,14 +56,14 @@ def save_part(
 
 
 def verify_parts(
-    result: Result | Location, parts: Iterable[Location], *, on_step: OnStep | None = None
+    result: Result | Location, parts: Iterable[Location] | Location, *, on_step: OnStep | None = None
 ) -> Verification:
     """Adds up files from `save_part`. Raises InputError unless they count each input file exactly once.
 
     The factors are held in memory.
     """
     result = result if isinstance(result, Result) else Result(result)
-    summary, paths = result.summary, list(map(Path, parts))
+    summary, paths = result.summary, list(map(Path, several(parts)))
     tell = on_step or (lambda step, done: None)
     check_coverage(summary, [(path, Part.read(path, summary).files) for path in paths])
     with resources.thread_pool() as pool:
