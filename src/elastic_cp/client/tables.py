@@ -105,8 +105,10 @@ def _from_pandas(frame: Any) -> pa.Table:
     if named := [name for name in frame.index.names if name is not None and name not in frame.columns]:
         frame = frame.reset_index(named)
     # Arrow would keep a period as a bare ordinal, and an interval as a pair of numbers.
-    spans = {name: "string" for name, kind in frame.dtypes.items() if _holds_spans(kind)}
-    return pa.Table.from_pandas(frame.astype(spans) if spans else frame, preserve_index=False)
+    frame = frame.copy(deep=False)
+    for name in [name for name, kind in frame.dtypes.items() if _holds_spans(kind)]:
+        frame[name] = frame[name].astype("category").cat.rename_categories(str)
+    return pa.Table.from_pandas(frame, preserve_index=False)
 
 
 def _holds_spans(kind: Any) -> bool:
