@@ -6,6 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 ROOT = Path(__file__).parents[1] / "src"
 LAYERS = ["errors", "libraries", "resources", "model", "tensor", "protocol", "cluster", "client", "cli"]
 MODULES = {
@@ -63,16 +65,21 @@ def test_the_protocol_has_no_sockets_threads_or_database_of_its_own():
     assert "asyncio" in used and not used & forbidden
 
 
-def test_a_node_imports_nothing_that_only_a_client_needs():
-    program = "import sys, elastic_cp.cluster.parent, elastic_cp.protocol.node; print(*sys.modules)"
+@pytest.mark.parametrize(
+    ("modules", "spared"),
+    [
+        (
+            "cluster.parent protocol.node",
+            "elastic_cp.client elastic_cp.cli cryptography jinja2 pandas rich typer",
+        ),
+        ("cluster.local", "numpy aiohttp"),
+        ("client.fitting", "numpy"),
+        ("cli", "numpy"),
+    ],
+    ids=["a node", "starting a cluster", "starting a fit", "the command"],
+)
+def test_what_must_start_quickly_imports_nothing_that_it_does_not_need(modules, spared):
+    names = [f"elastic_cp.{module}" for module in modules.split()]
+    program = f"import sys, {', '.join(names)}; print(*sys.modules)"
     loaded = set(subprocess.check_output([sys.executable, "-c", program], text=True).split())
-    assert "elastic_cp.protocol.node" in loaded
-    assert not loaded & {
-        "elastic_cp.client",
-        "elastic_cp.cli",
-        "cryptography",
-        "jinja2",
-        "pandas",
-        "rich",
-        "typer",
-    }
+    assert loaded >= set(names) and not loaded & set(spared.split())

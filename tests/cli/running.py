@@ -4,7 +4,6 @@ import json
 import signal
 import subprocess
 import sys
-import time
 
 import numpy as np
 import pyarrow as pa
@@ -42,14 +41,6 @@ def read_until(process, text):
     raise AssertionError(f"the command ended without saying {text!r}: {lines}")
 
 
-def eventually(condition, patience_s=120):
-    deadline = time.monotonic() + patience_s
-    while not (value := condition()):
-        assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.05)
-    return value
-
-
 def taps(week=0, riders=600):
     """Raw taps of morning commuters, evening commuters and weekend visitors. Each week replaces a tenth."""
     random = np.random.default_rng(week)
@@ -70,5 +61,6 @@ def taps(week=0, riders=600):
 
 
 TAP_MODES = ["card", "station", "tapped_at:hour-of-week", "fare"]
+MODES = ("--modes", ",".join(TAP_MODES))
 ENDLESS = {"period": 2**31 - 1, "batch": 1024}
 """Options under which a job runs until it is cancelled."""

@@ -78,3 +78,19 @@ def test_the_reference_names_every_command_option_and_field():
     commands, results = (DOCS / "cli.md").read_text(), (DOCS / "results.md").read_text()
     assert [name for name in names(typer.main.get_command(app)) if name not in commands] == []
     assert [field for field in Summary.__struct_fields__ if f"`{field}`" not in results] == []
+
+
+def test_links_lead_to_files_and_headings_that_exist():
+    def anchors(page):
+        headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+        return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+    links = [
+        (page.name, page.parent / file if file else page, anchor)
+        for page in (*DOCS.glob("*.md"), *DOCS.parent.glob("*.md"))
+        for file, anchor in re.findall(r"\]\(([\w./-]*)(?:#([\w-]+))?\)", page.read_text())
+    ]
+    assert len(links) > 30
+    assert [
+        link for link in links if not link[1].exists() or (link[2] and link[2] not in anchors(link[1]))
+    ] == []

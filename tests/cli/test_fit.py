@@ -8,9 +8,9 @@ import psutil
 import pyarrow.parquet as pq
 import pytest
 
-from tests.cli.running import ENDLESS, TAP_MODES, eventually, read_until, run, start
+from tests.cli.running import ENDLESS, MODES, read_until, run, start
+from tests.cluster.waiting import eventually, has_ended
 
-MODES = ("--modes", ",".join(TAP_MODES))
 ENDLESS_FLAGS = [f"--{name}={value}" for name, value in ENDLESS.items()]
 
 
@@ -80,11 +80,4 @@ def test_a_stopped_fit_leaves_no_process_or_file(tmp_path, taps_csv, stop):
             process.send_signal(stop)
         assert "Traceback" not in process.stderr.read()
     assert process.returncode not in (0, 2, 3, 4) and nodes
-    eventually(lambda: not any(map(is_alive, nodes)) and not any(tmp_path.iterdir()))
-
-
-def is_alive(process):
-    try:
-        return process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
+    eventually(lambda: all(map(has_ended, nodes)) and not any(tmp_path.iterdir()))

@@ -1,6 +1,5 @@
 """Each form of input, from its bytes to a verified result or an error, on one standing cluster."""
 
-import gzip
 import shutil
 
 import numpy as np
@@ -10,6 +9,7 @@ import pytest
 
 from elastic_cp import Coordinates, InputError, fit, verify
 from tests.cli.running import run, run_json
+from tests.tensor.reading_support import write
 
 CLEAN = "card,stop,count\n007,A,2\n7,A,1\n7,B,4\n007,A,3\n"
 CLEAN_MARGINS = {"card": {"007": 5, "7": 5}, "stop": {"A": 6, "B": 4}}
@@ -25,12 +25,6 @@ def margins(result):
         pairs = zip(result.labels(mode).to_pylist(), totals.tolist(), strict=True)
         found[mode] = {label: total for label, total in pairs if total}
     return found
-
-
-def write(folder, name, text):
-    path = folder / name
-    path.write_bytes(gzip.compress(text.encode()) if name.endswith(".gz") else text.encode())
-    return path
 
 
 def fitted(cluster, data, rank=1, **options):
@@ -68,7 +62,7 @@ GOOD = {
 @pytest.mark.parametrize("name", GOOD)
 def test_input_is_loaded_under_its_labels(cluster, tmp_path, name):
     text, options, expected = GOOD[name]
-    assert margins(fitted(cluster, write(tmp_path, name, text), **options)) == expected
+    assert margins(fitted(cluster, write(tmp_path / name, text), **options)) == expected
 
 
 BAD = {
@@ -90,25 +84,25 @@ BAD = {
 @pytest.mark.parametrize("name", BAD)
 def test_bad_input_is_named_and_leaves_no_result(cluster, tmp_path, name):
     text, options, cause = BAD[name]
-    path = write(tmp_path, name, text)
+    path = write(tmp_path / name, text)
     with pytest.raises(InputError, match=f"{name}.*{cause}"):
         fit(path, 1, tmp_path / "out", cluster=cluster, **options)
     assert list(tmp_path.iterdir()) == [path]
 
 
 def test_the_same_file_twice_is_refused_and_the_cluster_keeps_serving(cluster, tmp_path):
-    copy = shutil.copy(write(tmp_path, "monday.csv", CLEAN), tmp_path / "tuesday.csv")
+    copy = shutil.copy(write(tmp_path / "monday.csv", CLEAN), tmp_path / "tuesday.csv")
     with pytest.raises(InputError, match=r"monday.csv and .*tuesday.csv"):
         fit(tmp_path, 1, cluster=cluster)
     copy.unlink()
-    write(tmp_path, "_SUCCESS", "")
-    write(tmp_path, "meta.json", "{}")
+    write(tmp_path / "_SUCCESS", "")
+    write(tmp_path / "meta.json", "{}")
     result = fitted(cluster, tmp_path)
     assert (result.summary.nnz, result.summary.repeats) == (3, 1)
 
 
 def test_unused_indices_and_dropped_rows_are_counted(cluster, tmp_path):
-    path = write(tmp_path, "a.csv", "a,b\n0,1\n,1\n2,0\n")
+    path = write(tmp_path / "a.csv", "a,b\n0,1\n,1\n2,0\n")
     result = fitted(cluster, path, shape=[7, 3], drop_incomplete=True)
     assert (result.shape, result.summary.dropped_rows) == ((7, 3), 1)
 
@@ -147,7 +141,7 @@ def test_the_extremes_of_order_rank_and_cell_count(cluster, order, size, rank):
 
 def test_a_job_too_large_for_the_cluster_is_refused_with_the_estimate(cluster, tmp_path):
     with pytest.raises(InputError, match=r"[GT]i?B"):
-        fit(write(tmp_path, "a.tns", "1 1 1\n"), 256, cluster=cluster, shape=[2 * 10**9, 2 * 10**9])
+        fit(write(tmp_path / "a.tns", "1 1 1\n"), 256, cluster=cluster, shape=[2 * 10**9, 2 * 10**9])
 
 
 def test_labels_that_the_terminal_cannot_show_are_escaped(tmp_path, monkeypatch):

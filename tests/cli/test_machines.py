@@ -1,6 +1,5 @@
 """The commands for real machines, with etcd and TLS, on loopback addresses."""
 
-import random
 import ssl
 import subprocess
 import urllib.request
@@ -9,15 +8,16 @@ import pytest
 
 from elastic_cp import Cluster, InputError
 from elastic_cp.client import dashboard
-from tests.cli.running import COMMAND, TAP_MODES, eventually, run, run_json
+from tests.cli.running import COMMAND, MODES, run, run_json
+from tests.cluster.machines import loopback_subnet
+from tests.cluster.waiting import eventually
 
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     """A cluster file, and its three machines' processes. The first keeps the ledger."""
     folder = tmp_path_factory.mktemp("site")
-    unseeded = random.SystemRandom()  # So that several runs of the tests can share a host.
-    subnet = f"127.{unseeded.randint(1, 254)}.{unseeded.randint(0, 255)}"
+    subnet = loopback_subnet()
     (folder / "data").mkdir()
     path = folder / "cluster.json"
     run("cluster", "init", path, "--ledger", f"{subnet}.1", "--data-folder", folder / "data")
@@ -38,7 +38,7 @@ def site(tmp_path_factory):
 
 def test_files_travel_where_the_nodes_may_not_read_or_write(site, taps_csv, tmp_path):
     at = "--cluster", site[0]
-    run("fit", taps_csv, "--modes", ",".join(TAP_MODES), "--rank", 3, "--out", tmp_path / "out", *at)
+    run("fit", taps_csv, *MODES, "--rank", 3, "--out", tmp_path / "out", *at)
     run("verify", tmp_path / "out", taps_csv)
     assert "data folders" in run("submit", tmp_path / "absent.csv", "--rank", 3, *at, status=2).stderr
 

@@ -2,8 +2,6 @@
 
 import asyncio
 import gc
-import subprocess
-import sys
 
 import numpy as np
 import pandas as pd
@@ -48,6 +46,7 @@ def test_periods_and_intervals_are_labelled_as_pandas_prints_them(cluster):
     result = elastic_cp.fit(frame, 1, cluster=cluster, drop_incomplete=True)
     assert sorted(result.labels("month").to_pylist()) == ["2025-01", "2025-02"]
     assert sorted(result.labels("age").to_pylist()) == ["(0, 18]", "(18, 65]"]
+    assert frame["month"].dtype == months.dtype
 
 
 def test_a_sptensor_comes_back_as_the_planted_ktensor(cluster):
@@ -104,12 +103,3 @@ def test_a_closed_cluster_says_so(cluster):
 
 def test_every_exported_name_exists():
     assert all(getattr(elastic_cp, name) for name in elastic_cp.__all__)
-
-
-@pytest.mark.parametrize(
-    ("module", "spared"),
-    [("protocol.node", "elastic_cp.client"), ("cli", "numpy"), ("client.fitting", "numpy")],
-)
-def test_imports_stay_light(module, spared):
-    check = f"import sys, elastic_cp.{module}; sys.exit({spared!r} in sys.modules)"
-    assert subprocess.run([sys.executable, "-c", check]).returncode == 0

@@ -5,7 +5,8 @@ import os
 import pytest
 
 from elastic_cp import Cluster, InputError
-from tests.cli.running import ENDLESS, eventually
+from tests.cli.running import ENDLESS
+from tests.cluster.waiting import eventually
 
 LINES = [f"{10_000 + row % 997},{row % 89:02d},{row % 7},{1 + row % 3}\n" for row in range(30_000)]
 UNSAMPLED = 13_000

@@ -11,9 +11,8 @@ from subprocess import PIPE, Popen
 import pytest
 
 from elastic_cp import Cluster, InputError, Result, verify
-from tests.cli.running import COMMAND, ENDLESS, TAP_MODES, eventually, read_until, run, run_json, start, taps
-
-MODES = ("--modes", ",".join(TAP_MODES))
+from tests.cli.running import COMMAND, ENDLESS, MODES, TAP_MODES, read_until, run, run_json, start, taps
+from tests.cluster.waiting import eventually
 
 
 @pytest.fixture

@@ -1,5 +1,4 @@
 import shutil
-from html.parser import HTMLParser
 
 import numpy as np
 import pandas as pd
@@ -9,45 +8,8 @@ import tensorly
 
 from elastic_cp import InputError, Result
 from elastic_cp.client.profiles import TOP_LABELS, profiles
-from elastic_cp.client.summary import Event, Origin
+from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
 from tests.client.handmade import dense_model, random_matrices, write_result
-
-MARKUP = '<script>alert("x")</script>'
-LABELS = {
-    "rider": [f"secret-{number}" for number in range(30)],
-    "station": [MARKUP, *(f"Stop {number}" for number in range(14))],
-    "hour-of-week": list(range(167, -1, -1)),
-    "fare": ["adult", "child"],
-}
-WEIGHTS = [300.0, 100.0]
-
-
-def matrices():
-    rider, station, hours, fare = random_matrices(LABELS, 2)
-    station[:] = 0
-    station[0, 0] = station[5, 1] = 1
-    hours[:] = 0
-    hours[167 - 8, 0] = hours[167 - (5 * 24 + 13), 1] = 1
-    return [rider, station, hours, fare]
-
-
-@pytest.fixture
-def result(tmp_path):
-    return write_result(tmp_path / "out", LABELS, matrices(), WEIGHTS)
-
-
-class Page(HTMLParser):
-    def __init__(self, path):
-        super().__init__()
-        self.tags, self.links, self.text = set(), [], ""
-        self.feed(path.read_text())
-
-    def handle_starttag(self, tag, attributes):
-        self.tags.add(tag)
-        self.links += [value for name, value in attributes if name in ("href", "src")]
-
-    def handle_data(self, data):
-        self.text += data
 
 
 def test_factors_are_labelled_tables(result):
@@ -96,45 +58,6 @@ def test_an_open_result_never_mixes_with_its_replacement(result):
     write_result(result.path, LABELS, matrices(), WEIGHTS, job="another")
     with pytest.raises(InputError, match="overwritten"):
         result.factor("fare")
-
-
-def test_report_names_patterns_keeps_labels_as_text_and_hides_the_long_mode(result):
-    page = Page(result.report())
-    for expected in ("Weekday mornings", "Weekend middays", "Sat 13:00", "75.0%", MARKUP, "child"):
-        assert expected in page.text
-    assert "script" not in page.tags
-    assert all(link.startswith("#") for link in page.links)
-    assert "secret" not in (result.path / "report.html").read_text()
-    shown = Page(result.report(show=["rider"], hide="station")).text
-    assert "secret" in shown and "Stop 4" not in shown
-
-
-def test_report_compares_with_the_warm_start_by_label(tmp_path):
-    origin = Origin("gone", "earlier", 1, [200.0, 200.0])
-    events = [Event(0, "failure", "node-3 was lost")]
-    result = write_result(tmp_path, LABELS, matrices(), WEIGHTS, warm_start=origin, events=events)
-    earlier = {**LABELS, "station": ["Closed", *LABELS["station"][1:]]}
-    reversed_labels = {mode: labels[::-1] for mode, labels in earlier.items()}
-    old = write_result(tmp_path / "old", reversed_labels, [m[::-1] for m in matrices()], origin.weights)
-    (tmp_path / "previous").mkdir()
-    for mode in ("station", "fare"):
-        pq.write_table(old.factor(mode), tmp_path / f"previous/{mode}.parquet")
-    text = Page(result.report()).text
-    for expected in (
-        "+25.0 pt",
-        "Closed (gone) -100.0 pt",
-        "Similarity 0.00",
-        "Similarity 1.00",
-        "node-3 was",
-    ):
-        assert expected in text
-
-
-def test_report_works_for_signed_factors_without_any_hours(tmp_path):
-    labels = {"a": list(range(900)), "b": list(range(800)), "c": ["x"]}
-    signed = random_matrices(labels, 2)
-    signed[1][799, 0] = -0.9
-    assert "799-0.900" in Page(write_result(tmp_path, labels, signed, WEIGHTS, loss="gaussian").report()).text
 
 
 def test_predict_reads_only_the_row_groups_that_it_needs(result):

@@ -1,5 +1,4 @@
 import json
-from collections import Counter
 
 import numpy as np
 import pyarrow as pa
@@ -7,8 +6,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import ElasticError, InputError, verify
-from elastic_cp.client import buckets, lookup
-from elastic_cp.tensor.labels import Labels
 from tests.client.handmade import random_matrices, write_result
 
 LABELS = {
@@ -62,51 +59,3 @@ def test_other_input_is_caught(tmp_path):
         verify(result, {"card": ["0007"], "stop": [5], "hour": [1]})
     with pytest.raises(InputError, match="no such file"):
         verify(result, [tmp_path / "in", tmp_path / "absent"])
-
-
-@pytest.mark.parametrize("seed", range(40))
-def test_buckets_give_each_nonzero_cell_once_with_its_sum(seed, monkeypatch):
-    monkeypatch.setattr(buckets, "CELLS_AT_ONCE", 3)
-    random = np.random.default_rng(seed)
-    shape = [int(size) for size in random.choice([1, 2, 9, 1000, 2**31, 2**32], random.integers(2, 9))]
-    known = np.stack([np.append(random.integers(size, size=199), size - 1) for size in shape])
-    kinds = [
-        random.integers(0, 3, 300).astype(np.uint8),
-        random.integers(0, 10**6, 300),
-        random.integers(-2, 3, 300),
-        random.integers(0, 9, 300).astype(np.float32) / 4,
-        random.integers(0, 9, 300) * (2.0**30 + 1),
-    ]
-    rows = [(known[:, random.integers(200, size=300)], kinds[i]) for i in random.choice(5, seed % 3 + 1)]
-    expected = Counter()
-    for cells, values in rows:
-        for cell, value in zip(cells.T.tolist(), values.tolist(), strict=True):
-            expected[tuple(cell)] += value
-
-    layout = buckets.CellBuckets(shape, 900, least_buckets=7)
-    found = []
-    for wanted in (range(9), range(9, layout.count)):
-        batches = buckets.Batches([layout.pack(cells, values, wanted) for cells, values in rows])
-        for bucket in wanted:
-            for indices, sums in layout.cells(batches, bucket):
-                found += zip(map(tuple, np.stack(indices).T.tolist()), sums.tolist(), strict=True)
-    assert sorted(found) == sorted(item for item in expected.items() if item[1])
-
-
-@pytest.mark.parametrize("as_text", [False, True])
-def test_lookup_agrees_with_a_dict(as_text):
-    random = np.random.default_rng(0)
-    numbers = np.unique(np.append(random.integers(-(2**63), 2**63, 300_000), np.arange(300_000)))
-    labels = pa.array(random.permutation(numbers)).cast(pa.string() if as_text else pa.int64())
-    known, asked = labels[5:400_000], labels[350_000:450_000]
-    rows = {label: row for row, label in enumerate(known.to_pylist())}
-    expected = [rows.get(label, lookup.ABSENT) for label in asked.to_pylist()]
-    table = lookup.RowLookup(known)
-    assert table.rows(asked).tolist() == expected
-    assert table.rows(asked.dictionary_encode()).tolist() == expected
-
-
-def test_texts_that_share_a_hash_are_told_apart(monkeypatch):
-    monkeypatch.setattr(Labels, "hashes", lambda labels: np.diff(labels.values))
-    rows = lookup.RowLookup(pa.array(["ab", "cd", "e", "fg"])).rows(pa.array(["fg", "zz", "e", "cd", "abc"]))
-    assert rows.tolist() == [3, lookup.ABSENT, 2, 1, lookup.ABSENT]

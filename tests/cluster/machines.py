@@ -34,6 +34,12 @@ from tests.cluster.waiting import eventually, has_ended
 ROOT = Path(__file__).parents[2]
 
 
+def loopback_subnet():
+    """A random one, so that several clusters can run at once on the default ports."""
+    unseeded = random.SystemRandom()
+    return f"127.{unseeded.randint(1, 254)}.{unseeded.randint(0, 255)}"
+
+
 class Machine:
     def __init__(self, config, folder, name, address, nodes, entry, environment):
         self.name = name
@@ -107,9 +113,7 @@ class Machines(list):
         self, folder, count=3, *, ledgers=3, nodes=1, data_folders=(), entry=DEFAULT_ENTRY, environment=None
     ):
         assert shutil.which("etcd"), "these tests need etcd on the PATH"
-        # A random subnet lets several clusters run at once on the default ports.
-        unseeded = random.SystemRandom()
-        subnet = f"127.{unseeded.randint(1, 254)}.{unseeded.randint(0, 255)}"
+        subnet = loopback_subnet()
         addresses = [f"{subnet}.{number + 1}" for number in range(count)]
         self.path = folder / "cluster.json"
         self.config = init(self.path, addresses[:ledgers], data_folders)

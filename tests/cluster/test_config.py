@@ -4,10 +4,7 @@ import ssl
 import pytest
 from cryptography import x509
 
-from elastic_cp.cluster import founding
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.etcd_process import find_program
-from elastic_cp.cluster.founding import Standing
 from elastic_cp.cluster.machine import MachineOptions, run_machine
 from elastic_cp.cluster.setup import init
 from elastic_cp.cluster.tls import Tls
@@ -76,17 +73,6 @@ def test_a_machine_that_cannot_start_says_why(config, tmp_path, options, message
         run_machine(config, tmp_path / "data", options)
 
 
-def test_only_hosts_that_were_all_blank_found_a_ledger():
-    a, b, c = (Standing(founding.FORMAT, mark) for mark in "abc")
-    founder = Standing(founding.FORMAT, "a", ("a", "b", "c"), is_blank=False)
-    wiped = Standing(founding.FORMAT, "new")
-    assert founding.my_founding(a, [b, c], is_first=True) == ("a", "b", "c")
-    assert founding.my_founding(b, [founder, None], is_first=False) == ("a", "b", "c")
-    assert founding.my_founding(a, [b, None], is_first=True) == ()
-    assert founding.my_founding(b, [a, c], is_first=False) == ()
-    assert founding.my_founding(wiped, [founder, c], is_first=True) == ()
-
-
 def test_certificates_satisfy_a_strict_verifier(config):
     for context in (config.caller_tls, config.server_tls):
         context.verify_flags |= ssl.VERIFY_X509_STRICT
@@ -95,17 +81,3 @@ def test_certificates_satisfy_a_strict_verifier(config):
         caller.decrypt(server.output())
         server.decrypt(caller.output())
     assert server.decrypt(caller.encrypt(b"hello")) == b"hello"
-
-
-def test_etcd_releases_that_cannot_serve_are_refused(tmp_path):
-    def etcd(release):
-        program = tmp_path / release
-        program.write_text(f"#!/bin/sh\necho 'etcd Version: {release}'\necho 'Go Version: go1.19.8'\n")
-        program.chmod(0o700)
-        return str(program)
-
-    for release in ("3.4.16", "3.5.8", "3.5.21", "3.6.0"):
-        assert find_program(etcd(release)) == str(tmp_path / release)
-    for release in ("3.3.25", "3.5.0", "3.5.7"):
-        with pytest.raises(InputError, match=f"is etcd {release}"):
-            find_program(etcd(release))

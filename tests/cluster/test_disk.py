@@ -1,15 +1,12 @@
 import asyncio
 import errno
 import os
-import sys
-import threading
 from pathlib import Path
 
 import pytest
 
 from elastic_cp.cluster import disk, files
 from elastic_cp.cluster.disk import FolderDisk
-from elastic_cp.cluster.threads import ThreadPools
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.ports import Member
 
@@ -102,17 +99,3 @@ def test_two_nodes_never_share_a_folder(tmp_path, monkeypatch):
     assert disk.occupant(tmp_path) == me
     os.close(lock)
     assert disk.occupant(tmp_path) is None
-
-
-@pytest.mark.skipif(sys.platform != "linux", reason="only Linux gives each thread a priority")
-def test_long_work_is_niced_and_does_not_hold_up_quick_work():
-    threads, release, normal = ThreadPools(), threading.Event(), os.nice(0)
-
-    async def scenario():
-        long = asyncio.gather(*(threads.compute(lambda: release.wait() and os.nice(0)) for _ in range(70)))
-        await asyncio.sleep(0)
-        assert await threads.quick(lambda: os.nice(0)) == normal
-        release.set()
-        assert set(await long) == {min(normal + 10, 19)} and os.nice(0) == normal
-
-    asyncio.run(scenario())

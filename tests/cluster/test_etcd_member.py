@@ -5,6 +5,9 @@ import pytest
 
 from elastic_cp.cluster import founding
 from elastic_cp.cluster.etcd_member import EtcdMember
+from elastic_cp.cluster.etcd_process import find_program
+from elastic_cp.cluster.founding import Standing
+from elastic_cp.errors import InputError
 
 
 @pytest.mark.parametrize("writes_left", [0, 1])
@@ -28,3 +31,28 @@ def test_a_full_disk_never_leaves_a_founder_without_its_log(tmp_path, monkeypatc
         member._set_data_aside()
     assert founding.has_log(folder) == (writes_left == 0)
     assert founding.has_log(folder) or not founding.my_founding(member._standing, [other], is_first=True)
+
+
+def test_only_hosts_that_were_all_blank_found_a_ledger():
+    a, b, c = (Standing(founding.FORMAT, mark) for mark in "abc")
+    founder = Standing(founding.FORMAT, "a", ("a", "b", "c"), is_blank=False)
+    wiped = Standing(founding.FORMAT, "new")
+    assert founding.my_founding(a, [b, c], is_first=True) == ("a", "b", "c")
+    assert founding.my_founding(b, [founder, None], is_first=False) == ("a", "b", "c")
+    assert founding.my_founding(a, [b, None], is_first=True) == ()
+    assert founding.my_founding(b, [a, c], is_first=False) == ()
+    assert founding.my_founding(wiped, [founder, c], is_first=True) == ()
+
+
+def test_etcd_releases_that_cannot_serve_are_refused(tmp_path):
+    def etcd(release):
+        program = tmp_path / release
+        program.write_text(f"#!/bin/sh\necho 'etcd Version: {release}'\necho 'Go Version: go1.19.8'\n")
+        program.chmod(0o700)
+        return str(program)
+
+    for release in ("3.4.16", "3.5.8", "3.5.21", "3.6.0"):
+        assert find_program(etcd(release)) == str(tmp_path / release)
+    for release in ("3.3.25", "3.5.0", "3.5.7"):
+        with pytest.raises(InputError, match=f"is etcd {release}"):
+            find_program(etcd(release))

@@ -103,7 +103,6 @@ def test_a_temporary_cluster_leaves_nothing(tmp_path):
 
 CLIENT = """
 import sys, time
-from elastic_cp import resources
 from elastic_cp.cluster import local
 with local.temporary(2, sys.argv[1], entry=sys.argv[2:]) as folder:
     print(folder, flush=True)
@@ -122,11 +121,6 @@ def test_temporary_nodes_end_with_a_killed_client(tmp_path, parent_too):
     assert len(processes) == 3
     eventually(lambda: all(map(has_ended, processes)))
     assert parent_too or not folder.exists()
-
-
-def test_starting_a_cluster_imports_nothing_heavy():
-    code = "import sys, elastic_cp.cluster.local; print({'numpy', 'aiohttp'} & set(sys.modules))"
-    assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "set()"
 
 
 def test_a_network_file_system_is_refused(folder, monkeypatch):

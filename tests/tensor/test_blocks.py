@@ -16,21 +16,9 @@ from elastic_cp.tensor.dictionary import merge_offers
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.shuffle import split
-from elastic_cp.tensor.source import Batch, Mode, Schema
+from elastic_cp.tensor.source import Batch
 from elastic_cp.tensor.survey import merge_surveys, survey
-from tests.tensor.test_labels import colliding_texts
-
-
-def schema_of(*kinds, declared=None):
-    modes = (
-        Mode(name=f"mode{m}", kind=kind, label_type="auto", declared=(declared or {}).get(m))
-        for m, kind in enumerate(kinds)
-    )
-    return Schema(modes=tuple(modes), value="value")
-
-
-def batch_of(*columns, values):
-    return Batch([pa.array(column) for column in columns], np.asarray(values))
+from tests.tensor.samples import batch_of, colliding_texts, schema_of
 
 
 def builders_for(calls, schema, grid, binary=False):

@@ -10,7 +10,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.grid import Grid, choose_grid, plan_shards
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.survey import estimate_needs, estimate_sizes, merge_surveys, survey
-from tests.tensor.test_blocks import batch_of, schema_of
+from tests.tensor.samples import batch_of, schema_of
 
 WEEKLY = (40_000_000, 12_000, 168, 9)
 WEEKLY_ROWS = 3 * 10**9

@@ -3,15 +3,7 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp.tensor.labels import Labels
-
-
-def colliding_texts():
-    """Labels of 16 bytes with one hash: the second word cancels the state that the first word leaves."""
-    start = np.uint64(16 * 0xD6E8FEB86659FD93 % 2**64)
-    firsts = np.frombuffer(b"".join(b"%08d" % number for number in range(4000)), np.uint64)
-    states = Labels((firsts ^ start).view(np.int64)).hashes()
-    words = np.column_stack([firsts, states]).view(np.uint8)
-    return [row.tobytes().decode() for row in words if row.max() < 128][:4]
+from tests.tensor.samples import colliding_texts
 
 
 def test_hashes_never_change():

@@ -1,0 +1,35 @@
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from elastic_cp.client import buckets
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_buckets_give_each_nonzero_cell_once_with_its_sum(seed, monkeypatch):
+    monkeypatch.setattr(buckets, "CELLS_AT_ONCE", 3)
+    random = np.random.default_rng(seed)
+    shape = [int(size) for size in random.choice([1, 2, 9, 1000, 2**31, 2**32], random.integers(2, 9))]
+    known = np.stack([np.append(random.integers(size, size=199), size - 1) for size in shape])
+    kinds = [
+        random.integers(0, 3, 300).astype(np.uint8),
+        random.integers(0, 10**6, 300),
+        random.integers(-2, 3, 300),
+        random.integers(0, 9, 300).astype(np.float32) / 4,
+        random.integers(0, 9, 300) * (2.0**30 + 1),
+    ]
+    rows = [(known[:, random.integers(200, size=300)], kinds[i]) for i in random.choice(5, seed % 3 + 1)]
+    expected = Counter()
+    for cells, values in rows:
+        for cell, value in zip(cells.T.tolist(), values.tolist(), strict=True):
+            expected[tuple(cell)] += value
+
+    layout = buckets.CellBuckets(shape, 900, least_buckets=7)
+    found = []
+    for wanted in (range(9), range(9, layout.count)):
+        batches = buckets.Batches([layout.pack(cells, values, wanted) for cells, values in rows])
+        for bucket in wanted:
+            for indices, sums in layout.cells(batches, bucket):
+                found += zip(map(tuple, np.stack(indices).T.tolist()), sums.tolist(), strict=True)
+    assert sorted(found) == sorted(item for item in expected.items() if item[1])
