@@ -215,7 +215,7 @@ it woke. That broke no rule. It is a reading of a failed run, and not a run that
 Two other readers found the old test wrong and the new one as strict. The 256-node run was then made once more, on `9773920` with the same arguments and seed. It broke no rule, with 14 jobs
 and 91 losses recomputed. Every loss and method recovered, and the slowest stall showed after 4.23 s.
 
-That reading also found that `a056eb8`, which lets no outage excuse an answer of `running`, only tightened the rule. It found two gaps, which remain:
+That reading also found that `a056eb8`, which lets no outage excuse an answer of `running`, only tightened the rule. It found two gaps, [since closed](#three-gaps-closed):
 
 - A node that is killed while a trap has it paused would leave no fault in the record.
 - A `status` call begun within the 5 s may answer `running` after them, if another call has already shown the stall.
@@ -303,3 +303,16 @@ They allow one thing that the old rule did not: a removal after the export's own
 files and the ledger as well as folders. A restart or a delete excuses only what follows it in the ledger; before, any earlier call for one excused the whole job.
 
 "Exports during cleanup", which a long run must meet, now counts an export only if two newer versions were saved before its last request ended.
+
+## Three gaps closed
+
+Each change only adds to what the checker rejects.
+
+| Gap | Now | Shown by |
+|---|---|---|
+| A node killed while a trap had it paused left no fault | It records the fault before it stops, and its waking afterwards. Without a waking, the fault counts as a death. "Nothing is saved while a shard is unreachable" now covers deaths too, for the epochs that the node had served. | `an_owner_is_killed_while_a_trap_has_it_paused`; a made-up record; a forged commit with dead owners |
+| A `status` call begun within the 5 s could say `running` after them | An answer counts by when it arrived, with or without an outage | A made-up record with answers at 4.9 and 5.1 s |
+| A cold Poisson fit by `elastic` with private rows, the default, did not have to settle | Its last pass with momentum must end an unbroken run of 10 in the kept history, each with every block | Two forgeries: no such passes, and nine. A scenario kills an owner and the coordinator among them. |
+
+The second makes a slow client count against the product: an answer that was true when it was read breaks the rule if it arrives after the 5 s. That is what its user would see.
+A warm start with private rows still need not settle, since the record does not say how much it gained.

@@ -308,6 +308,19 @@ def settling_passes_that_a_recovery_dropped(story):
         event["epoch"] -= 1
 
 
+@breaks("a fit settles before it converges")
+def a_cold_elastic_fit_that_never_settles(story):
+    story["submit"][0]["options"]["method"] = "elastic"
+    story["sync pass"].clear()
+
+
+@breaks("a fit settles before it converges")
+def a_cold_elastic_fit_that_settles_for_too_few_passes(story):
+    story["submit"][0]["options"]["method"] = "elastic"
+    with_momentum = [event for event in story.where("sync pass", job=story.job) if event["momentum"]]
+    story["sync pass"][:] = with_momentum[-9:]
+
+
 @breaks("a settling pass waits for every block")
 def steps_without_the_second_block(story):
     for step in story.where("step", job=story.job):
@@ -408,6 +421,12 @@ def a_request_before_the_hold(story):
 @breaks("P4 nothing is saved while a shard is unreachable")
 def a_commit_with_silent_owners(story):
     story.silence_owners(0.0, story.first["t"] + 1)
+
+
+@breaks("P4 nothing is saved while a shard is unreachable")
+def a_commit_with_owners_that_never_woke(story):
+    story.silence_owners(story.in_first_epoch("start")[0]["t"] + 1e-6, None)
+    del story["fault"][0]["until"]
 
 
 @breaks("P4 a stall shows within 5 s", "P4 a stall stays shown")

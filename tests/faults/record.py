@@ -65,6 +65,11 @@ class Record:
                 self._by_kind.setdefault(event["kind"], []).append(source | event)
         for events in self._by_kind.values():
             events.sort(key=lambda event: event["t"])
+        # A trapped node records its fault before it stops. If it never wakes, the fault has no end.
+        woke_at = {(event["node"], event["began"]): event["t"] for event in self["woke"]}
+        for fault in self["fault"]:
+            if (trap := (fault.get("node"), fault["t"])) in woke_at:
+                fault["until"] = woke_at[trap]
 
     def __getitem__(self, kind):
         return self._by_kind.get(kind, [])

@@ -54,11 +54,10 @@ class Tap:
                 self._is_trapped = True
                 if linger_s:
                     await asyncio.sleep(linger_s)
-                fault = {"what": f"{action} at {point}", "silent": [self.me.id], "t": self.now()}
-                if action == "kill":
-                    self.write("fault", **fault)
+                began = self.now()
+                self.write("fault", what=f"{action} at {point}", silent=[self.me.id], t=began)
                 signal.raise_signal(number)
-                self.write("fault", **fault, until=self.now())
+                self.write("woke", began=began)
                 self._is_trapped = False
 
 

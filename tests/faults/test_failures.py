@@ -92,6 +92,18 @@ def test_a_coordinator_wakes_from_a_pause_with_a_commit_in_hand(tmp_path):
     assert pause["t"] < resumed_at < pause["until"]
 
 
+def test_an_owner_is_killed_while_a_trap_has_it_paused(tmp_path):
+    with scenario(tmp_path) as s:
+        job = s.held_job()
+        s.bed.set_trap("Apply", "pause")
+        s.release()
+        owner = s.bed.trapped("Apply", "pause")
+        s.bed.kill_nodes([owner])
+        s.finish(job)
+    (pause,) = (fault for fault in Record(s.bed.record)["fault"] if fault["what"] == "pause at Apply")
+    assert pause["silent"] == [owner] and "until" not in pause
+
+
 def test_ledger_members_are_killed_and_paused(tmp_path):
     with scenario(tmp_path) as s:
         job = s.held_job()

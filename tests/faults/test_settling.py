@@ -28,11 +28,12 @@ def hold_while_settling(s, job, epoch):
 @pytest.mark.parametrize(
     ("loss", "method", "grid"),
     [
+        ("poisson", "elastic", (4, 1, 1, 1)),
         ("poisson", "elastic", (2, 2, 1, 1)),
         ("poisson", "average", (4, 1, 1, 1)),
         ("gaussian", "elastic", (4, 1, 1, 1)),
     ],
-    ids=["poisson on a replicating grid", "poisson by a baseline", "gaussian"],
+    ids=["poisson before training", "poisson on a replicating grid", "poisson by a baseline", "gaussian"],
 )
 def test_an_owner_and_then_the_coordinator_are_killed_while_settling(tmp_path, loss, method, grid):
     with scenario(tmp_path, 4) as s:

@@ -15,7 +15,9 @@ def paused_owner(folder, until):
     write = Recorder(folder, node="owner").write
     write("ledger", t=-1.0, job="job", revision=1, run=0, latest=None, kept=[], holds={}, **RUNNING)
     write("start", t=-1.0, job="job", epoch=1)
-    write("fault", t=0.0, until=until, what="pause", silent=["owner"])
+    write("fault", t=0.0, what="pause", silent=["owner"])
+    if until:
+        write("woke", t=until, began=0.0)
     return write
 
 
@@ -69,3 +71,21 @@ def test_a_call_that_waits_out_an_outage_must_not_then_say_running(tmp_path):
     write("status", began=0.1, t=10.2, job="job", reply=RUNNING)
     write("status", began=10.2, t=10.5, job="job", reply={"state": "stalled", "epoch": 1})
     assert is_found_broken(tmp_path)
+
+
+@pytest.mark.parametrize(("answered_at", "is_broken"), [(4.9, False), (5.1, True)])
+def test_a_slow_call_must_not_say_running_after_the_limit_although_another_showed_the_stall(
+    tmp_path, answered_at, is_broken
+):
+    write = paused_owner(tmp_path, until=30.0)
+    write("status", began=2.9, t=3.0, job="job", reply={"state": "stalled", "epoch": 1})
+    write("status", began=2.0, t=answered_at, job="job", reply=RUNNING)
+    assert is_found_broken(tmp_path) == is_broken
+
+
+@pytest.mark.parametrize(("until", "is_broken"), [(8.0, False), (None, True)], ids=["it wakes", "it dies"])
+def test_an_epoch_may_run_again_only_if_its_trapped_owner_wakes(tmp_path, until, is_broken):
+    write = paused_owner(tmp_path, until)
+    write("status", began=2.9, t=3.0, job="job", reply={"state": "stalled", "epoch": 1})
+    write("status", began=8.1, t=8.2, job="job", reply=RUNNING)
+    assert is_found_broken(tmp_path) == is_broken

@@ -29,14 +29,19 @@ def check(record, ledger, findings):
             continue
         # The last step refits the private rows.
         *passes, _ = _kept_exchanges(job, history)
-        is_poisson = options["loss"] == "poisson"
-        last = passes[-(DRIFT_WINDOW + PLAIN_PASSES if is_poisson else 1) :]
-        found = [momenta.get(name) for name in last]
-        expected = [True] * DRIFT_WINDOW + [False] * PLAIN_PASSES if is_poisson else [False]
+        found = [momenta.get(name) for name in passes]
+        expected = [False]
+        if _is_default_fit(options):
+            # It settles before it trains, so any exchanges may follow the last pass with momentum.
+            found = found[: max((index + 1 for index, each in enumerate(found) if each), default=0)]
+            expected = [True] * DRIFT_WINDOW
+        elif options["loss"] == "poisson":
+            expected = [True] * DRIFT_WINDOW + [False] * PLAIN_PASSES
+        found = found[-len(expected) :]
         findings.require(
             None not in found and list(map(bool, found)) == expected,
             "a fit settles before it converges",
-            f"job {job} ended with the momenta {found}",
+            f"job {job} ended its settling with the momenta {found}",
         )
         count = len(history[-1]["latest"]["sequences"])
         for name in filter(momenta.__contains__, passes):
@@ -46,9 +51,13 @@ def check(record, ledger, findings):
 
 def _must_settle(options):
     """A warm start with private rows need not, if it had little to gain."""
+    return options["loss"] in ("gaussian", "poisson") and not (_is_default_fit(options) and options["warm"])
+
+
+def _is_default_fit(options):
+    """Poisson by `elastic`, with private rows."""
     has_private_rows = all(layers == 1 for layers in options["grid"][1:])
-    searches_instead = options.get("method", "elastic") == "elastic" and has_private_rows
-    return options["loss"] == "gaussian" or (options["loss"] == "poisson" and not searches_instead)
+    return options["loss"] == "poisson" and options.get("method", "elastic") == "elastic" and has_private_rows
 
 
 def _saved_at(revision):

@@ -5,13 +5,13 @@ from collections import defaultdict
 
 
 def check(record, ledger, findings, clock_error_s, limit_s):
-    statuses, owners, step_times = defaultdict(list), defaultdict(set), {}
+    statuses, owners, step_times = defaultdict(list), defaultdict(dict), {}
     for event in record["status"]:
         if event["reply"]:
             statuses[event["job"]].append(event)
     deleted_at = {event["job"]: event["t"] for event in reversed(record["delete"]) if event["reply"]}
     for event in record["start"]:
-        owners[event["job"], event["epoch"]].add(event["node"])
+        owners[event["job"], event["epoch"]].setdefault(event["node"], event["t"])
     for event in record["step"]:
         step_times.setdefault((event["job"], event["epoch"], event["step"]), event["t"])
 
@@ -19,19 +19,21 @@ def check(record, ledger, findings, clock_error_s, limit_s):
         silent = set(fault.get("silent", ()))
         for (job, version), commit in ledger.commits.items():
             epoch, step = commit["latest"]["epoch"], commit["latest"]["step"]
-            if silent & owners[job, epoch] and "until" in fault:
+            # A node that died comes back under its name, but never to the epochs that it served before.
+            served = {node for node, t in owners[job, epoch].items() if "until" in fault or t < fault["t"]}
+            if silent & served:
                 stepped_at = step_times.get((job, epoch, step), 0)
                 findings.require(
                     not (
                         fault["t"] + clock_error_s < stepped_at
-                        and commit["t"] + clock_error_s < fault["until"]
+                        and commit["t"] + clock_error_s < fault.get("until", math.inf)
                     ),
                     "P4 nothing is saved while a shard is unreachable",
                     f"job {job}, version {version}, during {fault['what']} at {fault['t']:.3f}",
                 )
         for job in ledger.histories:
             then = ledger.at(job, fault["t"])
-            if then and then["state"] == "running" and silent & owners[job, then["epoch"]]:
+            if then and then["state"] == "running" and silent & owners[job, then["epoch"]].keys():
                 # A call that was under way can show the stall too, unless it may be showing an earlier one.
                 since = ledger.running_since(job, fault["t"])
                 later = [each for each in statuses[job] if each["began"] > since and each["t"] > fault["t"]]
@@ -69,8 +71,7 @@ def _check_shown(fault, due_from, then, later, deleted_at, findings, limit_s):
         findings.require(end - due_from <= limit_s, f"P4 a stall shows within {limit_s:g} s", detail)
         # One early answer must not excuse the rest, and a ledger without a majority excuses only silence.
         for event in later:
-            as_of = event["t"] if due_from > fault["t"] else event["began"]
-            if fault["t"] + limit_s < as_of and event["t"] < fault.get("until", math.inf):
+            if fault["t"] + limit_s < event["t"] < fault.get("until", math.inf):
                 detail = f"job {then['job']} at {event['t']:.3f}, after {fault['what']} at {fault['t']:.3f}"
                 findings.require(not misleads(event), "P4 a stall stays shown", detail)
 
