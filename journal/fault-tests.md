@@ -316,3 +316,12 @@ Each change only adds to what the checker rejects.
 
 The second makes a slow client count against the product: an answer that was true when it was read breaks the rule if it arrives after the 5 s. That is what its user would see.
 A warm start with private rows still need not settle, since the record does not say how much it gained.
+
+## A running job that rightly rested
+
+`failures_under_another_job_cost_a_queued_one_no_place` failed once, on a busy host. It kills nodes under a braked job until a queued one is in its tenth epoch, and after each kill waits for the braked job to run again.
+One kill cost that job two epochs: the restarted node refused a request, and 0.15 s later was reported lost. So it reached ten epochs without a version, rested, and let the next job pass, as the promises say.
+The test had left no room for that, and waited for a job that was now behind another braked one.
+
+Now a second braked job takes over after the fifth epoch, and the test also asserts that the queued job has had no turn. It still reaches its tenth epoch, and the rule is unchanged. With the fix of `ee526e2` taken out, the new
+test breaks "jobs start in order".

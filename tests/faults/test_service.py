@@ -76,13 +76,19 @@ def test_machines_are_drained_and_join_during_a_job(tmp_path):
 
 
 def test_failures_under_another_job_cost_a_queued_one_no_place(tmp_path):
+    """Two jobs share the failures, since one that met all ten could rightly rest and let the next pass."""
     with scenario(tmp_path, 5, nodes=3) as s:
-        running, first = s.held_job(), s.submit(seed=1)
+        running, relief, first = s.held_job(), s.submit(seed=3), s.submit(seed=1)
         victims = [node["id"] for node in s.clients.nodes() if "coordinator" not in node["roles"]]
         while (epoch := s.clients.status(first)["epoch"]) < 10:
+            if epoch >= 5 and running != relief:
+                assert s.clients.cancel(running)
+                s.wait(running := relief, lambda status: status["version"])
+                continue
             s.bed.kill_nodes([victims.pop()])
             s.wait(first, lambda status, epoch=epoch: status["epoch"] > epoch)
             s.running(running)
+        assert s.clients.status(first)["state"] == "queued"
         second = s.submit(seed=2)
         assert s.clients.cancel(running)
         s.release()
