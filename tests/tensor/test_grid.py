@@ -74,7 +74,7 @@ def test_three_large_modes_on_many_blocks_make_a_cube():
     assert choose_grid(surveyed, 10**9, schema, 512, 32, None, "hash").counts == (8, 8, 8)
 
 
-@pytest.mark.parametrize("wanted", [(4, 4), (4, 0, 1), (-2, -2, 1), (10**6, 1, 1)])
+@pytest.mark.parametrize("wanted", [(4, 4), (4, 0, 1), (-2, -2, 1), (2049, 1, 1), (10**6, 1, 1)])
 def test_a_grid_that_does_not_fit_is_refused(wanted):
     surveyed, schema = survey_of(shuffled([5, 5, 5], 1, 10))
     with pytest.raises(InputError, match="--grid"):

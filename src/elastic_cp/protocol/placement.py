@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from elastic_cp.protocol.ports import Member
 from elastic_cp.tensor.grid import Sharding
@@ -79,32 +79,36 @@ def place_blocks(
     A block without a stored copy stays where it is, since moving it would mean reading all the input again.
     """
     order = spread(workers)
-    load = Counter(dict.fromkeys(order, 0))
     placed: dict[int, Member] = {}
-
-    def place(block: int, nodes: Sequence[Member], level: float) -> None:
-        node = next((node for node in nodes if node in load and load[node] < level), None)
-        if node is not None and block not in placed:
-            placed[block] = node
-            load[node] += 1
-
+    usable = set(order)
     for block in range(count):
-        if not on_disk.get(block):
-            place(block, in_memory.get(block, ()), math.inf)
-    for level in itertools.count(1):
-        for block in range(count):
-            place(block, in_memory.get(block, ()), level)
-        waiting = sorted(
-            set(range(count)) - placed.keys(), key=lambda block: (bool(in_memory.get(block)), block)
-        )
-        for block in waiting:
-            place(block, on_disk.get(block, ()), level)
-        free = [node for node in order if load[node] < level]
-        for block, node in zip((block for block in waiting if block not in placed), free, strict=False):
-            place(block, [node], level)
-        if len(placed) == count:
-            break
+        if not on_disk.get(block) and (hosts := [n for n in in_memory.get(block, ()) if n in usable]):
+            placed[block] = hosts[0]
+    load = Counter(placed.values())
+
+    # Blocks that nobody has in memory go first, since the others may yet stay where they are.
+    waiting = sorted(range(count), key=lambda block: bool(in_memory.get(block)))
+    anywhere = dict.fromkeys(order, iter(waiting))
+    choices = (_by_holder(waiting, in_memory), _by_holder(waiting, on_disk), anywhere)
+    level = 0
+    while len(placed) < count:
+        level += 1
+        for offers, node in itertools.product(choices, order):
+            if load[node] < level:
+                taken = next((block for block in offers.get(node, ()) if block not in placed), None)
+                if taken is not None:
+                    placed[taken] = node
+                    load[node] += 1
     return [placed[block] for block in range(count)]
+
+
+def _by_holder(blocks: Sequence[int], holders: Mapping[int, Sequence[Member]]) -> dict[Member, Iterator[int]]:
+    """Iterators, so that each block is looked at once: the leader answers no heartbeat meanwhile."""
+    held = defaultdict(list)
+    for block in blocks:
+        for node in holders.get(block, ()):
+            held[node].append(block)
+    return {node: iter(each) for node, each in held.items()}
 
 
 def owner_rota(blocks: Sequence[Member], workers: Sequence[Member], coordinator: Member) -> list[Member]:

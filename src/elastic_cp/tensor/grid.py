@@ -18,7 +18,8 @@ from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.survey import ModeSurvey, Survey, estimate_sizes, heaviest_shares
 
-MAX_BLOCKS = 2**16
+MOST_WANTED_BLOCKS = 2048
+"""Unless there are more nodes. At 10,000, a few nodes were too busy with them to keep a leader."""
 TOLERATED_OVERLOAD = 3.0
 """The busiest block's rows over the mean, past which it pays to share the long mode's rows."""
 SMALL_BLOCK_ROWS = 250_000
@@ -153,7 +154,7 @@ def choose_grid(
     if wanted is None:
         counts = _cheapest_counts(sizes, heaviest_shares(survey, total_rows), total_rows, blocks, slice_mode)
     else:
-        _check_wanted(wanted, schema)
+        _check_wanted(wanted, schema, max(MOST_WANTED_BLOCKS, blocks))
         counts = tuple(wanted)
     if partition == "hash":
         return Grid(counts, slice_mode)
@@ -161,13 +162,13 @@ def choose_grid(
     return Grid(counts, slice_mode, tuple(bounds))
 
 
-def _check_wanted(wanted: tuple[int, ...], schema: Schema) -> None:
+def _check_wanted(wanted: tuple[int, ...], schema: Schema, most: int) -> None:
     written = "x".join(map(str, wanted))
     if len(wanted) != len(schema.modes):
         names = ", ".join(mode.name for mode in schema.modes)
         raise InputError(f"--grid {written} needs one number for each of the modes: {names}")
-    if min(wanted) < 1 or math.prod(wanted) > MAX_BLOCKS:
-        raise InputError(f"--grid {written} must have positive numbers and at most {MAX_BLOCKS:,} blocks")
+    if min(wanted) < 1 or math.prod(wanted) > most:
+        raise InputError(f"--grid {written} must have positive numbers and at most {most:,} blocks")
 
 
 def _cheapest_counts(

@@ -1,0 +1,57 @@
+"""Where blocks go, on seeded random clusters."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from elastic_cp.protocol.placement import keepers, place_blocks
+from elastic_cp.protocol.ports import Member
+
+
+def cluster(machines, nodes_a_machine):
+    rest = {"incarnation": "", "address": "", "pid": 0, "data_dir": "", "memory_bytes": 0}
+    return [
+        Member(id=f"{machine}.{node}", machine=str(machine), host=str(machine), **rest)
+        for machine in range(machines)
+        for node in range(nodes_a_machine)
+    ]
+
+
+def placed_at_random(seed):
+    draw = random.Random(seed)
+    nodes = cluster(draw.randint(3, 12), draw.randint(1, 3))
+    blocks = place_blocks(draw.randint(1, 4 * len(nodes)), nodes, {}, {})
+    lost = draw.choice(blocks).machine
+    return nodes, blocks, [node for node in nodes if node.machine != lost]
+
+
+def is_even(blocks, nodes):
+    loads = [Counter(blocks)[node] for node in nodes]
+    return sum(loads) == len(blocks) and max(loads) - min(loads) <= 1
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_the_load_stays_even_and_only_a_loss_moves_blocks(seed):
+    nodes, blocks, left = placed_at_random(seed)
+    in_memory = {block: [node] for block, node in enumerate(blocks)}
+    on_disk = {block: [node, *keepers(nodes)[node.id][:2]] for block, node in enumerate(blocks)}
+    assert is_even(blocks, nodes)
+    assert place_blocks(len(blocks), nodes, in_memory, on_disk) == blocks
+    assert is_even(place_blocks(len(blocks), left, in_memory, on_disk), left)
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_a_block_with_no_stored_copy_stays_with_its_node(seed):
+    _, blocks, left = placed_at_random(seed)
+    after = place_blocks(len(blocks), left, {block: [node] for block, node in enumerate(blocks)}, {})
+    assert all(new == old if old in left else new in left for old, new in zip(blocks, after, strict=True))
+
+
+def test_a_lost_nodes_block_goes_to_a_holder_of_its_copy():
+    nodes = cluster(9, 1)
+    in_memory = {block: [node] for block, node in enumerate(nodes)}
+    on_disk = {block: [node, *keepers(nodes)[node.id][:2]] for block, node in enumerate(nodes)}
+    after = place_blocks(9, nodes[:-1], in_memory, on_disk)
+    assert after[:-1] == nodes[:-1]
+    assert after[-1] in on_disk[8]
