@@ -66,7 +66,7 @@ class Gateway:
                 return answer, in_doubt
             except (aiohttp.ClientError, OSError, ValueError) as error:
                 in_doubt |= not isinstance(error, aiohttp.ClientConnectorError)
-                failures[address] = f"{address}: {str(error) or 'no answer in time'}"
+                failures[address] = f"{address}: {_cause(error)}"
                 self._preferred = (first + attempt + 1) % count
         raise LedgerUnavailable(f"the ledger is unavailable ({'; '.join(failures.values())})")
 
@@ -145,6 +145,13 @@ class EtcdLedger:
             for item in found.get("kvs", ())
         }
         return entries, found.get("more", False)
+
+
+def _cause(error: Exception) -> str:
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        detail = getattr(error.certificate_error, "verify_message", error.certificate_error)
+        return f"its certificate fails against these keys, which may be another cluster's ({detail})"
+    return str(error) or "no answer in time"
 
 
 def _stored(key: str) -> bytes:
