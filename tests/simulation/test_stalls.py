@@ -120,3 +120,17 @@ async def test_a_leader_that_wakes_before_an_owner_does_not_say_running(world):
         await asyncio.sleep(0.2)
     wake_owner()
     world.ledger.stranded.clear()
+
+
+@scenario()
+async def test_silent_nodes_do_not_hold_up_the_status_of_a_queued_job(world):
+    await training(world, exchanges=60)
+    job = await users.submit(world)
+    await asyncio.sleep(1)
+    wakes = [place.pause() for place in world.places]
+    status = await asyncio.wait_for(status_of(world.control, world.records[job]), 1)
+    assert status.state == "queued"
+    status = await status_of(world.control, world.records[job], patient=True)
+    assert (status.state, status.reason) == ("queued", "no node of the cluster is running")
+    for wake in wakes:
+        wake()

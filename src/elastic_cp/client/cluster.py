@@ -23,6 +23,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.control import Control
 from elastic_cp.protocol.records import Spec
+from elastic_cp.protocol.tasks import every
 from elastic_cp.tensor.files import local_files
 from elastic_cp.tensor.source import InputFile, InputOptions
 
@@ -107,7 +108,8 @@ class Cluster:
 
     def jobs(self) -> list[Status]:
         """Oldest first."""
-        return [self._run(status_of(self._control, record)) for record in self._run(self._control.jobs())]
+        records = self._run(self._control.jobs())
+        return self._run(every(status_of(self._control, record) for record in records))
 
     def nodes(self) -> list[Node]:
         return [

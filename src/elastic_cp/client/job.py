@@ -1,7 +1,6 @@
 """One job on a cluster: watching it, ending it, and exporting its versions."""
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Collection, Coroutine
 from pathlib import Path
@@ -72,7 +71,7 @@ class Job:
         while True:
             try:
                 record = self._record()
-                status = self._status(record)
+                status = self._run(status_of(self._control, record, patient=True))
             except LedgerUnavailable as error:
                 stall: str | None = str(error)
             else:
@@ -146,7 +145,8 @@ def _outcome(status: Status, bad_input: bool) -> Status:
     return status
 
 
-async def status_of(control: Control, record: JobRecord) -> Status:
+async def status_of(control: Control, record: JobRecord, *, patient: bool = False) -> Status:
+    """`patient` waits for silent nodes, to learn whether any is left to start a queued job."""
     assert record.spec is not None
     saved = record.history[-1] if record.history else None
     status = Status(
@@ -179,9 +179,10 @@ async def status_of(control: Control, record: JobRecord) -> Status:
         )
     if record.ended:
         return status
+    if record.state == "queued":
+        down = await _no_node_runs(control, None if patient else _ROLL_CALL_S)
+        return replace(status, reason=_NO_NODES) if down else status
     if progress := await control.progress(record.id):
-        if record.state == "queued":
-            return status
         if record.state == "running" and progress.failure:
             status = replace(status, state="stalled", reason=progress.failure)
         return replace(
@@ -194,11 +195,16 @@ async def status_of(control: Control, record: JobRecord) -> Status:
             controller=progress.controller,
         )
     # With the coordinator or every node gone, nobody is left to write the stall to the ledger.
-    if record.state == "queued":
-        return status if await control.alive() else replace(status, reason=_NO_NODES)
-    with contextlib.suppress(TimeoutError):
-        if not await asyncio.wait_for(control.alive(), _ROLL_CALL_S):
-            return replace(status, state="stalled", reason=_NO_NODES)
+    if await _no_node_runs(control, _ROLL_CALL_S):
+        return replace(status, state="stalled", reason=_NO_NODES)
     if (newer := await control.book.job(record.id)) and newer.ended and not newer.deleted:
         return await status_of(control, newer)  # A job that has just ended needs no coordinator.
     return replace(status, state="stalled", reason=record.reason or _NO_COORDINATOR)
+
+
+async def _no_node_runs(control: Control, timeout_s: float | None) -> bool:
+    """False if that is not known in time."""
+    try:
+        return not await asyncio.wait_for(control.alive(), timeout_s)
+    except TimeoutError:
+        return False
