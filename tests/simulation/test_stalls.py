@@ -107,6 +107,16 @@ async def test_status_does_not_say_running_before_a_new_coordinator_has_written_
 
 
 @scenario()
+async def test_status_that_a_recovery_overtakes_does_not_say_that_the_broken_epoch_runs(world):
+    job = await training(world, exchanges=60)
+    before, lost = world.records[job], await role(world, "owner")
+    lost.kill()
+    await world.when(written(lambda record: record.epoch > before.epoch and record.state == "running"))
+    assert (await status_of(world.control, before)).epoch > before.epoch
+    lost.start()
+
+
+@scenario()
 async def test_a_leader_that_wakes_before_an_owner_does_not_say_running(world):
     job = await training(world, exchanges=60)
     owner = await role(world, "owner")

@@ -185,6 +185,8 @@ async def status_of(control: Control, record: JobRecord, *, patient: bool = Fals
     if progress := await control.progress(record.id):
         if record.state == "running" and progress.failure:
             status = replace(status, state="stalled", reason=progress.failure)
+        elif progress.epoch > record.epoch and (newer := await _undeleted(control, record.id)):
+            return await status_of(control, newer)  # The coordinator vouches only for its own epoch.
         return replace(
             status,
             phase=progress.phase,
@@ -197,9 +199,14 @@ async def status_of(control: Control, record: JobRecord, *, patient: bool = Fals
     # With the coordinator or every node gone, nobody is left to write the stall to the ledger.
     if await _no_node_runs(control, _ROLL_CALL_S):
         return replace(status, state="stalled", reason=_NO_NODES)
-    if (newer := await control.book.job(record.id)) and newer.ended and not newer.deleted:
+    if (newer := await _undeleted(control, record.id)) and newer.ended:
         return await status_of(control, newer)  # A job that has just ended needs no coordinator.
     return replace(status, state="stalled", reason=record.reason or _NO_COORDINATOR)
+
+
+async def _undeleted(control: Control, job: str) -> JobRecord | None:
+    record = await control.book.job(job)
+    return None if record is None or record.deleted else record
 
 
 async def _no_node_runs(control: Control, timeout_s: float | None) -> bool:

@@ -89,11 +89,13 @@ class Coordinator:
     def progress(self) -> m.Progress | None:
         if self._pen.phase == QUEUE_PHASE:
             return None
+        epoch = self._pen.record.epoch
         if self._crew is None or self._fit is None:
             failure = self._failure if self._pen.phase == "recover" else None
-            return m.Progress(phase=self._pen.phase, done=self._pen.done, failure=failure)
+            return m.Progress(epoch=epoch, phase=self._pen.phase, done=self._pen.done, failure=failure)
         controller, steps, _ = self._fit
         return m.Progress(
+            epoch=epoch,
             phase=self._pen.phase,
             exchanges=sum(steps.sequences) / len(steps.sequences),
             bytes_exchanged=steps.bytes_exchanged,

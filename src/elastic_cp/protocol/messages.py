@@ -130,6 +130,7 @@ class ListNodes(Request[list[NodeStatus]], frozen=True):
 class Progress(msgspec.Struct, frozen=True, kw_only=True):
     """From the coordinator's memory, for display alone."""
 
+    epoch: int
     phase: str
     done: float | None = None
     """The finished part of the phase, where that is known."""
