@@ -5,6 +5,7 @@ import functools
 import numpy as np
 
 from elastic_cp.model.losses import loss_named
+from tests.model.counts import cosines
 from tests.model.inprocess import Partitioned
 
 
@@ -51,5 +52,4 @@ def total_loss(name, data, factors):
 
 def congruence(found, truth):
     """The worst, over the true components, of the best product of cosines with a found one."""
-    units = [[rows / np.linalg.norm(rows, axis=0) for rows in factors] for factors in (found, truth)]
-    return np.prod([a.T @ b for a, b in zip(*units, strict=True)], axis=0).max(axis=0).min()
+    return np.prod([cosines(*pair) for pair in zip(found, truth, strict=True)], axis=0).max(axis=0).min()

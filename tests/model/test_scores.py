@@ -66,9 +66,7 @@ def example(name, shape, mean):
     return [rows.astype(np.float32) for rows in factors], data
 
 
-@pytest.mark.parametrize("name", NAMES)
-@pytest.mark.parametrize(("grid", "slice_mode"), [((1, 1, 1), 0), ((2, 3, 1), 1), ((1, 1, 12), 2)])
-def test_small_tensors_are_summed_exactly(name, grid, slice_mode):
+def assert_summed_exactly(name, grid, slice_mode):
     factors, data = example(name, (14, 11, 6), mean=2)
     tensor, settings = partitioned(data, grid, slice_mode=slice_mode), Settings(rank=3, loss=name)
     expected = by_brute_force(name, data, factors)
@@ -76,11 +74,17 @@ def test_small_tensors_are_summed_exactly(name, grid, slice_mode):
     np.testing.assert_allclose(by_recomputation(tensor, settings, factors, data), expected, rtol=1e-6)
 
 
+@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize(("grid", "slice_mode"), [((1, 1, 1), 0), ((2, 3, 1), 1), ((1, 1, 12), 2)])
+def test_small_tensors_are_summed_exactly(name, grid, slice_mode):
+    assert_summed_exactly(name, grid, slice_mode)
+
+
 @pytest.mark.parametrize("name", ["poisson", "poisson-log"])
 def test_the_null_loss_from_the_margins_alone(name, monkeypatch):
     monkeypatch.setattr(baselines, "ALWAYS_VISITED_ENTRIES", 0)
     monkeypatch.setattr(baselines, "null_loss", None)
-    test_small_tensors_are_summed_exactly(name, (2, 3, 1), 1)
+    assert_summed_exactly(name, (2, 3, 1), 1)
 
 
 def test_extremely_sparse_tensors_have_their_entries_visited_at_any_size():

@@ -18,6 +18,7 @@ from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.shuffle import split
 from elastic_cp.tensor.source import Batch
 from elastic_cp.tensor.survey import merge_surveys, survey
+from tests.model.inprocess import narrowest
 from tests.tensor.samples import batch_of, colliding_texts, schema_of
 
 
@@ -42,13 +43,6 @@ def load(calls, schema, grid, sharding=None, binary=False):
     return [builder.finish(dictionaries, sharding) for builder in builders], dictionaries, sharding
 
 
-def narrowest(values):
-    with np.errstate(all="ignore"):
-        return next(
-            t for t in (np.uint8, np.uint16, np.float32, np.float64) if (values.astype(t) == values).all()
-        )
-
-
 def cells_of(built, dictionaries, sharding):
     """Reads the blocks back by label, checking what Block promises on the way."""
     cells = {}
@@ -63,7 +57,7 @@ def cells_of(built, dictionaries, sharding):
         assert block.sizes == tuple(map(len, layers))
         longest = max(size for mode, size in enumerate(block.sizes) if mode != block.slice_mode)
         assert block.indices.dtype == (np.uint16 if longest <= 65536 else np.uint32)
-        assert block.values.dtype == narrowest(block.values.astype(np.float64))
+        assert block.values.dtype == narrowest(block.values.astype(np.float64)).dtype
         slices = np.repeat(np.arange(block.sizes[block.slice_mode]), np.diff(block.starts))
         keys = np.column_stack([slices, block.indices]).tolist()
         assert all(a < b for a, b in itertools.pairwise(keys))
