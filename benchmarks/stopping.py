@@ -8,6 +8,7 @@ DATA is a folder of Parquet files whose first mode is the longest. Each fit is f
 
 import argparse
 import json
+import math
 import multiprocessing
 import os
 from functools import cache, partial
@@ -57,7 +58,8 @@ def audited(options: argparse.Namespace, seed: int) -> dict:
     earlier = None
     if options.warm_from:
         earlier = columns(Job(cut(options.warm_from, grid), settings, entry_s=ENTRY_S).run())
-    job = Job(tensor, settings, earlier, entry_s=ENTRY_S, slowdowns=dict(enumerate(slowdowns.tolist()))).run()
+    job = Job(tensor, settings, earlier, entry_s=ENTRY_S, slowdowns=dict(enumerate(slowdowns.tolist())))
+    job.run(math.inf)
     whole = cut(options.data, (1,) * len(grid))
     with mock.patch.object(Progress, "settled", return_value=False):
         longer = Job(whole, Settings(rank=RANK, method="sync"), columns(job), entry_s=ENTRY_S).run(PASSES)

@@ -8,6 +8,7 @@ import pytest
 
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Probe, Report, Verdict
+from elastic_cp.model.momentum import BLURRED, WINDOW
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.stages import Stage
 
@@ -104,32 +105,51 @@ def steps_on_a_flat_loss(subject, count_at, most=math.inf):
     return taken
 
 
-SETTLING = [{"method": "sync"}, {"method": "average"}, {"method": "elastic", "grid": (BLOCKS // 2, 2)}]
+REPLICATED = {"method": "elastic", "grid": (BLOCKS // 2, 2)}
 
 
-@pytest.mark.parametrize("options", SETTLING)
+@pytest.mark.parametrize(
+    ("options", "spells"), [({"method": "sync"}, 2), ({"method": "average"}, 2), (REPLICATED, 1)]
+)
 @pytest.mark.parametrize("creep", [1.003, 0.997])
-def test_a_flat_loss_is_not_convergence_while_a_component_creeps(options, creep):
-    assert steps_on_a_flat_loss(controller(**options), lambda _: 20) < 25
-    assert 50 < steps_on_a_flat_loss(controller(**options), lambda step: 20 * creep ** min(step, 50)) < 70
+def test_a_flat_loss_is_not_convergence_while_a_component_creeps(options, spells, creep):
+    second_spell = (spells - 1) * (WINDOW + 1)
+    assert steps_on_a_flat_loss(controller(**options), lambda _: 20) < 25 + second_spell
+    steps = steps_on_a_flat_loss(controller(**options), lambda step: 20 * creep ** min(step, 50))
+    assert 50 < steps < 70 + second_spell
 
 
-def test_components_that_trade_counts_for_ever_do_not_keep_a_fit_going():
-    assert 200 < steps_on_a_flat_loss(controller(method="sync"), lambda step: 20 + step % 2) < 300
+def test_a_baseline_waits_for_a_creep_that_the_blur_holds_back():
+    subject, counts = controller(method="average"), [20.0]
+
+    def count_at(_):
+        creeps = 0 < subject.plan.blur < BLURRED.blur and counts[-1] < 20.2
+        counts.append(counts[-1] * (1.0002 if creeps else 1))
+        return counts[-1]
+
+    steps_on_a_flat_loss(subject, count_at)
+    assert counts[-1] >= 20.2
 
 
-def test_nor_do_they_if_a_recovery_comes_every_fifty_steps():
-    subject = controller(method="sync")
-    for _ in range(6):
-        subject = controller(method="sync", memory=subject.memory())
-        steps_on_a_flat_loss(subject, lambda step: 20 + step % 2, most=50)
+@pytest.mark.parametrize(("options", "most"), [(REPLICATED, 300), ({"method": "sync"}, 400)])
+def test_components_that_trade_counts_for_ever_do_not_keep_a_fit_going(options, most):
+    assert most - 100 < steps_on_a_flat_loss(controller(**options), lambda step: 20 + step % 2) < most
+
+
+@pytest.mark.parametrize(("options", "most"), [(REPLICATED, 300), ({"method": "sync"}, 400)])
+@pytest.mark.parametrize("every", [20, 50])
+def test_nor_do_they_if_recoveries_keep_coming(options, most, every):
+    subject = controller(**options)
+    for _ in range(round(1.1 * most / every)):
+        subject = controller(memory=subject.memory(), **options)
+        steps_on_a_flat_loss(subject, lambda step: 20 + step % 2, most=every)
     assert subject.plan.final
 
 
 def test_a_recovery_late_in_settling_waits_for_the_momentum_to_build_up_again():
-    subject = controller(method="sync")
+    subject = controller(**REPLICATED)
     steps_on_a_flat_loss(subject, lambda step: 20 + step % 2, most=100)
-    assert 30 < steps_on_a_flat_loss(controller(method="sync", memory=subject.memory()), lambda _: 20) < 40
+    assert 30 < steps_on_a_flat_loss(controller(memory=subject.memory(), **REPLICATED), lambda _: 20) < 40
 
 
 def test_a_warm_start_settles_after_a_setback():

@@ -3,12 +3,16 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.exchange import Plan, Report, Rule, Verdict
+from elastic_cp.model import check
+from elastic_cp.model.ending import GATHERING_PASSES
+from elastic_cp.model.exchange import Plan, Probe, Report, Rule, Verdict
 from elastic_cp.model.general import settling, sparing
+from elastic_cp.model.general.squares import GaussianSteps
+from elastic_cp.model.groups import GROUPS
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.stages import Stage
 from tests.model.inprocess import Job
-from tests.model.planted import full, partitioned
+from tests.model.planted import full, partitioned, planted
 from tests.model.test_general_fits import boxes, fitted
 
 
@@ -47,33 +51,59 @@ def test_a_component_with_no_kin_costs_its_squares_and_leaves_the_others_alone(s
         assert np.delete(after, weakest, axis=1) == pytest.approx(np.delete(before, weakest, axis=1))
 
 
-@pytest.mark.parametrize(("growth", "settled"), [(1.0001, True), (1.002, False)])
-def test_one_quiet_group_that_gains_keeps_a_fit_from_settling(growth, settled):
-    watch, explained = settling.Settling(1.0, 0, searched=True, sampled=True), np.ones((2, settling.GROUPS))
-    explained[1, 0] = 1e-6
-    while not watch.done:
-        explained[1, 0] *= growth
-        watch.record({0: Report(explained=explained.copy())})
-    assert watch.settled == settled
+def watch_for(grid=(2, 1, 1), caution=1.0, earlier_passes=0, searched=True):
+    problem = partitioned(np.ones((2, 2, 2)), grid).problem(Settings(rank=1, loss="gaussian"))
+    return settling.Settling(problem, caution, earlier_passes, searched)
 
 
-@pytest.mark.parametrize(("searched", "sees_it"), [(True, False), (False, True)])
-def test_a_fit_that_had_no_search_waits_at_a_saddle(searched, sees_it):
-    watch, passes = settling.Settling(1.0, 0, searched=searched, sampled=True), 0
+def show(watch, explained):
+    report = Report(probe=Probe(0.0, 1.0), explained=np.broadcast_to(explained, (2, GROUPS)).copy())
+    watch.record({0: report, 1: report})
+
+
+def passes_to_the_result(watch, quiet_group_at):
+    """Those that led to the center that is kept. One group is a millionth of the others."""
+    taken = kept = 0
     while not watch.done:
-        passes += 1
-        watch.record({0: Report(explained=np.full((2, settling.GROUPS), 1.0 if passes < 70 else 2.0))})
-    assert watch.settled
-    assert (passes > 70 + settling.UNSEARCHED_PASSES) == sees_it
+        kept = taken if watch.plan.mark or not watch.provisional else kept
+        show(watch, np.r_[1e-6 * quiet_group_at(taken), np.ones(GROUPS - 1)])
+        taken += 1
+    return kept
+
+
+@pytest.mark.parametrize(("growth", "converged"), [(1.0001, True), (1.0004, True), (1.001, False)])
+def test_one_quiet_group_that_gains_keeps_a_fit_from_converging(growth, converged):
+    watch = watch_for()
+    passes_to_the_result(watch, lambda taken: growth**taken)
+    assert watch.converged == converged
 
 
 @pytest.mark.parametrize(
-    ("sampled", "lost", "brakes"), [(False, 1e-4, True), (True, 1e-4, False), (True, 0.01, True)]
+    ("options", "growth", "is_tried"),
+    [({}, 1, False), ({}, 1.0004, True), ({"searched": False}, 1, True), ({"earlier_passes": 40}, 1, True)],
 )
-def test_a_pass_that_clearly_loses_is_followed_by_one_short_pass(sampled, lost, brakes):
-    watch, cautions = settling.Settling(0.5, 0, searched=True, sampled=sampled), []
+def test_only_a_fit_that_searched_and_is_soon_still_needs_no_trial(options, growth, is_tried):
+    watch = watch_for(**options)
+    passes_to_the_result(watch, lambda taken: growth**taken)
+    assert watch.converged
+    assert watch.passes > 100 if is_tried else watch.passes == settling.LEAST_PASSES
+
+
+def test_whenever_a_saddle_is_left_the_result_is_past_it_or_a_whole_trial_before_it():
+    for left_at in range(1, 300, 7):
+        watch = watch_for(searched=False)
+        kept = passes_to_the_result(watch, lambda taken, left_at=left_at: 1 + (taken >= left_at))
+        assert watch.converged
+        assert kept >= left_at or kept + 2 * settling.TRIAL_PASSES_PER_MODE < left_at
+
+
+@pytest.mark.parametrize(
+    ("grid", "lost", "brakes"), [((1, 2, 1), 1e-4, True), ((2, 1, 1), 1e-4, False), ((2, 1, 1), 0.01, True)]
+)
+def test_a_pass_that_clearly_loses_is_followed_by_one_short_pass(grid, lost, brakes):
+    watch, cautions = watch_for(grid, caution=0.5), []
     for explained in (0.9, 1.0, 1.0 - lost, 1.0):
-        watch.record({0: Report(explained=np.full((2, settling.GROUPS), explained))})
+        show(watch, explained)
         cautions.append(watch.plan.caution)
     assert cautions == [0.5, 0.5, 0.5 * settling.BRAKE if brakes else 0.5, 0.5]
 
@@ -113,8 +143,8 @@ def test_no_slice_has_much_left_to_gain(grid, method):
 @pytest.mark.parametrize("ending", ["restart", "stop", "too many passes"])
 def test_only_a_fit_that_has_settled_is_called_converged(ending, monkeypatch):
     if ending == "too many passes":
-        monkeypatch.setattr(settling, "MOST_PASSES", 10)
-        monkeypatch.setattr(settling, "SETTLED", -1.0)
+        monkeypatch.setattr(check, "MOST_PASSES", 10)
+        monkeypatch.setattr(settling, "STILL_PER_PASS", -1.0)
     job = Job(partitioned(among_strays(), (3, 1, 1)), Settings(rank=4, loss="gaussian"), entry_s=1e-5)
     while job.controller.stage is not Stage.SETTLE:
         job.step()
@@ -126,28 +156,23 @@ def test_only_a_fit_that_has_settled_is_called_converged(ending, monkeypatch):
     assert job.run().verdict is (Verdict.CONVERGED if ending == "restart" else Verdict.STOPPED)
 
 
-def test_settling_ends_although_recoveries_keep_cutting_it_short(monkeypatch):
-    monkeypatch.setattr(settling, "MOST_PASSES", 100)
-    settings = Settings(rank=4, loss="gaussian", method="average")
-    job = Job(partitioned(among_strays(), (3, 1, 1)), settings, entry_s=1e-5)
-    while job.verdict is Verdict.CONTINUE:
-        assert job.exchanges < 300
-        if job.exchanges % 40 == 39:
-            job.restore()
-        job.step()
-
-
-@pytest.mark.parametrize("ridge", [0.0, 0.1])
-def test_settling_on_a_split_grid_leaves_an_optimum_where_it_is(ridge):
-    data, settings = among_strays(), {"rank": 4, "loss": "gaussian", "ridge": ridge}
-    optimum = fitted(data, (1, 1, 1), method="sync", **settings).factors()
-    tensor = partitioned(data, (2, 3, 2))
+@pytest.mark.parametrize(("ridge", "damping"), [(0.0, 1e-5), (0.1, 1e-5), (0.0, 0.1)])
+@pytest.mark.parametrize(("grid", "settles"), [((2, 3, 2), True), ((8, 1, 1), False)])
+def test_passes_of_sync_on_several_blocks_leave_an_optimum_where_it_is(
+    grid, settles, ridge, damping, monkeypatch
+):
+    """A large damping stands for components so alike that a small one decides their steps."""
+    data = planted("gaussian", (16, 10, 10), 4)[1] + 2
+    settings = {"rank": 3, "loss": "gaussian", "ridge": ridge, "method": "sync"}
+    optimum = fitted(data, (1, 1, 1), **settings).factors()
+    monkeypatch.setattr(GaussianSteps, "damping", damping)
+    tensor = partitioned(data, grid)
     job = Job(tensor, Settings(**settings))
     job.center = [
         [rows[layer] for layer in layers] for rows, layers in zip(optimum, tensor.rows, strict=True)
     ]
     for _ in range(30):
-        plan = Plan(as_sync=True)
+        plan = Plan(as_sync=settles)
         proposals = {n: each.train(plan, job.read(n), bool)[0] for n, each in enumerate(job.replicas)}
         job.center = job._merged(Rule(), proposals)
     assert full(job.factors()) == pytest.approx(full(optimum), abs=1e-3)
@@ -171,4 +196,4 @@ def test_a_warm_start_waits_long_only_if_it_had_far_to_go():
         for earlier in (good, poor)
     )
     assert near.verdict is far.verdict is Verdict.CONVERGED
-    assert near.exchanges < settling.UNSEARCHED_PASSES < far.exchanges
+    assert near.exchanges < GATHERING_PASSES and far.exchanges > 2 * settling.TRIAL_PASSES_PER_MODE

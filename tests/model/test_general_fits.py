@@ -67,14 +67,15 @@ def test_every_method_converges(name, method):
 @pytest.mark.parametrize(
     ("name", "method", "grid"), [("huber", "sync", (2, 1, 1)), ("bernoulli-logit", "elastic", (2, 2, 1))]
 )
-def test_a_doubtful_fit_that_rests_too_early_is_not_called_converged(name, method, grid, monkeypatch):
+def test_a_doubtful_fit_that_rests_too_early_goes_on_until_it_has_converged(name, method, grid, monkeypatch):
     monkeypatch.setattr("elastic_cp.model.progress.Progress.settled", lambda *_: True)
     monkeypatch.setattr("elastic_cp.model.progress.Progress.stalled", lambda _: True)
-    monkeypatch.setattr("elastic_cp.model.progress.Progress.lost", lambda _: False)
-    _, data = planted(name, SHAPE, 3)
-    job = fitted(data, grid, rank=6, loss=name, method=method)
-    assert job.verdict is Verdict.STOPPED
-    assert job.exchanges < 400
+    truth, data = planted(name, SHAPE, 3)
+    job = Job(partitioned(data, grid), Settings(rank=3, loss=name, method=method), entry_s=1e-5)
+    while job.controller.stage is not Stage.CHECK:
+        job.step()
+    assert total_loss(name, data, job.factors()) > total_loss(name, data, truth)
+    assert_as_good_as_the_truth(job.run(), name, data, truth)
 
 
 @pytest.mark.parametrize("name", ["gaussian", "gamma", "rayleigh", "beta", "huber"])

@@ -335,7 +335,11 @@ def test_a_restore_does_not_get_tied_past_its_check(steps, tied_at_a_poor_rest):
     for _ in range(steps):
         running.step()
     running.restore()
-    assert running.run().verdict is Verdict.STOPPED
+    while not (running.controller.plan.mark or running.controller.plan.final):
+        running.step()
+    # The recovery has brought the replicas together, which may have freed the fit.
+    is_good = running.fit(refit=True) > 0.99 * best_fit()
+    assert running.run().verdict is (Verdict.CONVERGED if is_good else Verdict.STOPPED)
 
 
 def test_the_survey_finds_the_component_that_covers_two_patterns():

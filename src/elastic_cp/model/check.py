@@ -1,37 +1,92 @@
-"""Tells whether a center that has come to rest is at an optimum, by synchronous steps that are taken back.
+"""Tells whether a center is at an optimum by trying it: synchronous passes, which are then taken back.
 
-The tied rule rests wherever its weak pull balances the replicas' drift, which can be far from any optimum.
-So can Huber without a search, and a log link's short steps. Their own losses cannot show that.
-The center is put back afterwards, so the result is the method's own.
+No test of the drift sees beyond a saddle, and after any wait the way out may begin with the next pass. So a
+center is marked as the candidate, and the passes that define "converged" are taken from it. If they change
+little, the candidate is put back and is the result. Otherwise they are kept, and lead to the next candidate.
 This is the controller's side, and `replica.WithSyncSteps` the worker's.
 """
 
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from elastic_cp.model import groups
+from elastic_cp.model.block import Array
+from elastic_cp.model.ending import GATHERING_PASSES, Ending
 from elastic_cp.model.exchange import Plan, Report
 from elastic_cp.model.progress import Progress
 
-STEPS = 200
-"""Passes, as in the meaning of "converged". Fewer would not do: the rule tends to rest near a saddle."""
-TOLERATED_GAIN = 0.007
-"""Of the gain over the null model. "Converged" allows 1%, and a probe is only a sample."""
+MOST_PASSES = 2000
+"""After so many, there is no further candidate."""
 
 
-class Check:
-    def __init__(self, blocks: int, step: float) -> None:
-        self.passed = False
-        self._progress = Progress(blocks, [])
-        self._training = Plan(barrier=True, as_sync=True, step=step)
-        self.first_plan = replace(self._training, mark=True)
+class Limits(NamedTuple):
+    passes: int
+    overall: float
+    """What they may gain, as a part of the candidate's gain over the null model."""
+    group: float
+    """The same for a group of slices, in either direction."""
 
-    def next_plan(self, reports: Mapping[int, Report], stopping: bool) -> Plan:
-        """Another step, or the one that puts the center back."""
-        progress = self._progress
-        progress.record(reports)
-        near = progress.losses[0] - min(progress.losses) < TOLERATED_GAIN * progress.gain
-        self.passed = near and len(progress.losses) > STEPS
-        if self.passed or not near or stopping:
-            return replace(self._training, undo=True, probe=False)
-        return self._training
+
+LIMITS = Limits(200, 0.007, 0.12)
+"""The meaning of "converged" allows 1% and 25%, and a probe is only a sample."""
+
+
+class Check(Ending):
+    """An epoch's first passes are kept. So even recoveries that cut every trial short lead to an end."""
+
+    def __init__(
+        self, blocks: int, sync: Plan, earlier_passes: int, limits: Limits = LIMITS, own: Plan | None = None
+    ) -> None:
+        """With `own`, the method's own plan, no pass of `sync` is kept, and the first candidate decides."""
+        super().__init__(own or sync, earlier_passes)
+        self._sync, self._own, self._limits = sync, own, limits
+        self._trial = Progress(blocks, [])
+        """The losses from the candidate on."""
+        self._candidate_groups: Array | None = None
+
+    @property
+    def provisional(self) -> bool:
+        return bool(self._trial.losses)
+
+    def stop(self) -> None:
+        if self.provisional:
+            self._put_back()
+
+    def _judge(self, reports: Mapping[int, Report]) -> None:
+        if self.plan.undo:
+            self._trial.restart()
+            self.done = True
+        elif not (self.plan.mark or self.provisional):
+            self._go_on()
+        elif self._holds(reports):
+            self.plan = self._sync
+            if len(self._trial.losses) > self._limits.passes:
+                self.converged = True
+                self._put_back()
+        elif self._own:
+            self._put_back()
+        else:
+            self._go_on()
+
+    def _holds(self, reports: Mapping[int, Report]) -> bool:
+        """Whether the passes from the candidate are still within the limits."""
+        trial, explained = self._trial, groups.total(reports)
+        trial.record(reports)
+        if self.plan.mark:
+            self._candidate_groups = explained
+        near = trial.losses[0] - min(trial.losses) < self._limits.overall * trial.gain
+        if explained is None or self._candidate_groups is None:
+            return near
+        return near and groups.within(self._limits.group, self._candidate_groups, explained)
+
+    def _go_on(self) -> None:
+        """Keeps the center as it is."""
+        self._trial.restart()
+        self.done = self.passes >= MOST_PASSES
+        gathered = self._own_passes >= GATHERING_PASSES
+        self.plan = replace(self._sync, mark=True) if gathered else self._own or self._sync
+
+    def _put_back(self) -> None:
+        self.plan = replace(self._sync, undo=True, probe=False)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model import search
 from elastic_cp.model.check import Check
+from elastic_cp.model.ending import Ending
 from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
 from elastic_cp.model.general.redrawing import RedrawingSearch
 from elastic_cp.model.general.settling import Settling
@@ -27,6 +28,7 @@ from elastic_cp.model.stages import (
     creeps,
     recall,
     redraws,
+    rests_short,
     settles_early,
     stage_after,
     starts_as_poisson,
@@ -46,8 +48,7 @@ class Controller:
         self._rules = Rules(self._problem, scouts)
         self._start_pacing()
         self._search: search.Search | None = None
-        self._settling: MomentumSettling | Settling | None = None
-        self._check: Check | None = None
+        self._ending: Ending | None = None
         self._began_at: float | None = None
         self._stopping = False
         # An epoch's first step is full, which gives the components' masses.
@@ -76,22 +77,24 @@ class Controller:
             rule = self._rules.matched(rule, reports)
         if self._search is not None:
             return self._search_step(self._search, rule, reports, now)
-        if self._check is not None:
-            return self._check_step(self._check, rule, reports)
 
         if self.stage in (Stage.WARM, Stage.CONVERT):
             self._end_refit()
-        elif self.stage in (Stage.EXPLORE, Stage.TRAIN, Stage.SETTLE) and self._progress.record(reports):
+        elif self.stage not in (Stage.SEARCH, Stage.FINISH) and self._progress.record(reports):
             if self._progress.diverged():
                 return diverged
-            self._end_round(reports, now - self._began_at)
-        if self._stopping and self.stage is not Stage.FINISH:
-            state.stage, state.unconverged = Stage.FINISH, True
+            if self.stage in (Stage.EXPLORE, Stage.TRAIN):
+                self._end_round(now - self._began_at)
+        if self._ending is not None:
+            self._end_pass(self._ending, reports)
+        provisional = self._ending is not None and self._ending.provisional
+        if self._stopping and self.stage is not Stage.FINISH and not provisional:
+            state.stage, state.unconverged, self._ending = Stage.FINISH, True, None
 
         self.plan = self._next_plan(reports, now)
         if rule.numbers is not None or self.plan.surveyors:
             self.plan = self._rules.with_mass(self.plan)
-        return Decision(rule=rule, plan=self.plan)
+        return Decision(rule=rule, plan=self.plan, may_save=not provisional)
 
     def stop(self) -> None:
         """The time is up: refit the private rows, and give STOPPED."""
@@ -133,6 +136,10 @@ class Controller:
     def _end_stage(self) -> None:
         state = self._state
         state.stage = stage_after(self._problem, self.stage, self._came_far())
+        if self.stage is Stage.FINISH and not self._settings.is_poisson:
+            # A log link can come to rest far above the null model's loss, where its steps are tiny.
+            lost = not self._settings.ridge and self._progress.lost()
+            state.unconverged |= lost or rests_short(self._problem)
         if self.stage in (Stage.SEARCH, Stage.CONVERT, Stage.TRAIN):
             state.stalls = state.steady_since = 0
             self._progress.restart()
@@ -146,11 +153,8 @@ class Controller:
             self._end_stage()
             self._start_pacing()
 
-    def _end_round(self, reports: Mapping[int, Report], elapsed_s: float) -> None:
+    def _end_round(self, elapsed_s: float) -> None:
         state, progress = self._state, self._progress
-        if self.stage is Stage.SETTLE:
-            self._settle(reports)
-            return
         before = self._training_plan()
         state.stalls += progress.stalled()
         after = self._training_plan()
@@ -161,17 +165,17 @@ class Controller:
         elif (before.step, before.pull) != (after.step, after.pull):
             state.steady_since = len(progress.losses)
         elif state.stalls and progress.settled(state.steady_since, creeps(self._problem)):
-            # A log link can come to rest far above the null model's loss, where its steps are tiny.
-            state.unconverged = not self._settings.is_poisson and not self._settings.ridge and progress.lost()
             self._end_stage()
 
-    def _settle(self, reports: Mapping[int, Report]) -> None:
-        if self._settling is not None:
-            self._settling.record(reports)
-            self._state.settling_passes += 1
-            if self._settling.done:
-                self._state.unconverged |= not self._settling.settled
-                self._end_stage()
+    def _end_pass(self, ending: Ending, reports: Mapping[int, Report]) -> None:
+        ending.record(reports)
+        self._state.settling_passes = ending.passes
+        if ending.done:
+            self._ending = None
+            self._state.unconverged |= not ending.converged
+            self._end_stage()
+        elif self._stopping:
+            ending.stop()
 
     def _search_step(
         self, trials: search.Search, rule: Rule, reports: Mapping[int, Report], now: float
@@ -191,16 +195,6 @@ class Controller:
             self.plan = replace(plan, barrier=True, undo=not trials.at_best)
         return Decision(rule=rule, plan=self.plan, may_save=trials.at_best)
 
-    def _check_step(self, check: Check, rule: Rule, reports: Mapping[int, Report]) -> Decision:
-        if not self.plan.undo:
-            self.plan = check.next_plan(reports, self._stopping)
-            return Decision(rule=rule, plan=self.plan, may_save=False)
-        self._check = None
-        self._state.unconverged |= not check.passed
-        self._end_stage()
-        self.plan = self._usual_plan()
-        return Decision(rule=Rule(put_back=True), plan=self.plan)
-
     def _next_plan(self, reports: Mapping[int, Report], now: float) -> Plan:
         """Also begins the stages that need every block."""
         problem, stage = self._problem, self.stage
@@ -217,24 +211,24 @@ class Controller:
                 limit_s=self._state.search_s,
             )
             return self._search.assessment(self._training_plan())
-        if stage is Stage.SETTLE:
-            self._settling = self._settling or self._new_settling()
-            return self._settling.plan
-        if stage is Stage.CHECK:
-            self._check = Check(problem.blocks, self.plan.step)
-            return self._check.first_plan
+        if stage in (Stage.SETTLE, Stage.CHECK):
+            self._ending = self._ending or self._new_ending()
+            return self._ending.plan
         plan = self._usual_plan(reports)
         # After settling on a sample, only a full step gives the components' masses.
         return replace(plan, barrier=True) if self.plan.as_sync else plan
 
-    def _new_settling(self) -> MomentumSettling | Settling:
+    def _new_ending(self) -> Ending:
+        problem, earlier, training = self._problem, self._state.settling_passes, self._training_plan()
+        if self.stage is Stage.CHECK:
+            # The tied rule rests wherever its pull balances the drift, and must be judged on that.
+            own = replace(training, barrier=True) if self._settings.method == "tied" else None
+            return Check(problem.blocks, self._schedule.sync_pass(), earlier, own=own)
         if self._settings.is_poisson:
-            ends_fit = not settles_early(self._problem)
-            return MomentumSettling(self._training_plan(), self._state.settling_passes, ends_fit)
+            return MomentumSettling(problem, training, earlier)
         # A warm start that had little to gain owes its components to the earlier fit's search.
-        searched = redraws(self._problem) or (self._problem.warm and not self._came_far())
-        sampled = self._problem.has_private_slices
-        return Settling(self.plan.caution, self._state.settling_passes, searched=searched, sampled=sampled)
+        searched = redraws(problem) or (problem.warm and not self._came_far())
+        return Settling(problem, training.caution, earlier, searched)
 
     def _usual_plan(self, blocks: Iterable[int] = ()) -> Plan:
         if self.stage in (Stage.WARM, Stage.CONVERT, Stage.FINISH):

@@ -63,7 +63,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     as_sync: bool = False
     """Take a step of `sync`, whatever the method. With `undo`, propose the marked center's rows instead."""
     momentum: float = 0.0
-    """With `as_sync`: start beyond the center, by this part of its latest move, and a little blurred."""
+    """With `as_sync`: start beyond the center, by this part of its latest move."""
+    blur: float = 0.0
+    """With `momentum`: also share this part of every row evenly among the components."""
     as_poisson: bool = False
     """Work as if the loss were Poisson, whose kernel finds the components of binary data sooner."""
     forget: bool = False
@@ -115,7 +117,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     grams: tuple[np.ndarray | None, ...] = ()
     """Gaussian, in a survey: for each mode, the Gram matrix of the layer, if this block answers for it."""
     explained: np.ndarray | None = None
-    """Gaussian, in a check: what the center gains on the null model, for each group of slices."""
+    """In a check: what the center gains on the null model, for each group of slices."""
 
 
 class Rule(msgspec.Struct, frozen=True, kw_only=True):

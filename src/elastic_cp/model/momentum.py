@@ -7,69 +7,80 @@ A way out may also begin with entries that are nearly zero, and take as long to 
 
 from collections import deque
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.ending import GATHERING_PASSES, Ending
 from elastic_cp.model.exchange import Plan, Report
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.stages import settles_early
 
 MOMENTUM = 0.97
 LEAST_KEPT = 0.5
 """The part of an entry that momentum leaves at least, since EM cannot raise one from zero."""
-BLUR = 0.005
-"""A pass starts with this part of every row shared evenly among the components."""
 PLAIN_PASSES = 3
 """At the end of a fit, without momentum or blur."""
 WINDOW = 10
-GATHERING_PASSES = 30
-"""A recovery loses the momentum, and so many passes build it up again."""
 AMPLE_PASSES = 200
-"""After so many in all, a fit need not gather momentum again. Frequent failures would never let it."""
-STILL = 0.004
-"""The widest range of a component's count over the window, as a part of that count."""
-DOUBLING_PASSES = 80
-"""That range doubles so often, since at a rank above the data's own, components trade counts for ever."""
+"""After so many in all, a fit need not gather momentum again, nor repeat a spell. Frequent failures would
+never let it."""
 LIGHT = 0.01
 """Of the mean count. A lighter component's changes are measured against this."""
 
 
-class MomentumSettling:
-    """The controller's side."""
+class Spell(NamedTuple):
+    blur: float
+    still: float
+    """It ends when no component's count has varied by over this part of itself in the window."""
+    doubling_passes: int
+    """That part doubles so often, since at a rank above the data's own, components trade counts for ever."""
 
-    def __init__(self, training: Plan, earlier_passes: int, ends_fit: bool) -> None:
-        momentum = MOMENTUM * training.caution
-        self.plan = Plan(barrier=True, as_sync=True, momentum=momentum, sample=training.sample)
-        self.settled = False
-        self._passes, self._plain_passes = earlier_passes, PLAIN_PASSES if ends_fit else 0
-        gathering = min(earlier_passes, GATHERING_PASSES) if earlier_passes < AMPLE_PASSES else 0
-        self._earliest_end = earlier_passes + max(WINDOW, gathering)
+
+BLURRED = Spell(0.005, 0.004, 80)
+FAINTLY_BLURRED = Spell(0.0005, 0.0003, 50)
+"""The blur itself can close a narrow way out. A fit that had no search meets more of those."""
+
+
+class MomentumSettling(Ending):
+    def __init__(self, problem: Problem, training: Plan, earlier_passes: int) -> None:
+        spells = [BLURRED] if problem.settings.method == "elastic" else [BLURRED, FAINTLY_BLURRED]
+        ample = earlier_passes >= AMPLE_PASSES
+        self._spells = spells[-1:] if ample else spells
+        self._least_passes = 0 if ample else min(earlier_passes, GATHERING_PASSES)
+        self._plain_passes = 0 if settles_early(problem) else PLAIN_PASSES
         self._masses: deque[Array] = deque(maxlen=WINDOW + 1)
+        plan = Plan(barrier=True, as_sync=True, momentum=MOMENTUM * training.caution, sample=training.sample)
+        super().__init__(replace(plan, blur=self._spells[0].blur), earlier_passes)
 
-    @property
-    def done(self) -> bool:
-        return self.settled and not self._plain_passes
-
-    def record(self, reports: Mapping[int, Report]) -> None:
-        if self.settled:
+    def _judge(self, reports: Mapping[int, Report]) -> None:
+        if not self._spells:
             self._plain_passes -= 1
-            return
-        self._passes += 1
+        elif self._is_still(self._spells[0], reports):
+            del self._spells[0]
+            self._masses.clear()
+            changes = {"blur": self._spells[0].blur} if self._spells else {"momentum": 0.0}
+            self.plan = replace(self.plan, **changes)
+        self.done = self.converged = not (self._spells or self._plain_passes)
+
+    def _is_still(self, spell: Spell, reports: Mapping[int, Report]) -> bool:
         self._masses.append(np.sum([r.mass[1] for r in reports.values() if r.mass is not None], axis=0))
+        if len(self._masses) <= WINDOW or self._own_passes <= self._least_passes:
+            return False
         masses = np.array(self._masses)
-        allowed = STILL * 2 ** (self._passes / DOUBLING_PASSES) * (masses[-1] + LIGHT * masses.mean())
-        self.settled = self._passes > self._earliest_end and bool(np.all(np.ptp(masses, axis=0) <= allowed))
-        if self.settled:
-            self.plan = replace(self.plan, momentum=0.0)
+        part = spell.still * 2 ** (self.passes / spell.doubling_passes)
+        return bool(np.all(np.ptp(masses, axis=0) <= part * (masses[-1] + LIGHT * masses.mean())))
 
 
-def extrapolated(rows: Array, previous: Array, momentum: float) -> Array:
+def extrapolated(rows: Array, previous: Array, plan: Plan) -> Array:
     """The worker's side: the rows to start a pass from."""
     ahead: Array = rows - previous
-    ahead *= np.float32(momentum)
+    ahead *= np.float32(plan.momentum)
     np.maximum(ahead, rows * np.float32(LEAST_KEPT - 1), out=ahead)
     ahead += rows
-    even = np.einsum("ir->i", ahead) * np.float32(BLUR / ahead.shape[1])
-    ahead *= np.float32(1 - BLUR)
+    even = np.einsum("ir->i", ahead) * np.float32(plan.blur / ahead.shape[1])
+    ahead *= np.float32(1 - plan.blur)
     ahead += even[:, None]
     return ahead

@@ -164,7 +164,7 @@ class PoissonReplica:
             mode = self._block.slice_mode
             factors = [*factors[:mode], self._counts, *factors[mode + 1 :]]
         previous, self._previous = self._previous or factors, factors
-        return [extrapolated(*pair, plan.momentum) for pair in zip(factors, previous, strict=True)]
+        return [extrapolated(*pair, plan) for pair in zip(factors, previous, strict=True)]
 
     def _choose_start(self, plan: Plan, factors: list[Array]) -> Start:
         own, shared = self._split(factors)

@@ -13,6 +13,7 @@ from elastic_cp.model.general.poisson_first import PoissonFirstReplica
 from elastic_cp.model.general.redrawing import RedrawingReplica
 from elastic_cp.model.general.replica import GeneralReplica
 from elastic_cp.model.general.settling import SettlingReplica
+from elastic_cp.model.groups import Groups
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.pieces import PiecewiseReplica, needs_pieces
 from elastic_cp.model.poisson import PoissonReplica
@@ -46,6 +47,8 @@ class WithSyncSteps:
         as_sync = replace(problem, settings=problem.settings.as_sync)
         kind = SettlingReplica if loss_named(problem.settings.loss).quadratic else _replica_for_loss
         self._sync = functools.cache(lambda: kind(as_sync, index, block, margins))
+        self._groups = functools.cache(lambda: Groups(problem, index, block, margins))
+        self._private_mode = block.slice_mode if problem.has_private_slices else None
         self._marked: list[Array] = []
 
     def score(self, factors: list[Array]) -> Score:
@@ -60,7 +63,15 @@ class WithSyncSteps:
             return [Proposal(rows, np.ones(1)) for rows in self._marked], Report()
         if plan.mark:
             self._marked = factors
-        return self._sync().train(plan, factors, stopped)
+        proposals, report = self._sync().train(plan, factors, stopped)
+        if report.explained is None and report.finite and report.entries:
+            # The center's private rows were fitted to other shared rows than its own.
+            refitted = [
+                proposal.rows if proposal and mode == self._private_mode else rows
+                for mode, (rows, proposal) in enumerate(zip(factors, proposals, strict=True))
+            ]
+            report = replace(report, explained=self._groups().at_nonzeros(refitted))
+        return proposals, report
 
 
 def make_replica(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:

@@ -22,6 +22,8 @@ class Rules:
         self._mass: Array | None = None
 
     def for_step(self, plan: Plan, reports: Mapping[int, Report]) -> Rule:
+        if plan.as_sync and plan.undo:
+            return Rule(put_back=True)
         problem, rate = self._problem, 1.0
         full = len(reports) == problem.blocks
         if problem.settings.method == "tied" and not (plan.refit or plan.as_sync):

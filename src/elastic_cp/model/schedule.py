@@ -62,6 +62,11 @@ class Schedule:
             forget=exploring,
         )
 
+    def sync_pass(self) -> Plan:
+        """As `sync` takes them once it has stalled, whatever the method and its mini-batch."""
+        caution, least_step = 0.5**self._setbacks, tuning_for(self._settings.as_sync).least_step
+        return Plan(barrier=True, as_sync=True, step=least_step * caution, caution=caution)
+
     def _sample(self) -> float:
         """The part of the slices that is enough to find the components."""
         problem = self._problem

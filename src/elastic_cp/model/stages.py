@@ -7,7 +7,7 @@ CONVERT  after exploring as Poisson for another loss: fit the slice mode, and ch
 TRAIN    steps on all the data; each stall halves the step and raises the pull, up to their limits
 SETTLE   synchronous passes, which go on where training came to rest short of an optimum; before TRAIN
          in a cold Poisson fit by `elastic` with private rows
-CHECK    synchronous passes, taken back afterwards, tell whether a doubtful fit rests at an optimum
+CHECK    synchronous passes tell whether a doubtful fit rests at an optimum, and are taken back if it does
 FINISH   fit the private rows to the final shared rows, and give the verdict
 """
 
@@ -15,6 +15,7 @@ import enum
 
 import msgspec
 
+from elastic_cp.model.general.steps import are_listed
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
 
@@ -48,6 +49,7 @@ class Memory(msgspec.Struct):
     """Whether the fit finishes because the time ran out, or because it came to rest short of an optimum."""
     setbacks: int = 0
     settling_passes: int = 0
+    """Of Settle or Check."""
 
 
 def recall(problem: Problem, saved: bytes | None, setbacks: int) -> Memory:
@@ -84,7 +86,7 @@ def stage_after(problem: Problem, stage: Stage, came_far: bool) -> Stage:
             return Stage.TRAIN
         case Stage.WARM | Stage.EXPLORE | Stage.SEARCH | Stage.CONVERT:
             return Stage.TRAIN
-        case Stage.TRAIN if is_checked(problem):
+        case Stage.TRAIN if is_checked(problem) and not rests_short(problem):
             return Stage.CHECK
         case Stage.TRAIN if settles(problem, came_far):
             return Stage.SETTLE
@@ -114,6 +116,15 @@ def settles_early(problem: Problem) -> bool:
 def creeps(problem: Problem) -> bool:
     """Whether a log link takes its long steps, which never stop gaining."""
     return loss_named(problem.settings.loss).log_link and problem.has_private_slices
+
+
+def rests_short(problem: Problem) -> bool:
+    """Whether a log link takes short steps on sampled zeros.
+
+    Their noise holds it several per cent from an optimum, and a check has only the same steps to go by.
+    """
+    short_steps = loss_named(problem.settings.loss).log_link and not problem.has_private_slices
+    return short_steps and not are_listed(problem.shape, problem.totals.nnz)
 
 
 def is_checked(problem: Problem) -> bool:

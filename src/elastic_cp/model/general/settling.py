@@ -1,18 +1,19 @@
-"""The end of a Gaussian fit: passes of `sync`, until no group of slices is still gaining.
+"""The end of a Gaussian fit: passes of `sync` with much momentum, until no group of slices is still gaining.
 
-The whole loss cannot tell that. Near an optimum it changes with the square of the shared rows' error, and a
-group's loss with the error itself. And of quiet slices, the model may explain a millionth of what it does of
-the others. Local steps also rest a little off the optimum, which synchronous ones do not.
+Local steps rest a little off the optimum, which synchronous ones do not. A fit that searched, and is at once
+still, has converged. Any other is likely to have tangled components, and must pass the check.
 """
 
 import math
-from collections import deque
 from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.model import groups
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.check import Check, Limits
+from elastic_cp.model.ending import GATHERING_PASSES
 from elastic_cp.model.exchange import Plan, Probe, Report
 from elastic_cp.model.general.arithmetic import row_dots
 from elastic_cp.model.general.newton import System
@@ -21,21 +22,14 @@ from elastic_cp.model.general.squares import GaussianSteps
 from elastic_cp.model.general.units import ridge_in_units, scaled
 from elastic_cp.model.losses import Gaussian
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.progress import MOST_WINDOW
 
-GROUPS = 512
-"""As in the meaning of "converged", which allows a group to gain 25% in 200 passes."""
-SETTLED = 0.025
-"""A group's change over the last third of the passes."""
-SETTLED_PER_PASS = 0.0006
-"""Even this rate, kept up, is half of what is allowed."""
-GATHERING_PASSES = 30
-"""Until the momentum has built up over so many, a slow drift shows only a part of its rate."""
-NEGLIGIBLE = 1e-10
-"""Of the mean group. Below this, a change is float32's rounding."""
-LEAST_PASSES, MOST_PASSES = 6, 1000
-UNSEARCHED_PASSES = 80
-"""A fit that had no search is mostly tangled, and may rest at a saddle. It must stay at rest for so long."""
+STILL_PER_PASS = 0.00012
+"""A group's change over the last third of the passes. Kept up, it is a tenth of what is allowed."""
+LEAST_PASSES = 6
+TRIAL_PASSES_PER_MODE = 50
+"""For each mode that shares the pace. With their momentum, these go as far as 200 ordinary passes."""
+OVERALL_GAIN, GROUP_CHANGE = 0.003, 0.06
+"""Of a trial. In the passes that define "converged", a group of labels has gained 2.6 times as much."""
 OVERSHOOT = 1e-5
 """Of the gain over the null model. A pass that loses more is followed by a short one."""
 SAMPLE_OVERSHOOT = 1e-3
@@ -46,43 +40,43 @@ JOINT_PACE = 1.2
 """Shared among the modes that move at once. Their steps can add up, and past 4/3 the momentum swings."""
 
 
-class Settling:
+class Settling(Check):
     """The controller's side."""
 
-    def __init__(self, caution: float, earlier_passes: int, *, searched: bool, sampled: bool) -> None:
-        """`earlier_passes` were taken before a recovery."""
-        self.plan = self._usual_plan = Plan(barrier=True, as_sync=True, step=caution, caution=caution)
-        self._braking_plan = replace(self.plan, step=BRAKE * caution, caution=BRAKE * caution)
-        self._passes = self._passes_at_rest = 0
-        self._most_passes = max(MOST_PASSES - earlier_passes, LEAST_PASSES)
-        self._needed_at_rest = 1 if searched else UNSEARCHED_PASSES
-        self._explained: deque[Array] = deque(maxlen=MOST_WINDOW + 1)
-        self._overshoot = SAMPLE_OVERSHOOT if sampled else OVERSHOOT
+    def __init__(self, problem: Problem, caution: float, earlier_passes: int, searched: bool) -> None:
+        self._usual_plan = Plan(barrier=True, as_sync=True, step=caution, caution=caution)
+        self._braking_plan = replace(self._usual_plan, step=BRAKE * caution, caution=BRAKE * caution)
+        limits = Limits(TRIAL_PASSES_PER_MODE * max(2, _moving_modes(problem)), OVERALL_GAIN, GROUP_CHANGE)
+        super().__init__(problem.blocks, self._usual_plan, earlier_passes, limits)
+        self._trusted = searched and earlier_passes < GATHERING_PASSES
+        self._overshoot = SAMPLE_OVERSHOOT if problem.has_private_slices else OVERSHOOT
+        self._first_groups: list[Array] = []
+        self._explained = -math.inf
 
-    @property
-    def done(self) -> bool:
-        return self._passes_at_rest >= self._needed_at_rest or self._passes >= self._most_passes
+    def _judge(self, reports: Mapping[int, Report]) -> None:
+        if (latest := groups.total(reports)) is not None:
+            # No block can judge this, since its loss may rise as another's falls.
+            lost, self._explained = self._explained - latest.sum(), latest.sum()
+            braking = lost > self._overshoot * abs(self._explained)
+            self._sync = self._braking_plan if braking else self._usual_plan
+            if self._trusted and self._own_passes <= GATHERING_PASSES and self._is_still(latest):
+                self.done = self.converged = True
+                return
+        super()._judge(reports)
 
-    @property
-    def settled(self) -> bool:
-        return self.done and self._passes_at_rest > 0
+    def _is_still(self, latest: Array) -> bool:
+        self._first_groups.append(latest)
+        window = self._own_passes // 3
+        before = self._first_groups[-1 - window]
+        return self._own_passes >= LEAST_PASSES and groups.within(STILL_PER_PASS * window, before, latest)
 
-    def record(self, reports: Mapping[int, Report]) -> None:
-        groups = [report.explained for report in reports.values() if report.explained is not None]
-        latest = np.array(groups, np.float64).sum(axis=0)
-        # No block can judge this, since its loss may rise as another's falls.
-        lost = self._explained[-1].sum() - latest.sum() if self._explained else 0.0
-        braking = lost > self._overshoot * abs(latest.sum())
-        self.plan = self._braking_plan if braking else self._usual_plan
-        self._explained.append(latest)
-        self._passes += 1
-        if self._passes >= LEAST_PASSES:
-            window = min(self._passes // 3, MOST_WINDOW)
-            per_pass = SETTLED_PER_PASS * min(1, self._passes / GATHERING_PASSES)
-            allowed = min(SETTLED, per_pass * window) * np.abs(latest)
-            change = np.abs(latest - self._explained[-1 - window])
-            at_rest = (change <= allowed + NEGLIGIBLE * np.abs(latest).mean()).all()
-            self._passes_at_rest = self._passes_at_rest + 1 if at_rest and not braking else 0
+    def _holds(self, reports: Mapping[int, Report]) -> bool:
+        # A short pass drops the momentum, without which the trial would not go far enough.
+        return super()._holds(reports) and self._sync is self._usual_plan
+
+
+def _moving_modes(problem: Problem) -> int:
+    return len(problem.shape) - problem.has_private_slices
 
 
 class SettlingSteps(GaussianSteps):
@@ -118,8 +112,8 @@ class SettlingReplica(GeneralReplica):
         self._steps = SettlingSteps(
             Gaussian(), ridge_in_units(problem), block, problem.blocks, np.random.default_rng(0)
         )
-        moving_modes = len(block.sizes) - self._private
-        self._steps.pace = self._steps.replicated_pace = min(1, JOINT_PACE / moving_modes)
+        self._groups = groups.Groups(problem, index, block, margins)
+        self._steps.pace = self._steps.replicated_pace = min(1, JOINT_PACE / _moving_modes(problem))
 
     def _probe(self, plan: Plan, factors: list[Array]) -> Probe:
         return self._prober.probe(factors)
@@ -127,15 +121,7 @@ class SettlingReplica(GeneralReplica):
     def _completed(self, report: Report, plan: Plan, probed: Sequence[Array]) -> Report:
         if not all(self._block.sizes):
             return report
-        explained = self._explained(probed)
-        activity = self._margins[self._block.slice_mode][: len(explained)]
-        # Slices are in the order of their hashes, which stands in for that of their labels.
-        orders = np.arange(len(explained)), np.argsort(activity, kind="stable")
-        # A layer with fewer slices than there are groups must not always use the same ones.
-        offset = np.random.default_rng(self._layer(self._block.slice_mode)).random()
-        groups = ((orders[0] + offset) * GROUPS / len(explained)).astype(np.int64)
-        sums = [np.bincount(groups, explained[order], GROUPS) for order in orders]
-        return replace(report, explained=np.array(sums, np.float32))
+        return replace(report, explained=self._groups.sums(self._explained(probed), probed))
 
     def _explained(self, probed: Sequence[Array]) -> Array:
         """For each slice, its gain on the null model less its ridge penalty, in the data's unit."""

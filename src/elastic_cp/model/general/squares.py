@@ -6,9 +6,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.general.arithmetic import row_dots
+from elastic_cp.model.general.arithmetic import all_but_each, moment, row_dots
 from elastic_cp.model.general.chunks import Chunk
 from elastic_cp.model.general.newton import NewtonSteps, Term
+from elastic_cp.model.general.solvers import Hessian
 from elastic_cp.model.general.steps import NO_VALUE
 
 
@@ -25,6 +26,12 @@ class GaussianSteps(NewtonSteps):
         gradient = self._slice_gradient(terms, rows)
         gradient += rows @ (curvature * self._slice_hessian.moments).astype(np.float32)
         return np.asarray(rows - self._slice_hessian.solve(gradient, curvature))
+
+    def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
+        """The very matrices that the steps are solved with. Any others would merge them off the optimum."""
+        grams = all_but_each([len(each) * moment(each, None) for each in (rows, *others)])
+        hessians = [Hessian(gram, np.diag(gram), self._ridge, self.damping) for gram in grams]
+        return [hessian.times(np.eye(rows.shape[1]), np.array([2.0])) for hessian in hessians]
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
         return [Term(chunk.nonzeros, -2 * chunk.x, NO_VALUE)]
@@ -58,6 +65,7 @@ class SparseHuberSteps(GaussianSteps):
     momentum = 0.0
     damping = 1e-2
     noisy = True
+    curvatures = NewtonSteps.curvatures
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
         return np.asarray(rows + step * (super().refit(chunk, rows, step) - rows))

@@ -130,5 +130,8 @@ class Steps:
 
 
 def lists_its_cells(block: Block, blocks: int) -> bool:
-    cells = math.prod(block.sizes)
-    return cells <= max(LISTED_CELLS_PER_ENTRY * len(block.values), LISTED_TENSOR_CELLS // blocks)
+    return are_listed(block.sizes, len(block.values), blocks)
+
+
+def are_listed(sizes: Sequence[int], entries: int, blocks: int = 1) -> bool:
+    return math.prod(sizes) <= max(LISTED_CELLS_PER_ENTRY * entries, LISTED_TENSOR_CELLS // blocks)
