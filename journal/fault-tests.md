@@ -328,3 +328,15 @@ test breaks "jobs start in order".
 
 With all these changes, a run of 16 nodes (seed 3101, `--seconds 120 --stall-limit 5`, on six vCPUs) broke no rule. It checked 216 holds and recomputed 105 losses, and stalls showed within 2.8 s.
 No job that converged in it was one that must settle.
+
+## A second reading of both replacements
+
+The reader wrote neither the product nor the changes, and agreed that the old rule on cleanup was wrong. Five bugs were planted in copies of the product: no hold, an early release, a hold that expires at once, and
+a ledger or a sweep that ignores holds. The old rule and the new ones each caught all five. But the new ones were laxer in two places, both now closed:
+
+- They took the ledger's word for a restart or a delete, where the old rule wanted a client's call. Two forgeries, of a job that restarts or deletes itself under an export, broke the old rule and no new one. Now both are needed.
+- "Exports during cleanup" counted exports that nobody had delayed: one, in a record without any delay. Now it needs the old condition as well as the new.
+
+The old queue test was wrong too, since nothing promises that a kill costs one epoch, and the job that was passed had had its turn. With the fix of `ee526e2` taken out, the new test failed again. But the old one had also shown
+that a running job keeps its turn through nine failures, and the new one shows about five. `tests/simulation/test_queue.py` now pins that count. It found the promise's wording off: a job first rests on entering its tenth
+epoch without a version, which is after its ninth failure, or its tenth if it has a version. The page said after ten and one more. `a1b0087` only tightens.

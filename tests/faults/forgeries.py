@@ -72,11 +72,28 @@ class Story:
         release = trace["swaps"][-1]
         found = next(each for each in trace["revisions"] if each["revision"] == release["replaces"])
         (key,) = found["holds"].keys() - release["holds"].keys()
-        seen = self["ledger"] + [each for export in self["export"] for each in export["trace"]["revisions"]]
-        revisions = [each for each in seen if key in each["holds"]]
+        revisions = [each for each in self.revisions(self.deleted) if key in each["holds"]]
         return SimpleNamespace(
             event=event, trace=trace, folder=folder, read=read, key=key, revisions=revisions
         )
+
+    def revisions(self, job):
+        """Every sighting, by a node or by an export."""
+        traced = [each for export in self.where("export", job=job) for each in export["trace"]["revisions"]]
+        return self.where("ledger", job=job) + traced
+
+    def give_up_under_export(self, **changes):
+        """During the held export's requests, the job drops its versions and a node removes the files."""
+        held = self.held_export()
+        last = max(held.revisions, key=lambda each: each["revision"])
+        held.trace["swaps"].pop()
+        held.trace["revisions"].append(
+            last | {"revision": last["revision"] + 0.5, "t": held.read["until"] - 2e-6}
+        )
+        for each in self.revisions(self.deleted):
+            if each["revision"] > last["revision"]:
+                each.update(changes, kept=[], holds={})
+        self["deleted"].append({"node": "any", "name": held.folder, "t": held.read["until"] - 1e-6})
 
     def disks(self):
         return list({event["machine"]: event["files"] for event in self["audit"]}.values())
@@ -375,6 +392,16 @@ def a_sweep_during_the_export_of_a_final_version(story):
 def a_held_version_that_the_ledger_drops(story):
     for revision in story.held_export().revisions:
         revision["kept"] = []
+
+
+@breaks("cleanup spares a version that is being exported", "a hold ends only by its own export")
+def a_restart_that_nobody_asked_for(story):
+    story.give_up_under_export(run=1)
+
+
+@breaks("cleanup spares a version that is being exported", "a hold ends only by its own export")
+def a_delete_before_anybody_asked_for_it(story):
+    story.give_up_under_export(is_deleted=True)
 
 
 @breaks("a hold ends only by its own export")

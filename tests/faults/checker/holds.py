@@ -16,7 +16,7 @@ def check(record, ledger, findings, clock_error_s):
         for (_, version), commit in ledger.commits.items()
         for name in commit["latest"]["files"]
     }
-    histories, removals = _histories(record), _removals(record)
+    histories, removals = _histories(record, clock_error_s), _removals(record)
     # Ordinary nodes record neither the ledger nor their disks.
     for export in (export for export in record["export"] if export["job"] in ledger.histories):
         job, reads = export["job"], export["trace"]["reads"]
@@ -32,18 +32,31 @@ def check(record, ledger, findings, clock_error_s):
                 until = _check_hold(export, key, version, read, history, findings, name, clock_error_s)
             removed = removals[folder] + removals[job]
             _check_spared(version, until, history, removed, findings, name, clock_error_s)
-            newer = [n for (each, n), e in ledger.commits.items() if each == job and e["t"] < read["until"]]
-            if export["reply"] and version and sum(number > version for number in newer) >= KEPT_VERSIONS:
+            if export["reply"] and version and _met_cleanup(export, folder, version, record, ledger):
                 findings.seen["exports during cleanup"] += 1
 
 
-def _histories(record):
-    """Each job's revisions, as nodes or exports first saw them."""
+def _met_cleanup(export, folder, version, record, ledger):
+    """Only a delayed export counts. Any other is over before a sweep could take its files."""
+    ends = [
+        min(wait["t"], export["trace"]["reads"][folder]["until"])
+        for wait in record["slow render"]
+        if wait["name"].startswith(f"{folder}/") and export["began"] < wait["began"] < wait["t"] < export["t"]
+    ]
+    newer = [e["t"] for (job, n), e in ledger.commits.items() if job == export["job"] and n > version]
+    return any(sum(t < end for t in newer) >= KEPT_VERSIONS for end in ends)
+
+
+def _histories(record, clock_error_s):
+    """Each job's revisions, as nodes or exports first saw them, with what clients had `asked` by then."""
     seen = [(event["job"], event) for event in record["ledger"]]
     seen += [(export["job"], each) for export in record["export"] for each in export["trace"]["revisions"]]
-    revisions = defaultdict(dict)
+    calls, revisions = defaultdict(list), defaultdict(dict)
+    for call in record["restart"] + record["delete"]:
+        calls[call["job"]].append(call)
     for job, event in sorted(seen, key=lambda pair: (pair[1]["revision"], pair[1]["t"])):
-        revisions[job].setdefault(event["revision"], event)
+        asked = {call["kind"] for call in calls[job] if call["began"] < event["t"] + clock_error_s}
+        revisions[job].setdefault(event["revision"], event | {"asked": asked})
     return {job: list(each.values()) for job, each in revisions.items()}
 
 
@@ -110,4 +123,6 @@ def _check_spared(version, until, history, removals, findings, name, clock_error
 
 
 def _gives_up(before, after):
-    return after["is_deleted"] or after["run"] > before["run"]
+    """The ledger's word is not enough, or a job that restarted itself would excuse its own cleanup."""
+    is_deleted, is_restarted = after["is_deleted"], after["run"] > before["run"]
+    return (is_deleted and "delete" in after["asked"]) or (is_restarted and "restart" in after["asked"])
