@@ -1,0 +1,35 @@
+import asyncio
+import time
+
+import psutil
+
+from elastic_cp.cluster.etcd_process import EtcdProcess, LedgerHost
+from elastic_cp.cluster.setup import init
+
+STUBBORN = """#!/bin/sh
+trap 'touch "$0.asked"' TERM
+echo $$ > "$0.new" && mv "$0.new" "$0.pid"
+while :; do sleep 0.05; done
+"""
+
+
+def test_etcd_is_asked_to_stop_and_killed_no_sooner_than_3_seconds_later(tmp_path):
+    program, host = tmp_path / "etcd", LedgerHost("only", "127.0.0.1", 7380)
+    program.write_text(STUBBORN)
+    program.chmod(0o700)
+    keys = init(tmp_path / "cluster.json", [host.hostname], ()).keys
+
+    async def seconds_to_stop():
+        running = asyncio.create_task(
+            EtcdProcess(str(program), host, host.hostname, tmp_path, keys).run([host])
+        )
+        while not (tmp_path / "etcd.pid").exists():
+            await asyncio.sleep(0.05)
+        began = time.monotonic()
+        running.cancel()
+        await asyncio.wait([running])
+        return time.monotonic() - began
+
+    assert asyncio.run(seconds_to_stop()) >= 3
+    assert (tmp_path / "etcd.asked").exists()
+    assert not psutil.pid_exists(int((tmp_path / "etcd.pid").read_text()))
