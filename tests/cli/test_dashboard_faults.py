@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import threading
 
 from aiohttp.test_utils import TestClient, TestServer
 
@@ -56,3 +57,21 @@ def test_the_dashboard_says_when_the_ledger_does_not_answer(tmp_path, monkeypatc
         assert shows(cluster, "up 0.0") and "the ledger is unavailable" in get(cluster, "/")
         machines[0].start()
         eventually(lambda: shows(cluster, "up 1.0"))
+
+
+def test_a_scrape_is_answered_while_the_cluster_keeps_the_dashboard_waiting(tmp_path, monkeypatch):
+    answered = threading.Event()
+
+    async def scrape(cluster):
+        async with TestClient(TestServer(dashboard.application(cluster))) as client:
+            response = await client.get("/metrics", params={"token": dashboard.token_for(cluster.config)})
+            answered.set()
+            return await response.text()
+
+    monkeypatch.setattr(dashboard, "ANSWER_WITHIN_S", 0.1)
+    with Cluster.up(tmp_path, 2) as cluster:
+        try:
+            monkeypatch.setattr(cluster, "jobs", lambda: answered.wait() and [])
+            assert "elastic_cp_up 0" in asyncio.run(scrape(cluster)).splitlines()
+        finally:
+            cluster.down()

@@ -21,6 +21,8 @@ from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.errors import ElasticError, InputError
 
 REFRESH_S = 2
+ANSWER_WITHIN_S = 9.0
+"""Prometheus gives a scrape up after 10 s, long before a client gives up the ledger."""
 _ENDED_JOBS_SHOWN = 3
 _FAILURES_SHOWN = 8
 _HEADERS = {
@@ -71,18 +73,23 @@ def take_snapshot(cluster: Cluster) -> Snapshot:
     return Snapshot(time.time(), jobs, details, nodes, trouble)
 
 
+def _is_fresh(taken: asyncio.Future[Snapshot]) -> bool:
+    return taken.exception() is None and 0 <= time.time() - taken.result().time < REFRESH_S / 2
+
+
 def application(cluster: Cluster) -> web.Application:
     token = token_for(cluster.config).encode()
-    latest: Snapshot | None = None
-    taking = asyncio.Lock()
+    latest: asyncio.Future[Snapshot] | None = None
 
     async def snapshot() -> Snapshot:
         """Shared by all viewers, so that their number does not load the ledger."""
         nonlocal latest
-        async with taking:
-            if latest is None or not 0 <= time.time() - latest.time < REFRESH_S / 2:
-                latest = await asyncio.to_thread(take_snapshot, cluster)
-            return latest
+        if latest is None or (latest.done() and not _is_fresh(latest)):
+            latest = asyncio.ensure_future(asyncio.to_thread(take_snapshot, cluster))
+        try:
+            return await asyncio.wait_for(asyncio.shield(latest), ANSWER_WITHIN_S)
+        except TimeoutError:
+            return Snapshot(time.time(), [], [], [], f"the cluster gave no answer in {ANSWER_WITHIN_S:g} s")
 
     @web.middleware
     async def guard(
