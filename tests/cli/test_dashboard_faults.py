@@ -72,6 +72,6 @@ def test_a_scrape_is_answered_while_the_cluster_keeps_the_dashboard_waiting(tmp_
     with Cluster.up(tmp_path, 2) as cluster:
         try:
             monkeypatch.setattr(cluster, "jobs", lambda: answered.wait() and [])
-            assert "elastic_cp_up 0" in asyncio.run(scrape(cluster)).splitlines()
+            assert "elastic_cp_up 0.0" in asyncio.run(scrape(cluster)).splitlines()
         finally:
             cluster.down()
