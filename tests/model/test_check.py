@@ -7,6 +7,7 @@ from elastic_cp.model import check, groups
 from elastic_cp.model.exchange import Plan, Probe, Report, Verdict
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.stages import FORMAT, Memory, Stage
 from tests.model.inprocess import Job
 from tests.model.planted import full, partitioned, planted
 
@@ -95,7 +96,7 @@ def test_a_log_link_that_shares_its_slices_on_sparse_data_is_never_called_conver
 
 
 def test_a_group_that_gains_fails_a_candidate_although_the_whole_loss_is_flat():
-    subject, marks = check.Check(1, Plan(as_sync=True), 0), []
+    subject, marks = check.Check(1, Plan(as_sync=True), Memory(FORMAT, Stage.CHECK)), []
     while not subject.done:
         marks += [subject.passes] * subject.plan.mark
         explained = np.array([[1.0, 1e-6 if subject.passes < 100 else 1.2e-6]])

@@ -109,17 +109,18 @@ REPLICATED = {"method": "elastic", "grid": (BLOCKS // 2, 2)}
 
 
 @pytest.mark.parametrize(
-    ("options", "spells"), [({"method": "sync"}, 2), ({"method": "average"}, 2), (REPLICATED, 1)]
+    ("options", "spells"), [({"method": "sync"}, 3), ({"method": "average"}, 3), (REPLICATED, 1)]
 )
 @pytest.mark.parametrize("creep", [1.003, 0.997])
 def test_a_flat_loss_is_not_convergence_while_a_component_creeps(options, spells, creep):
-    second_spell = (spells - 1) * (WINDOW + 1)
-    assert steps_on_a_flat_loss(controller(**options), lambda _: 20) < 25 + second_spell
+    later_spells = (spells - 1) * (WINDOW + 1)
+    assert steps_on_a_flat_loss(controller(**options), lambda _: 20) < 25 + later_spells
     steps = steps_on_a_flat_loss(controller(**options), lambda step: 20 * creep ** min(step, 50))
-    assert 50 < steps < 70 + second_spell
+    assert 50 < steps < 70 + later_spells
 
 
-def test_a_baseline_waits_for_a_creep_that_the_blur_holds_back():
+@pytest.mark.parametrize("recovers", [False, True])
+def test_a_baseline_waits_for_a_creep_that_the_blur_holds_back(recovers):
     subject, counts = controller(method="average"), [20.0]
 
     def count_at(_):
@@ -127,6 +128,10 @@ def test_a_baseline_waits_for_a_creep_that_the_blur_holds_back():
         counts.append(counts[-1] * (1.0002 if creeps else 1))
         return counts[-1]
 
+    if recovers:
+        steps_on_a_flat_loss(subject, count_at, most=30)
+        assert 20 < counts[-1] < 20.1
+        subject = controller(method="average", memory=subject.memory())
     steps_on_a_flat_loss(subject, count_at)
     assert counts[-1] >= 20.2
 

@@ -10,7 +10,7 @@ from elastic_cp.model.general import settling, sparing
 from elastic_cp.model.general.squares import GaussianSteps
 from elastic_cp.model.groups import GROUPS
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.stages import Stage
+from elastic_cp.model.stages import FORMAT, Memory, Stage
 from tests.model.inprocess import Job
 from tests.model.planted import full, partitioned, planted
 from tests.model.test_general_fits import boxes, fitted
@@ -53,7 +53,9 @@ def test_a_component_with_no_kin_costs_its_squares_and_leaves_the_others_alone(s
 
 def watch_for(grid=(2, 1, 1), caution=1.0, earlier_passes=0, searched=True):
     problem = partitioned(np.ones((2, 2, 2)), grid).problem(Settings(rank=1, loss="gaussian"))
-    return settling.Settling(problem, caution, earlier_passes, searched)
+    return settling.Settling(
+        problem, caution, Memory(FORMAT, Stage.SETTLE, settling_passes=earlier_passes), searched
+    )
 
 
 def show(watch, explained):

@@ -16,6 +16,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.ending import GATHERING_PASSES, Ending
 from elastic_cp.model.exchange import Plan, Report
 from elastic_cp.model.progress import Progress
+from elastic_cp.model.stages import Memory
 
 MOST_PASSES = 2000
 """After so many, there is no further candidate."""
@@ -37,10 +38,10 @@ class Check(Ending):
     """An epoch's first passes are kept. So even recoveries that cut every trial short lead to an end."""
 
     def __init__(
-        self, blocks: int, sync: Plan, earlier_passes: int, limits: Limits = LIMITS, own: Plan | None = None
+        self, blocks: int, sync: Plan, memory: Memory, limits: Limits = LIMITS, own: Plan | None = None
     ) -> None:
         """With `own`, the method's own plan, no pass of `sync` is kept, and the first candidate decides."""
-        super().__init__(own or sync, earlier_passes)
+        super().__init__(own or sync, memory)
         self._sync, self._own, self._limits = sync, own, limits
         self._trial = Progress(blocks, [])
         """The losses from the candidate on."""

@@ -169,7 +169,6 @@ class Controller:
 
     def _end_pass(self, ending: Ending, reports: Mapping[int, Report]) -> None:
         ending.record(reports)
-        self._state.settling_passes = ending.passes
         if ending.done:
             self._ending = None
             self._state.unconverged |= not ending.converged
@@ -219,16 +218,16 @@ class Controller:
         return replace(plan, barrier=True) if self.plan.as_sync else plan
 
     def _new_ending(self) -> Ending:
-        problem, earlier, training = self._problem, self._state.settling_passes, self._training_plan()
+        problem, memory, training = self._problem, self._state, self._training_plan()
         if self.stage is Stage.CHECK:
             # The tied rule rests wherever its pull balances the drift, and must be judged on that.
             own = replace(training, barrier=True) if self._settings.method == "tied" else None
-            return Check(problem.blocks, self._schedule.sync_pass(), earlier, own=own)
+            return Check(problem.blocks, self._schedule.sync_pass(), memory, own=own)
         if self._settings.is_poisson:
-            return MomentumSettling(problem, training, earlier)
+            return MomentumSettling(problem, training, memory)
         # A warm start that had little to gain owes its components to the earlier fit's search.
         searched = redraws(problem) or (problem.warm and not self._came_far())
-        return Settling(problem, training.caution, earlier, searched)
+        return Settling(problem, training.caution, memory, searched)
 
     def _usual_plan(self, blocks: Iterable[int] = ()) -> Plan:
         if self.stage in (Stage.WARM, Stage.CONVERT, Stage.FINISH):

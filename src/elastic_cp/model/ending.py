@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 from elastic_cp.model.exchange import Plan, Report
+from elastic_cp.model.stages import Memory
 
 GATHERING_PASSES = 30
 """Until momentum has built up over so many, a slow drift shows only a part of its rate. No version has it."""
@@ -11,12 +12,16 @@ GATHERING_PASSES = 30
 class Ending:
     """The controller's side, for one epoch."""
 
-    def __init__(self, plan: Plan, earlier_passes: int) -> None:
+    def __init__(self, plan: Plan, memory: Memory) -> None:
         self.plan = plan
-        self.passes = earlier_passes
-        """With those that were saved before a recovery."""
         self.done = self.converged = False
+        self._memory = memory
         self._own_passes = 0
+
+    @property
+    def passes(self) -> int:
+        """With those that were saved before a recovery."""
+        return self._memory.settling_passes
 
     @property
     def provisional(self) -> bool:
@@ -24,7 +29,7 @@ class Ending:
         return False
 
     def record(self, reports: Mapping[int, Report]) -> None:
-        self.passes += 1
+        self._memory.settling_passes += 1
         self._own_passes += 1
         self._judge(reports)
 

@@ -16,7 +16,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.ending import GATHERING_PASSES, Ending
 from elastic_cp.model.exchange import Plan, Report
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.stages import settles_early
+from elastic_cp.model.stages import Memory, settles_early
 
 MOMENTUM = 0.97
 LEAST_KEPT = 0.5
@@ -25,8 +25,7 @@ PLAIN_PASSES = 3
 """At the end of a fit, without momentum or blur."""
 WINDOW = 10
 AMPLE_PASSES = 200
-"""After so many in all, a fit need not gather momentum again, nor repeat a spell. Frequent failures would
-never let it."""
+"""After so many in all, a fit need not gather momentum again. Frequent failures would never let it."""
 LIGHT = 0.01
 """Of the mean count. A lighter component's changes are measured against this."""
 
@@ -41,29 +40,36 @@ class Spell(NamedTuple):
 
 BLURRED = Spell(0.005, 0.004, 80)
 FAINTLY_BLURRED = Spell(0.0005, 0.0003, 50)
-"""The blur itself can close a narrow way out. A fit that had no search meets more of those."""
+UNSEARCHED_SPELLS = BLURRED, FAINTLY_BLURRED, BLURRED
+"""The blur itself can close a narrow way out, which the second spell opens. Where that finds none, it may
+still have led to the brink of one, and the third leads back."""
 
 
 class MomentumSettling(Ending):
-    def __init__(self, problem: Problem, training: Plan, earlier_passes: int) -> None:
-        spells = [BLURRED] if problem.settings.method == "elastic" else [BLURRED, FAINTLY_BLURRED]
-        ample = earlier_passes >= AMPLE_PASSES
-        self._spells = spells[-1:] if ample else spells
-        self._least_passes = 0 if ample else min(earlier_passes, GATHERING_PASSES)
+    def __init__(self, problem: Problem, training: Plan, memory: Memory) -> None:
+        spells = (BLURRED,) if problem.settings.method == "elastic" else UNSEARCHED_SPELLS
+        self._spells = list(spells[memory.settling_spell :])
+        plan = Plan(barrier=True, as_sync=True, momentum=MOMENTUM * training.caution, sample=training.sample)
+        super().__init__(replace(plan, blur=self._spells[0].blur), memory)
+        self._least_passes = min(self.passes, GATHERING_PASSES) if self.passes < AMPLE_PASSES else 0
         self._plain_passes = 0 if settles_early(problem) else PLAIN_PASSES
         self._masses: deque[Array] = deque(maxlen=WINDOW + 1)
-        plan = Plan(barrier=True, as_sync=True, momentum=MOMENTUM * training.caution, sample=training.sample)
-        super().__init__(replace(plan, blur=self._spells[0].blur), earlier_passes)
 
     def _judge(self, reports: Mapping[int, Report]) -> None:
         if not self._spells:
             self._plain_passes -= 1
         elif self._is_still(self._spells[0], reports):
-            del self._spells[0]
-            self._masses.clear()
-            changes = {"blur": self._spells[0].blur} if self._spells else {"momentum": 0.0}
-            self.plan = replace(self.plan, **changes)
+            self._end_spell()
         self.done = self.converged = not (self._spells or self._plain_passes)
+
+    def _end_spell(self) -> None:
+        del self._spells[0]
+        self._masses.clear()
+        if self._spells:
+            self._memory.settling_spell += 1
+            self.plan = replace(self.plan, blur=self._spells[0].blur)
+        else:
+            self.plan = replace(self.plan, momentum=0.0)
 
     def _is_still(self, spell: Spell, reports: Mapping[int, Report]) -> bool:
         self._masses.append(np.sum([r.mass[1] for r in reports.values() if r.mass is not None], axis=0))

@@ -50,6 +50,7 @@ class Memory(msgspec.Struct):
     setbacks: int = 0
     settling_passes: int = 0
     """Of Settle or Check."""
+    settling_spell: int = 0
 
 
 def recall(problem: Problem, saved: bytes | None, setbacks: int) -> Memory:
