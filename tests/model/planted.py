@@ -4,9 +4,11 @@ import functools
 
 import numpy as np
 
+from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Settings
 from tests.model.counts import cosines
-from tests.model.inprocess import Partitioned
+from tests.model.inprocess import Job, Partitioned
 
 
 def full(factors):
@@ -42,8 +44,28 @@ def planted(name, shape, rank, seed=0, mean=2.0):
     return factors, draw[loss.name]().astype(np.float64)
 
 
+def boxes(strengths):
+    """Components that share no row, so that a random start keeps whichever it happens to meet."""
+    random = np.random.default_rng(0)
+    factors = [np.kron(np.eye(len(strengths)), random.normal(1, 0.1, (side, 1))) for side in (12, 3, 3)]
+    factors[0] *= strengths
+    return factors, full(factors)
+
+
 def partitioned(data, grid, **options):
     return Partitioned(np.argwhere(data), data[data != 0], data.shape, grid, **options)
+
+
+def fitted(data, grid, earlier=None, slice_mode=0, most_exchanges=400, **settings):
+    tensor = partitioned(data, grid, slice_mode=slice_mode)
+    job = Job(tensor, Settings(**settings), earlier=earlier, entry_s=1e-5)
+    while job.verdict is Verdict.CONTINUE:
+        assert job.setbacks < 4
+        if job.exchanges >= most_exchanges:
+            job.controller.stop()
+        job.step()
+    assert all(np.isfinite(rows).all() for rows in job.factors())
+    return job
 
 
 def total_loss(name, data, factors):

@@ -105,11 +105,14 @@ def steps_on_a_flat_loss(subject, count_at, most=math.inf):
     return taken
 
 
-REPLICATED = {"method": "elastic", "grid": (BLOCKS // 2, 2)}
+MAIN_FIT = {"setbacks": 1}
+"""After a setback, a warm start settles as one that had far to go."""
+SYNC = MAIN_FIT | {"method": "sync"}
+THOROUGH = [SYNC, MAIN_FIT | {"method": "average"}, MAIN_FIT | {"grid": (BLOCKS // 2, 2)}]
 
 
 @pytest.mark.parametrize(
-    ("options", "spells"), [({"method": "sync"}, 3), ({"method": "average"}, 3), (REPLICATED, 1)]
+    ("options", "spells"), [(MAIN_FIT, 1), ({"method": "sync"}, 1), *((options, 3) for options in THOROUGH)]
 )
 @pytest.mark.parametrize("creep", [1.003, 0.997])
 def test_a_flat_loss_is_not_convergence_while_a_component_creeps(options, spells, creep):
@@ -119,9 +122,10 @@ def test_a_flat_loss_is_not_convergence_while_a_component_creeps(options, spells
     assert 50 < steps < 70 + later_spells
 
 
+@pytest.mark.parametrize("options", THOROUGH)
 @pytest.mark.parametrize("recovers", [False, True])
-def test_a_baseline_waits_for_a_creep_that_the_blur_holds_back(recovers):
-    subject, counts = controller(method="average"), [20.0]
+def test_a_fit_waits_for_a_creep_that_the_blur_holds_back(options, recovers):
+    subject, counts = controller(**options), [20.0]
 
     def count_at(_):
         creeps = 0 < subject.plan.blur < BLURRED.blur and counts[-1] < 20.2
@@ -131,17 +135,17 @@ def test_a_baseline_waits_for_a_creep_that_the_blur_holds_back(recovers):
     if recovers:
         steps_on_a_flat_loss(subject, count_at, most=30)
         assert 20 < counts[-1] < 20.1
-        subject = controller(method="average", memory=subject.memory())
+        subject = controller(memory=subject.memory(), **options)
     steps_on_a_flat_loss(subject, count_at)
     assert counts[-1] >= 20.2
 
 
-@pytest.mark.parametrize(("options", "most"), [(REPLICATED, 300), ({"method": "sync"}, 400)])
+@pytest.mark.parametrize(("options", "most"), [(MAIN_FIT, 300), (SYNC, 400)])
 def test_components_that_trade_counts_for_ever_do_not_keep_a_fit_going(options, most):
     assert most - 100 < steps_on_a_flat_loss(controller(**options), lambda step: 20 + step % 2) < most
 
 
-@pytest.mark.parametrize(("options", "most"), [(REPLICATED, 300), ({"method": "sync"}, 400)])
+@pytest.mark.parametrize(("options", "most"), [(MAIN_FIT, 300), (SYNC, 400)])
 @pytest.mark.parametrize("every", [20, 50])
 def test_nor_do_they_if_recoveries_keep_coming(options, most, every):
     subject = controller(**options)
@@ -152,9 +156,9 @@ def test_nor_do_they_if_recoveries_keep_coming(options, most, every):
 
 
 def test_a_recovery_late_in_settling_waits_for_the_momentum_to_build_up_again():
-    subject = controller(**REPLICATED)
+    subject = controller(**MAIN_FIT)
     steps_on_a_flat_loss(subject, lambda step: 20 + step % 2, most=100)
-    assert 30 < steps_on_a_flat_loss(controller(memory=subject.memory(), **REPLICATED), lambda _: 20) < 40
+    assert 30 < steps_on_a_flat_loss(controller(memory=subject.memory(), **MAIN_FIT), lambda _: 20) < 40
 
 
 def test_a_warm_start_settles_after_a_setback():

@@ -12,8 +12,7 @@ from elastic_cp.model.groups import GROUPS
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.stages import FORMAT, Memory, Stage
 from tests.model.inprocess import Job
-from tests.model.planted import full, partitioned, planted
-from tests.model.test_general_fits import boxes, fitted
+from tests.model.planted import boxes, fitted, full, partitioned, planted
 
 
 def grams_of(factors):
@@ -169,7 +168,7 @@ def test_passes_of_sync_on_several_blocks_leave_an_optimum_where_it_is(
     optimum = fitted(data, (1, 1, 1), **settings).factors()
     monkeypatch.setattr(GaussianSteps, "damping", damping)
     tensor = partitioned(data, grid)
-    job = Job(tensor, Settings(**settings))
+    job = Job(tensor, Settings(**settings), entry_s=1e-5)
     job.center = [
         [rows[layer] for layer in layers] for rows, layers in zip(optimum, tensor.rows, strict=True)
     ]

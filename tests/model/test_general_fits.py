@@ -9,22 +9,10 @@ from elastic_cp.model.losses import NAMES, loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.stages import Stage
 from tests.model.inprocess import Job
-from tests.model.planted import congruence, full, partitioned, planted, total_loss
+from tests.model.planted import boxes, congruence, fitted, full, partitioned, planted, total_loss
 
 GENERAL = [name for name in NAMES if name != "poisson"]
 SHAPE = (60, 24, 16)
-
-
-def fitted(data, grid, earlier=None, slice_mode=0, most_exchanges=400, **settings):
-    tensor = partitioned(data, grid, slice_mode=slice_mode)
-    job = Job(tensor, Settings(**settings), earlier=earlier, entry_s=1e-5)
-    while job.verdict is Verdict.CONTINUE:
-        assert job.setbacks < 4
-        if job.exchanges >= most_exchanges:
-            job.controller.stop()
-        job.step()
-    assert all(np.isfinite(rows).all() for rows in job.factors())
-    return job
 
 
 def assert_as_good_as_the_truth(job, name, data, truth):
@@ -61,7 +49,7 @@ def test_sampled_zeros_lead_where_listed_ones_do(name, monkeypatch):
 def test_every_method_converges(name, method):
     truth, data = planted(name, SHAPE, 2)
     job = fitted(data, (2, 1, 1), rank=2, loss=name, method=method)
-    assert congruence(job.factors(), truth) > 0.9
+    assert job.verdict is Verdict.CONVERGED and congruence(job.factors(), truth) > 0.9
 
 
 @pytest.mark.parametrize(
@@ -157,14 +145,6 @@ def test_binary_data_survives_a_restart_or_a_stop_on_its_way_from_poisson(stage,
         assert job.verdict is Verdict.STOPPED and job.fit() > 0
     else:
         assert_as_good_as_the_truth(job, "bernoulli-odds", data, truth)
-
-
-def boxes(strengths):
-    """Components that share no row, so that a random start keeps whichever it happens to meet."""
-    random = np.random.default_rng(0)
-    factors = [np.kron(np.eye(len(strengths)), random.normal(1, 0.1, (side, 1))) for side in (12, 3, 3)]
-    factors[0] *= strengths
-    return factors, full(factors)
 
 
 @pytest.mark.parametrize("grid", [(2, 1, 1), (2, 2, 1)])

@@ -12,8 +12,7 @@ from elastic_cp.model.general.pooled import PooledLogLinkSteps
 from elastic_cp.model.general.solvers import conjugate_gradients
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.progress import Progress
-from tests.model.planted import full, partitioned, planted
-from tests.model.test_general_fits import fitted
+from tests.model.planted import fitted, full, partitioned, planted
 
 LOG_LINKS = ["poisson-log", "bernoulli-logit"]
 

@@ -26,6 +26,7 @@ from elastic_cp.model.schedule import Schedule
 from elastic_cp.model.stages import (
     Stage,
     creeps,
+    is_main_fit,
     recall,
     redraws,
     rests_short,
@@ -223,11 +224,11 @@ class Controller:
             # The tied rule rests wherever its pull balances the drift, and must be judged on that.
             own = replace(training, barrier=True) if self._settings.method == "tied" else None
             return Check(problem.blocks, self._schedule.sync_pass(), memory, own=own)
+        # A warm start that had little to gain owes its components to the earlier fit.
+        inherited = problem.warm and not self._came_far()
         if self._settings.is_poisson:
-            return MomentumSettling(problem, training, memory)
-        # A warm start that had little to gain owes its components to the earlier fit's search.
-        searched = redraws(problem) or (problem.warm and not self._came_far())
-        return Settling(problem, training.caution, memory, searched)
+            return MomentumSettling(problem, training, memory, trusted=inherited or is_main_fit(problem))
+        return Settling(problem, training.caution, memory, trusted=inherited or redraws(problem))
 
     def _usual_plan(self, blocks: Iterable[int] = ()) -> Plan:
         if self.stage in (Stage.WARM, Stage.CONVERT, Stage.FINISH):

@@ -40,14 +40,14 @@ class Spell(NamedTuple):
 
 BLURRED = Spell(0.005, 0.004, 80)
 FAINTLY_BLURRED = Spell(0.0005, 0.0003, 50)
-UNSEARCHED_SPELLS = BLURRED, FAINTLY_BLURRED, BLURRED
+THOROUGH_SPELLS = BLURRED, FAINTLY_BLURRED, BLURRED
 """The blur itself can close a narrow way out, which the second spell opens. Where that finds none, it may
 still have led to the brink of one, and the third leads back."""
 
 
 class MomentumSettling(Ending):
-    def __init__(self, problem: Problem, training: Plan, memory: Memory) -> None:
-        spells = (BLURRED,) if problem.settings.method == "elastic" else UNSEARCHED_SPELLS
+    def __init__(self, problem: Problem, training: Plan, memory: Memory, trusted: bool) -> None:
+        spells = (BLURRED,) if trusted and not memory.settling_spell else THOROUGH_SPELLS
         self._spells = list(spells[memory.settling_spell :])
         plan = Plan(barrier=True, as_sync=True, momentum=MOMENTUM * training.caution, sample=training.sample)
         super().__init__(replace(plan, blur=self._spells[0].blur), memory)

@@ -106,12 +106,19 @@ def starts_as_poisson(problem: Problem) -> bool:
 
 def redraws(problem: Problem) -> bool:
     """Whether a job explores with its own loss, and then searches by drawing weak components afresh."""
-    return loss_named(problem.settings.loss).signed and _is_cold_elastic(problem)
+    settings = problem.settings
+    return loss_named(settings.loss).signed and settings.method == "elastic" and not problem.warm
+
+
+def is_main_fit(problem: Problem) -> bool:
+    """Whether a job is the default one: Poisson by `elastic`, with private rows."""
+    settings = problem.settings
+    return settings.is_poisson and settings.method == "elastic" and problem.has_private_slices
 
 
 def settles_early(problem: Problem) -> bool:
     """Whether a job settles before it trains, and so on the sample that it explored."""
-    return problem.settings.is_poisson and _is_cold_elastic(problem) and problem.has_private_slices
+    return is_main_fit(problem) and not problem.warm
 
 
 def creeps(problem: Problem) -> bool:
@@ -141,11 +148,7 @@ def settles(problem: Problem, came_far: bool = True) -> bool:
     `came_far` says whether training gained much.
     """
     settings = problem.settings
-    if settings.is_poisson and settings.method == "elastic" and problem.has_private_slices:
+    if is_main_fit(problem):
         # A cold fit has settled early. A warm start may have met new saddles.
         return problem.warm and came_far
     return (settings.is_poisson or loss_named(settings.loss).quadratic) and settings.method != "tied"
-
-
-def _is_cold_elastic(problem: Problem) -> bool:
-    return problem.settings.method == "elastic" and not problem.warm

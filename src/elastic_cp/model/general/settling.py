@@ -44,12 +44,12 @@ JOINT_PACE = 1.2
 class Settling(Check):
     """The controller's side."""
 
-    def __init__(self, problem: Problem, caution: float, memory: Memory, searched: bool) -> None:
+    def __init__(self, problem: Problem, caution: float, memory: Memory, trusted: bool) -> None:
         self._usual_plan = Plan(barrier=True, as_sync=True, step=caution, caution=caution)
         self._braking_plan = replace(self._usual_plan, step=BRAKE * caution, caution=BRAKE * caution)
         limits = Limits(TRIAL_PASSES_PER_MODE * max(2, _moving_modes(problem)), OVERALL_GAIN, GROUP_CHANGE)
         super().__init__(problem.blocks, self._usual_plan, memory, limits)
-        self._trusted = searched and self.passes < GATHERING_PASSES
+        self._trusted = trusted and self.passes < GATHERING_PASSES
         self._overshoot = SAMPLE_OVERSHOOT if problem.has_private_slices else OVERSHOOT
         self._first_groups: list[Array] = []
         self._explained = -math.inf
