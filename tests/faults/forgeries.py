@@ -2,6 +2,7 @@
 
 import copy
 import math
+import pickle
 from types import SimpleNamespace
 
 from tests.faults.checker import Ledger
@@ -34,7 +35,8 @@ class Story:
 
     def __getitem__(self, kind):
         if kind not in self._copies:
-            self._copies[kind] = copy.deepcopy(self._record[kind])
+            # Far quicker than deepcopy, which took most of the test's time.
+            self._copies[kind] = pickle.loads(pickle.dumps(self._record[kind], protocol=4))
         return self._copies[kind]
 
     def where(self, kind, **fields):
