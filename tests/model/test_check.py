@@ -127,6 +127,6 @@ def test_slices_of_one_pattern_share_groups_wherever_their_hashes_put_them():
         tensor.problem(Settings(rank=64, loss="gaussian")), 0, tensor.blocks[0], tensor.block_margins(0)
     )
     pattern = np.random.default_rng(0).integers(64, size=slices)
-    factors = [np.eye(64)[pattern] + 0.01]
-    before, after = (watch.sums(1 + gain * (pattern == 5), factors) for gain in (0, 0.3))
+    rows = np.eye(64)[pattern] + 0.01
+    before, after = (watch.sums(1 + gain * (pattern == 5), rows) for gain in (0, 0.3))
     assert (after / before).max() == pytest.approx(1.3)

@@ -8,6 +8,7 @@ from elastic_cp.model.ending import GATHERING_PASSES
 from elastic_cp.model.exchange import Plan, Probe, Report, Rule, Verdict
 from elastic_cp.model.general import settling, sparing
 from elastic_cp.model.general.squares import GaussianSteps
+from elastic_cp.model.general.units import unit_of
 from elastic_cp.model.groups import GROUPS
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.stages import FORMAT, Memory, Stage
@@ -177,6 +178,15 @@ def test_passes_of_sync_on_several_blocks_leave_an_optimum_where_it_is(
         proposals = {n: each.train(plan, job.read(n), bool)[0] for n, each in enumerate(job.replicas)}
         job.center = job._merged(Rule(), proposals)
     assert full(job.factors()) == pytest.approx(full(optimum), abs=1e-3)
+
+
+def test_the_groups_hold_every_slice_although_the_probe_is_a_sample(monkeypatch):
+    monkeypatch.setattr("elastic_cp.model.general.scoring.LEAST_PROBE_ENTRIES", 1)
+    data = among_strays()
+    job = fitted(data, (3, 1, 1), rank=4, loss="gaussian")
+    reports = [each.train(Plan(as_sync=True), job.read(n), bool)[1] for n, each in enumerate(job.replicas)]
+    in_units = explained_by_slice(data, job.factors()).sum() / unit_of(job.problem) ** 2
+    assert sum(report.explained for report in reports).sum(axis=1) == pytest.approx([in_units] * 2, rel=1e-4)
 
 
 def test_huber_fits_find_the_strongest_patterns():

@@ -13,7 +13,7 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Report
 from elastic_cp.model.general.cells import padded
-from elastic_cp.model.general.scoring import predictions, probed_slices
+from elastic_cp.model.general.scoring import predictions
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
 
@@ -26,14 +26,13 @@ NEGLIGIBLE = 1e-10
 
 
 class Groups:
-    """The worker's side: one block's terms."""
+    """The worker's side: one block's terms. No sample would do, since one slice can make a group's gain."""
 
     def __init__(self, problem: Problem, index: int, block: Block, margins: Sequence[Array]) -> None:
         self._problem, self._block, self._margins = problem, block, margins
         self._loss = loss_named(problem.settings.loss)
         mode = block.slice_mode
-        # Blocks that share slices must add up the same ones.
-        self._slices = probed_slices(problem, block) if problem.has_private_slices else block.sizes[mode]
+        self._slices = block.sizes[mode]
         most = GROUPS if self._loss.quadratic else problem.shape[mode] // LEAST_NOISY_SLICES
         self._count = min(max(most, 1), GROUPS)
         # A layer with fewer slices than there are groups must not always use the same ones.
@@ -42,17 +41,16 @@ class Groups:
         self._groups = (places * self._count).astype(np.int64)
         self._orders: list[Array] = []
 
-    def sums(self, by_slice: Array, factors: Sequence[Array]) -> Array:
-        """A row of groups by activity, and one by likeness in the first model that is given."""
+    def sums(self, by_slice: Array, rows: Array) -> Array:
+        """A row of groups by activity, and one by the likeness of the first `rows` that are given."""
         if not self._orders:
-            mode, slices = self._block.slice_mode, self._slices
-            by_activity = np.argsort(self._margins[mode][:slices], kind="stable")
-            self._orders = [by_activity, _by_likeness(factors[mode][:slices])]
+            by_activity = np.argsort(self._margins[self._block.slice_mode], kind="stable")
+            self._orders = [by_activity, _by_likeness(rows)]
         return np.array([np.bincount(self._groups, by_slice[order], self._count) for order in self._orders])
 
     def at_nonzeros(self, factors: Sequence[Array]) -> Array:
         """The gain on the null model there. It stands in for the whole gain, since a group has few draws."""
-        return self.sums(self._null - self._losses(factors, lambda m: m), factors)
+        return self.sums(self._null - self._losses(factors, lambda m: m), factors[self._block.slice_mode])
 
     @functools.cached_property
     def _null(self) -> Array:
@@ -62,7 +60,7 @@ class Groups:
 
     def _losses(self, factors: Sequence[Array], link: Callable[[Array], Array]) -> Array:
         by_slice = np.zeros(self._slices)
-        for run, cells, x, m in predictions(self._block, [padded(rows) for rows in factors], self._slices):
+        for run, cells, x, m in predictions(self._block, [padded(rows) for rows in factors]):
             by_slice[run] = cells.per_slice(self._loss.value(x, link(m)))
         return by_slice
 

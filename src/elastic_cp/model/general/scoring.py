@@ -36,26 +36,19 @@ def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array
         return each_alone.predict(rows.take(cells[block.slice_mode], axis=0), others, exactly=True)
 
     absent = Score(0.0) if dense else all_cells.cost(loss, factors, np.ones(rows.shape[1]), model)
-    terms = [beyond_absent(loss, x, m, dense) for _, _, x, m in predictions(block, factors, len(rows))]
+    terms = [beyond_absent(loss, x, m, dense) for _, _, x, m in predictions(block, factors)]
     return Score(sum(terms, absent.loss), absent.variance)
 
 
-def predictions(
-    block: Block, factors: Sequence[Array], slices: int
-) -> Iterator[tuple[slice, Cells, Array, Array]]:
-    """Runs of the leading slices, each with its nonzeros, their values and the model there."""
+def predictions(block: Block, factors: Sequence[Array]) -> Iterator[tuple[slice, Cells, Array, Array]]:
+    """Runs of slices, each with its nonzeros, their values and the model there."""
     others, first = [other for mode, other in enumerate(factors) if mode != block.slice_mode], 0
-    while first < slices:
-        last = min(slices_holding(block, first, CHUNK_ENTRIES), slices)
+    while first < block.sizes[block.slice_mode]:
+        last = slices_holding(block, first, CHUNK_ENTRIES)
         cells, run = Cells.of_slices(block, first, last), slice(first, last)
         x = block.values[block.starts[first] : block.starts[last]].astype(np.float64)
         yield run, cells, x, cells.predict(factors[block.slice_mode][run], others, exactly=True)
         first = last
-
-
-def probed_slices(problem: Problem, block: Block) -> int:
-    wanted = max(PROBE_SHARE * len(block.values), LEAST_PROBE_ENTRIES / problem.blocks)
-    return slices_holding(block, 0, int(wanted))
 
 
 class Prober:
@@ -64,8 +57,9 @@ class Prober:
     def __init__(
         self, loss: Loss, problem: Problem, index: int, block: Block, margins: Sequence[Array]
     ) -> None:
-        mode = block.slice_mode
-        self.slices = probed_slices(problem, block)
+        mode, entries = block.slice_mode, len(block.values)
+        wanted = max(PROBE_SHARE * entries, LEAST_PROBE_ENTRIES / problem.blocks)
+        self.slices = slices_holding(block, 0, int(wanted))
         kept = block.starts[self.slices]
         margins = [margin[: self.slices] if n == mode else margin for n, margin in enumerate(margins)]
         sizes = tuple(len(margin) for margin in margins)

@@ -18,6 +18,7 @@ from elastic_cp.model.exchange import Plan, Probe, Report
 from elastic_cp.model.general.arithmetic import row_dots
 from elastic_cp.model.general.newton import System
 from elastic_cp.model.general.replica import GeneralReplica
+from elastic_cp.model.general.solvers import Hessian
 from elastic_cp.model.general.squares import GaussianSteps
 from elastic_cp.model.general.units import ridge_in_units, scaled
 from elastic_cp.model.losses import Gaussian
@@ -33,10 +34,11 @@ OVERALL_GAIN, GROUP_CHANGE = 0.003, 0.06
 """Of a trial. In the passes that define "converged", a group of labels has gained 2.6 times as much."""
 OVERSHOOT = 1e-5
 """Of the gain over the null model. A pass that loses more is followed by a short one."""
-SAMPLE_OVERSHOOT = 1e-3
-"""Private slices are only sampled. A sample can lose a little for hundreds of passes while the rest gains."""
+PRIVATE_OVERSHOOT = 1e-3
+"""The same with private slices. Their rows are refitted at each pass, so small losses do not add up."""
 BRAKE = 0.1
 """The part of the step and of the momentum that such a pass keeps."""
+REFIT_DAMPING = 1e-6
 JOINT_PACE = 1.2
 """Shared among the modes that move at once. Their steps can add up, and past 4/3 the momentum swings."""
 
@@ -50,7 +52,7 @@ class Settling(Check):
         limits = Limits(TRIAL_PASSES_PER_MODE * max(2, _moving_modes(problem)), OVERALL_GAIN, GROUP_CHANGE)
         super().__init__(problem.blocks, self._usual_plan, memory, limits)
         self._trusted = trusted and self.passes < GATHERING_PASSES
-        self._overshoot = SAMPLE_OVERSHOOT if problem.has_private_slices else OVERSHOOT
+        self._overshoot = PRIVATE_OVERSHOOT if problem.has_private_slices else OVERSHOOT
         self._first_groups: list[Array] = []
         self._explained = -math.inf
 
@@ -122,17 +124,22 @@ class SettlingReplica(GeneralReplica):
     def _completed(self, report: Report, plan: Plan, probed: Sequence[Array]) -> Report:
         if not all(self._block.sizes):
             return report
-        return replace(report, explained=self._groups.sums(self._explained(probed), probed))
+        return replace(report, explained=self._groups.sums(*self._explained(probed)))
 
-    def _explained(self, probed: Sequence[Array]) -> Array:
-        """For each slice, its gain on the null model less its ridge penalty, in the data's unit."""
+    def _explained(self, probed: Sequence[Array]) -> tuple[Array, Array]:
+        """Each slice's gain on the null model less its ridge penalty, and its row, refitted if private."""
         rows, *others = (
             scaled(probed[mode], 1 / by) for mode, by in zip(self._modes, self._scales, strict=True)
         )
         gram = np.prod([other.T @ other.astype(np.float64) for other in others], axis=0)
         gram += ridge_in_units(self._problem) * np.diag(np.diag(gram))
-        explained = np.empty(len(rows))
-        for run, chunk in self._chunker.chunks(len(rows)):
-            agreement = 2 * chunk.nonzeros.sum_into_slices(chunk.x, others)
-            explained[run] = row_dots(rows[run], agreement - rows[run] @ gram)
-        return explained
+        slices = self._block.sizes[self._block.slice_mode]
+        if self._private:
+            rows = np.empty((slices, len(gram)), np.float32)
+        hessian, explained = Hessian(gram, np.diag(gram), 0.0, REFIT_DAMPING), np.empty(slices)
+        for run, chunk in self._chunker.chunks(slices):
+            agreement = chunk.nonzeros.sum_into_slices(chunk.x, others)
+            if self._private:
+                rows[run] = hessian.solve(agreement, np.ones(1, np.float32))
+            explained[run] = row_dots(rows[run], 2 * agreement - rows[run] @ gram)
+        return explained, rows
