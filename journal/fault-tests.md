@@ -233,7 +233,7 @@ with seeds chosen beforehand. Every loss and method recovered in both. Neither w
 | 256 nodes on 20 vCPUs; seed 2603 | 400 | 14 | 1,287,856 | 99 | 2 Poisson | 2.86 s | None |
 | 40 nodes on 10 separate machines; seed 2604 | 520 | 27 | 686,423 | 241 | 9 Poisson | 4.58 s; 12.2 s in a ledger outage of 10.1 s | "A stall stays shown", by 31 answers; "cleanup spares a version that is being exported", once |
 
-The separate machines had the same plan of faults as on `8058d53`. The planned kill of an owner on slow disks again struck nobody. Both findings are open.
+The separate machines had the same plan of faults as on `8058d53`. The planned kill of an owner on slow disks again struck nobody. Both findings are traced below.
 
 ### A coordinator that wakes before its owners
 
@@ -251,7 +251,7 @@ Two ledger hosts were paused together. One had the coordinator, and the other th
 Shards were out of reach, so this is the product's fault. No version was saved meanwhile. By reading: the leader measures silence on a clock that runs only while it does (`membership.py`), so
 that its own pause condemns nobody. On waking it therefore trusts owners that have been silent for 10 s, until that clock has counted 3 s. That file is the same on `8058d53`, whose run passed.
 Since `a4812e6`, a leader that stood still for over 2 s shows a stall until it has heard from its whole crew. A simulated story reproduces the fault without that, and passes with it.
-The 256-node run, repeated on that commit with the same arguments, broke no rule. The run on separate machines has not been repeated.
+The 256-node run, repeated on that commit with the same arguments, broke no rule. So did the [later runs on separate machines](#separate-machines-again).
 
 ### A version removed before its export returned
 
@@ -340,3 +340,62 @@ a ledger or a sweep that ignores holds. The old rule and the new ones each caugh
 The old queue test was wrong too, since nothing promises that a kill costs one epoch, and the job that was passed had had its turn. With the fix of `ee526e2` taken out, the new test failed again. But the old one had also shown
 that a running job keeps its turn through nine failures, and the new one shows about five. `tests/simulation/test_queue.py` now pins that count. It found the promise's wording off: a job first rests on entering its tenth
 epoch without a version, which is after its ninth failure, or its tenth if it has a version. The page said after ten and one more. `a1b0087` only tightens.
+
+## Separate machines again
+
+The scripts that inject the faults were written anew, so these runs share the failed run's seed and kinds of fault, but not its timing. They add kills between the parts of an exchange and at a commit,
+and corrupt files. A power loss now also counts as its nodes' death, so a quick restart excuses nothing. Two faults of the failed run needed the coordinator on a ledger host. The heir is the last node
+in the spread, so that host got five nodes and another machine three. Then a coordinator elsewhere was killed shortly before each of those faults.
+
+Each row is one run. The first two were rehearsals of the scripts, and too short to meet every loss.
+
+| Cluster | Commit | Seconds of faults | Jobs | Reads replayed | Versions recomputed | Slowest stall | Broken |
+|---|---|---|---|---|---|---|---|
+| 8 nodes on 2 vCPUs of one host | `d005fd9` | 100 | | | | 5.8 s | "A stall shows within 5 s" (below); coverage; both rules on replaced copies, in an audit under a minute after a corruption |
+| 6 nodes on 3 separate one-core machines | `56cafaa` | 160 | | | | 2.6 s; 13.5 s around a ledger outage of 10.9 s | Coverage |
+| 40 nodes on 10 separate machines; seed 2604 | `a5e18ea` | 570 | 29 | 534,135 | 209 | 4.14 s; 9.9 to 11.3 s in four outages of 9.8 to 10.5 s | None, also by the checker of `8fe5d30` |
+| The same | `8fe5d30` | 570 | 21 | 538,611 | 234 | 4.56 s; 9.9 to 11.8 s in four outages of 9.8 to 11.4 s | None |
+| 256 nodes on 20 vCPUs, at a load average of about 75; seed 2603 | `8fe5d30` | 470 | 12 | 1,607,299 | 142 | 2.91 s | None |
+
+In the three full runs, every loss and method recovered. Each run on 40 nodes had 16 recoveries of a settling Poisson fit, and the run on 256 nodes had 2, but no job that converged in it was one that must settle.
+The machines' records agreed on the time within 0.04 s.
+
+A fault can miss its aim, so the records were searched for what each one met.
+
+| Case | On `a5e18ea` | On `8fe5d30` |
+|---|---|---|
+| Two ledger hosts are paused, and the coordinator's wakes 8 s before the one with owners | Twice in three tries. No answer said `running` in the old epoch. | Three times, with the same result |
+| The machine with the coordinator and etcd's leader is paused while it delays an export | Once in two tries, with two exports | Never. Both pauses met exports that another machine delayed. |
+| The coordinator's machine loses power | Only with all the others | Once. The fault was moved earlier for this, which is the one change to the plan. |
+| An owner is killed while two disks are slow | Once | Once |
+| Nine disks are full | All nine refused writes | The same, and the ledger had no majority for 5.5 s |
+
+### A queued job's status hid a stall
+
+In the first rehearsal the coordinator was paused for 6 s, with one job running and one queued. Both readers were asking about the queued job, and the running job's analyst was exporting.
+
+| Seconds | Event |
+|---|---|
+| −0.09 to 0.20 | Three calls ask for the queued job's status. They return at 4.02, 6.04 and 6.06. |
+| 4.12 | The first call about the running job begins. It says `stalled` at 6.03. |
+| 4.85 | A new coordinator writes the stall |
+
+This was finding 2 again, where its fix had not reached: for a queued job, `status` waited out up to three timeouts of 2 s. It passes whenever some other client is asking about the running job, as it did on `a5e18ea`.
+`0731e72` mends it, with a simulated test.
+
+### How long a coordinator's replacement takes
+
+No rule times this. From the fault to the next epoch, over both runs on 40 nodes:
+
+| The coordinator | Seconds |
+|---|---|
+| Was killed | 1.7 to 2.4 seven times, and 3.3 once |
+| Was killed about 5 s after the mending of a ledger host's slow disk | 6.1 in both runs. The restarted node took the seat again. |
+| Lost power | 5.3 |
+| Was paused, while the heir was a node that had just been deposed | 6.6 and 6.7 |
+
+By reading: a killed node is restarted so soon that its followers are refused, and do not find it gone. They then add four times the ledger's slowest recent answer to its lease. The promises said 2 s for a death, and now name these cases.
+
+### A silent coordinator that owns no shard
+
+The rules on stalls pass over a silent node that owns no shard. On `8fe5d30` that left out a pause and a kill of the coordinator. Read from the record, those stalls showed after 2.58 and 0.19 s. The rules are unchanged.
