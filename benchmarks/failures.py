@@ -64,6 +64,11 @@ def inject(cluster: Path, clean_s: float) -> None:
                 threading.Timer(PAUSE_S, os.kill, (pid, signal.SIGCONT)).start()
 
 
+def show(name: str, result: dict) -> None:
+    keys = ("seconds", "fit", "converged", "exchanges", "failures", "phases")
+    print(name, json.dumps({key: result[key] for key in keys}), flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("input", type=Path)
@@ -74,13 +79,12 @@ def main() -> None:
         options = ["--seed", str(seed), *fit_options]
         with new_cluster(args.nodes) as cluster:
             clean = timed_fit(args.input, ["--cluster", str(cluster), *options])
+        show("clean", clean)
         with new_cluster(args.nodes) as cluster, ThreadPoolExecutor() as pool:
             injecting = pool.submit(inject, cluster, clean["seconds"])
             faulty = timed_fit(args.input, ["--cluster", str(cluster), *options])
             injecting.result()
-        for name, result in (("clean", clean), ("faulty", faulty)):
-            shown = {key: result[key] for key in ("seconds", "fit", "converged", "failures", "phases")}
-            print(name, json.dumps(shown))
+        show("faulty", faulty)
         print(f"ratio {faulty['seconds'] / clean['seconds']:.2f}", flush=True)
 
 
