@@ -140,9 +140,30 @@ The price, as the median of three seeds of the whole command on 8 cores:
 
 The bike trips hold fewer than 32 clear patterns, and settle for about 240 passes, until the allowance has grown.
 
-**One wrong stop remains**, in 63 runs of `average` on that tensor at 8×2 (seed 110): 45% on a 512th, and 0.15% overall. The guess was that the blur had
+**One wrong stop remained**, in 63 runs of `average` on that tensor at 8×2 (seed 110): 45% on a 512th, and 0.15% overall. The guess was that the blur had
 made a saddle stable. But a second spell of momentum without blur left the counts still to 0.01%, and the audit still found 46%, after some 70 passes.
 That spell costs 10 or more passes, and was not kept.
+
+## Saddles: the blur closes a way out
+
+The guess was right, and its test was not: with no blur at all, the way out is only slow to begin. From that stop, the widest range of a count in each 10 passes was:
+
+| Blur | Passes 20 | 30 | 40 | 50 | 60 | 70 |
+|---|---|---|---|---|---|---|
+| 0.2% | 0.17% | 0.05% | 0.04% | 0.03% | 0.01% | 0.02% |
+| 0.1% | 0.23% | 0.15% | 0.20% | 0.45% | 2.1% | 17% |
+| 0.05% | 0.22% | 0.18% | 0.41% | 1.4% | 12% | 10% |
+| 0 | 0.14% | 0.07% | 0.27% | 0.28% | 0.74% | 3.3% |
+| 0.02% or 0.1%, five right runs, the worst | 0.22% | 0.06% | 0.02% | 0.01% | 0.01% | 0.00% |
+
+| Option, for `average` on that tensor at 8×2 | Result |
+|---|---|
+| One spell with a faint blur and a tight allowance | Right on 6 seeds, in 124 exchanges on average. But it changes the path by which a baseline reaches 1%. |
+| The usual spell, and then the faint one | 96 exchanges. **1 of 87 wrong**, with 26%, on a seed that had been right: the faint blur led it to the brink of a way out that the audit took at its 190th pass. |
+| A negative blur, to push such a fit over | From −0.05% to −0.5%, both seeds came to rest. |
+| Usual, faint, and usual again (kept) | 108 exchanges, and none of 183 wrong. On the 96 seeds that were not tuned on, the single spell took 67 and was wrong twice. |
+
+We had meant this for the baselines alone, but `elastic` on 8×2 then left 78% in 1 of 48 runs. With the three spells, none of 96 did. The default fit keeps its single spell, on which no wrong stop is known.
 
 ## The tied rule
 
@@ -167,7 +188,7 @@ pull and the rule are still the paper's. With 64 workers it reaches 1% after abo
 Its own losses cannot tell such a rest from an optimum, so a check takes steps of `sync` and then puts the center back. Keeping those
 steps would have made the baseline partly another method. The first check ended once `sync` had settled, after about 7 steps, and passed
 a run with 1.1% to gain. It now takes all 200 unless it fails sooner. That is a quarter to a third of the exchanges of a run with 16
-workers. The other losses get the check but not the new tuning.
+workers. The other losses get the check but not the new tuning. It has since come to [watch groups of slices](gaussian-settling.md#trying-the-result) too.
 
 ## What settling costs the weekly job
 
