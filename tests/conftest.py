@@ -2,3 +2,8 @@ import os
 
 # As in a node. Tests that fit in one process would otherwise have BLAS threads fight over a busy machine.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+
+def pytest_collection_modifyitems(items):
+    """The longest test goes first. Started late, it would keep one worker busy for minutes after the rest."""
+    items.sort(key=lambda item: item.path.name != "test_forgeries.py")
