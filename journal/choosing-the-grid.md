@@ -37,3 +37,20 @@ cannot. The 3 and the 4 are judgement: they were not tuned against times to conv
 The heavy rider is at the head of every file, where the survey looks, so its share is overstated: by its true share,
 16×1×1×1 (2.5 times the mean) would have been allowed. A heavy label that lies only in unsurveyed pieces is missed. Its
 block is then slow, but right.
+
+## How many blocks a user may ask for
+
+The limit was 65,536, which nobody had tried. A reader of the manual gave `--grid 9999x1x1x1` to three nodes, and the cluster had 31 leaders in 9 minutes.
+Each held its event loop in `place_blocks`, which went over all blocks once for each level of load, and so lost its seat. Other jobs stalled too.
+
+We took that loop for the whole cause. It now looks at each block once: 5 ms for 2,048 blocks on two nodes, where it took 1.9 s. On 2,000 random clusters, after a loss and after a
+restart, it moved and fetched as many blocks as before. But it was not enough. On three nodes of a busy machine, with `--time-limit 15`, one run each:
+
+| Blocks | Outcome |
+|---|---|
+| 1,024 | Exported after 24 s |
+| 4,096 | Exported after 42 s |
+| 9,999 | Still stalling after 100 s |
+| 30,000 | The same, and one process had 20 GB |
+
+What else grows so fast was not traced. No measured fit needs more blocks than 512 or one a node, so `--grid` is refused above 2,048, unless the default has more.
