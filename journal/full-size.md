@@ -33,7 +33,30 @@ Sixteen at once take 2.7 s. The whole command's gain is within its spread.
 
 The first try ran out of 125 GB at 3% of the shuffle, and the swamped cluster then lost its coordinator. Every node was reading two
 bundles at once, which is right for a machine and wrong for a sixteenth of a core. Bundles in flight are now bounded by each host's memory, and
-the run takes 124 s and 83 GB with no false stall.
+the run took 124 s and 83 GB with no false stall (commit `3668dc2`, the tensor of seed 0, once).
+
+After fits gained their settling stage, one such run had not ended after 200 s, and the guess was that settling had slowed it. It had not.
+The two commits ran alternately on the tensor of seed 7, with a line added to the controller to log each step's stage. Seeds 1, 2 and 3:
+
+| | `3668dc2`, not recomputed | `4751d53`, verified |
+|---|---|---|
+| Whole command, s | 298, 442, 400 | 408, 363, 253 |
+| Load, s | 74, 60, 51 | 60, 61, 52 |
+| Explore, s | 71, 59, 74 | 37, 40, 30 |
+| Search, s | 102, 126, 122 | 40, 72, 71 |
+| Settle, s | | 81, 80, 63 |
+| Train on all the data, s | 19, 23, 18 | 28, 28, 20 |
+| In no phase, by the client's clock, s | 18, 160, 55 | 141, 2, 2 |
+| Exchanges | 19, 23, 22 | 30, 36, 39 |
+| Fit | 0.2314, 0.2325, 0.2323 | 0.2332, 0.2334, 0.2332 |
+| Memory, GB | 88, 95, 95 | 99, 100, 104 |
+| False stalls | 0, 0, 1 | 2, 3 or more, 2 |
+
+Shorter exploring and searching pay for the settling, and the fit is better. The 124 s did not come back even on its own commit, where an
+exchange now took 10 s against 5; the tensor and the host both differed. In one run of each commit, the VM's CPU counters miss about 65 s.
+
+Two things are not explained. The time in no phase comes before training, and in the two worst runs with twice to four times the usual CPU time in
+the OS. And the later commit has more false stalls, most of which name all 512 nodes at once, as if the coordinator had been the one held up.
 
 ## What is left
 
