@@ -100,6 +100,19 @@ async def spoil_a_copy_at_rest(world, flaw):
     return name
 
 
+async def lose_every_holder_of_a_shard(world):
+    """Returns a job that has stalled for want of the shard, and the places that were killed."""
+    job = await training(world, exchanges=40)
+    await asyncio.sleep(0.2)
+    shards = world.records[job].latest.shards
+    held = (holders(world, shards.name(index)) for index in range(len(shards.files)))
+    absent = next(places for places in held if world.leader not in places)
+    for place in absent:
+        place.kill()
+    await stalled(world, job, "no live node has a copy")
+    return job, absent
+
+
 async def lose_a_holder_before_the_commit(world):
     """The holder falls silent after its last answer, so only asking again shows that its copies are gone."""
     job, (holder, late) = await training(world, grid=(1, 1, 1), owners=3), followers(world)

@@ -9,11 +9,10 @@ from tests.simulation import users
 from tests.simulation.scenarios import (
     finished,
     followers,
-    holders,
+    lose_every_holder_of_a_shard,
     play,
     request,
     scenario,
-    stalled,
     training,
     written,
 )
@@ -66,14 +65,8 @@ async def test_from_then_on_it_rests_for_5_seconds_after_each_failure(world):
 
 @scenario(machines=6)
 async def test_a_job_whose_stall_clears_is_queued_behind_the_one_that_passed_it(world):
-    job = await training(world, exchanges=40)
-    await asyncio.sleep(0.2)
-    shards = world.records[job].latest.shards
-    held = (holders(world, shards.name(index)) for index in range(len(shards.files)))
-    absent = next(places for places in held if world.leader not in places)
-    for place in absent:
-        place.kill()
-    version = (await stalled(world, job, "no live node has a copy")).version
+    job, absent = await lose_every_holder_of_a_shard(world)
+    version = world.records[job].version
     passing = await training(world, exchanges=ENDLESS)
     for place in absent:
         place.start()

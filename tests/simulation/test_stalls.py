@@ -7,7 +7,7 @@ from tests.simulation import users
 from tests.simulation.scenarios import (
     finished,
     followers,
-    holders,
+    lose_every_holder_of_a_shard,
     role,
     scenario,
     stalled,
@@ -48,14 +48,7 @@ async def test_a_node_that_reaches_the_leader_and_no_holder_is_set_aside(world):
 
 @scenario(machines=6)
 async def test_a_job_that_waits_for_a_holder_writes_nothing_and_resumes_at_once(world):
-    job = await training(world, exchanges=40)
-    await asyncio.sleep(0.2)
-    shards = world.records[job].latest.shards
-    held = (holders(world, shards.name(index)) for index in range(len(shards.files)))
-    absent = next(places for places in held if world.leader not in places)
-    for place in absent:
-        place.kill()
-    await stalled(world, job, "no live node has a copy")
+    job, absent = await lose_every_holder_of_a_shard(world)
     assert await is_quiet(world, job)
     absent[0].start()
     await resumed(world, job, within_s=3)
