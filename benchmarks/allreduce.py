@@ -20,7 +20,7 @@ import psutil
 
 from elastic_cp.cluster import local, parent
 from elastic_cp.protocol.node import Node
-from elastic_cp.protocol.numerics import GENERALIZED_CP
+from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 
 RANK = 32
 WARM_UP_ROUNDS = 20

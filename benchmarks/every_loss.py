@@ -23,7 +23,7 @@ import numpy as np
 from elastic_cp.model.losses import Loss, loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.progress import Progress
-from elastic_cp.model.zeros import ZERO
+from elastic_cp.model.scoring.zeros import ZERO
 from tests.model.inprocess import Job, Partitioned
 
 sys.path.insert(0, str(Path(__file__).parent))

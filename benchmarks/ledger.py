@@ -14,7 +14,7 @@ from pathlib import Path
 import uvloop
 
 from elastic_cp.cluster.config import connect
-from elastic_cp.protocol.ports import LedgerUnavailable
+from elastic_cp.protocol.core.ports import LedgerUnavailable
 from tests.cluster.machines import Machines
 
 REPEATS = 5

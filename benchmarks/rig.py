@@ -27,7 +27,7 @@ from elastic_cp.model.controller import Controller
 from elastic_cp.model.kernel import Inner
 from elastic_cp.model.progress import Progress
 from elastic_cp.protocol.node import Node
-from elastic_cp.protocol.numerics import GENERALIZED_CP
+from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 
 RANK = 32
 POLL_S = 0.015

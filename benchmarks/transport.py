@@ -18,7 +18,7 @@ from elastic_cp.cluster import sockets
 from elastic_cp.cluster.server import serve
 from elastic_cp.cluster.setup import init
 from elastic_cp.cluster.transport import TcpNetwork
-from elastic_cp.protocol.ports import Request
+from elastic_cp.protocol.core.ports import Request
 
 CONNECTIONS = 1000
 CASES = [  # Bytes a call, calls in flight, connections.

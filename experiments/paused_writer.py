@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from elastic_cp.cluster import sqlite_ledger
-from elastic_cp.protocol.election import RENEW_EVERY_S
+from elastic_cp.protocol.jobs.election import RENEW_EVERY_S
 
 
 def keep_writing(path):

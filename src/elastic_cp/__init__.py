@@ -9,36 +9,36 @@ from typing import TYPE_CHECKING, Any
 from elastic_cp.errors import ElasticError, InputError
 
 if TYPE_CHECKING:
-    from elastic_cp.client.cluster import Cluster
-    from elastic_cp.client.fitting import fit
-    from elastic_cp.client.inspecting import inspect
-    from elastic_cp.client.job import Job
+    from elastic_cp.client.api.cluster import Cluster
+    from elastic_cp.client.api.fitting import fit
+    from elastic_cp.client.api.inspecting import inspect
+    from elastic_cp.client.api.job import Job
     from elastic_cp.client.options import Options
-    from elastic_cp.client.result import Result
+    from elastic_cp.client.results.result import Result
     from elastic_cp.client.status import JobFailed, Stalled, Status
     from elastic_cp.client.tables import Coordinates
-    from elastic_cp.client.verification import Verification, verify
-    from elastic_cp.client.verification_in_parts import save_part, verify_parts
+    from elastic_cp.client.verify.verification import Verification, verify
+    from elastic_cp.client.verify.verification_in_parts import save_part, verify_parts
     from elastic_cp.tensor.generate import generate
 
 __version__ = "0.1.0"
 
 _HOMES = {
-    "Cluster": "client.cluster",
+    "Cluster": "client.api.cluster",
     "Coordinates": "client.tables",
-    "Job": "client.job",
+    "Job": "client.api.job",
     "JobFailed": "client.status",
     "Options": "client.options",
-    "Result": "client.result",
+    "Result": "client.results.result",
     "Stalled": "client.status",
     "Status": "client.status",
-    "Verification": "client.verification",
-    "fit": "client.fitting",
+    "Verification": "client.verify.verification",
+    "fit": "client.api.fitting",
     "generate": "tensor.generate",
-    "inspect": "client.inspecting",
-    "save_part": "client.verification_in_parts",
-    "verify": "client.verification",
-    "verify_parts": "client.verification_in_parts",
+    "inspect": "client.api.inspecting",
+    "save_part": "client.verify.verification_in_parts",
+    "verify": "client.verify.verification",
+    "verify_parts": "client.verify.verification_in_parts",
 }
 
 __all__ = [

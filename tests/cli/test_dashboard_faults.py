@@ -8,8 +8,8 @@ import threading
 from aiohttp.test_utils import TestClient, TestServer
 
 from elastic_cp import Cluster
-from elastic_cp.client import dashboard
-from elastic_cp.protocol import control
+from elastic_cp.client.monitor import dashboard
+from elastic_cp.protocol.access import control
 from tests.cli.running import ENDLESS, TAP_MODES
 from tests.cluster.machines import Machines
 from tests.cluster.waiting import eventually

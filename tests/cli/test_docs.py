@@ -11,7 +11,7 @@ import pytest
 import typer.main
 
 from elastic_cp.cli import app
-from elastic_cp.client.summary import Summary
+from elastic_cp.client.results.summary import Summary
 from tests.cli.running import COMMAND, run, run_json, taps
 
 DOCS = Path(__file__).parents[2] / "docs"

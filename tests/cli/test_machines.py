@@ -7,7 +7,7 @@ import urllib.request
 import pytest
 
 from elastic_cp import Cluster, InputError
-from elastic_cp.client import dashboard
+from elastic_cp.client.monitor import dashboard
 from tests.cli.running import COMMAND, MODES, run, run_json
 from tests.cluster.machines import loopback_subnet
 from tests.cluster.waiting import eventually

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from elastic_cp import Result
-from elastic_cp.client.summary import FORMAT, SavedVersion, Summary
+from elastic_cp.client.results.summary import FORMAT, SavedVersion, Summary
 
 FORMULAS = {
     "poisson": lambda x, m: m - x * np.log(m + 1e-10),

@@ -2,7 +2,7 @@ from html.parser import HTMLParser
 
 import pyarrow.parquet as pq
 
-from elastic_cp.client.summary import Event, Origin
+from elastic_cp.client.results.summary import Event, Origin
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
 from tests.client.handmade import random_matrices, write_result
 

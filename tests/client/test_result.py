@@ -7,7 +7,7 @@ import pytest
 import tensorly
 
 from elastic_cp import InputError, Result
-from elastic_cp.client.profiles import TOP_LABELS, profiles
+from elastic_cp.client.pages.profiles import TOP_LABELS, profiles
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
 from tests.client.handmade import dense_model, random_matrices, write_result
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from elastic_cp import ElasticError, InputError
-from elastic_cp.client.staging import check_destination, staged, write_whole
+from elastic_cp.client.results.staging import check_destination, staged, write_whole
 
 
 def publish(folder, text, overwrite=False):

@@ -5,7 +5,7 @@ import asyncio
 import numpy as np
 
 from elastic_cp.cluster import parent
-from elastic_cp.protocol.ports import Member, Request
+from elastic_cp.protocol.core.ports import Member, Request
 
 ENTRY = (__file__,)
 

@@ -28,7 +28,7 @@ from elastic_cp.cluster.etcd_ledger import EtcdLedger
 from elastic_cp.cluster.launch import DEFAULT_ENTRY
 from elastic_cp.cluster.machine import MachineOptions, run_machine
 from elastic_cp.cluster.setup import init
-from elastic_cp.protocol.ports import LedgerUnavailable
+from elastic_cp.protocol.core.ports import LedgerUnavailable
 from tests.cluster.waiting import eventually, has_ended
 
 ROOT = Path(__file__).parents[2]

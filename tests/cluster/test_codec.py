@@ -9,7 +9,7 @@ from hypothesis.extra import numpy as arrays
 from hypothesis.strategies import lists, sampled_from
 from numpy.typing import NDArray
 
-from elastic_cp.protocol import codec
+from elastic_cp.protocol.core import codec
 
 
 class Parcel(msgspec.Struct):

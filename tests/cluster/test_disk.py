@@ -8,7 +8,7 @@ import pytest
 from elastic_cp.cluster import disk, files
 from elastic_cp.cluster.disk import FolderDisk
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.ports import Member
+from elastic_cp.protocol.core.ports import Member
 
 
 def member(name):

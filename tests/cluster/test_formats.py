@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol import book, packing
-from elastic_cp.protocol.ports import Entry
-from elastic_cp.protocol.records import Hold, Roster
+from elastic_cp.protocol.core import registry as book
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.ports import Entry
+from elastic_cp.protocol.core.records import Hold, Roster
 
 
 def test_a_ledger_value_of_a_later_format_is_refused():

@@ -9,7 +9,7 @@ import uvloop
 
 from elastic_cp.cluster import etcd_ledger, local
 from elastic_cp.cluster.config import ClusterConfig, connect
-from elastic_cp.protocol.ports import Entry
+from elastic_cp.protocol.core.ports import Entry
 from tests.cluster.echo import ENTRY
 from tests.cluster.machines import Machines
 
@@ -71,7 +71,7 @@ def test_values_of_a_megabyte(config):
 COUNTER = """
 import asyncio, sys
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.protocol.ports import LedgerUnavailable
+from elastic_cp.protocol.core.ports import LedgerUnavailable
 
 async def main():
     ledger = ClusterConfig.load(sys.argv[1]).open_ledger()

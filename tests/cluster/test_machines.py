@@ -15,7 +15,7 @@ from elastic_cp.cluster.config import connect
 from elastic_cp.cluster.etcd_ledger import EtcdLedger, Gateway
 from elastic_cp.cluster.machine import MachineOptions, run_machine
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.ports import LedgerUnavailable
+from elastic_cp.protocol.core.ports import LedgerUnavailable
 from tests.cluster.echo import ENTRY, WhoAreYou
 from tests.cluster.machines import Machines
 from tests.cluster.waiting import eventually, has_ended

@@ -7,7 +7,7 @@ import pytest
 
 from elastic_cp.cluster import files, sqlite_ledger
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.ports import Entry, LedgerUnavailable
+from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
 
 
 def test_a_missing_sqlite_file_is_not_an_empty_ledger(tmp_path):

@@ -17,7 +17,7 @@ from elastic_cp.cluster.server import serve
 from elastic_cp.cluster.setup import init
 from elastic_cp.cluster.transport import TcpNetwork
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.ports import Refused, Request, Unreachable
+from elastic_cp.protocol.core.ports import Refused, Request, Unreachable
 from tests.cluster.echo import Echo
 
 

@@ -16,7 +16,7 @@ from typing import Any
 
 import numpy as np
 
-from elastic_cp.protocol import codec
+from elastic_cp.protocol.core import codec
 
 LENGTH = struct.Struct("<Q8x")
 """Padded, so that arrays stay aligned."""

@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 
 import elastic_cp
-from elastic_cp.protocol import book
-from elastic_cp.protocol import messages as m
-from elastic_cp.protocol.control import Control
-from elastic_cp.protocol.ports import Entry
-from elastic_cp.protocol.records import JobRecord
+from elastic_cp.protocol.core import registry as book
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.ports import Entry
+from elastic_cp.protocol.core.records import JobRecord
 from tests.faults.recorded_node import Wrapper, retention_of
 from tests.faults.switches import Switches
 

@@ -20,12 +20,14 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster import parent
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol import book, leader, packing
-from elastic_cp.protocol import messages as m
+from elastic_cp.protocol.core import registry as book
+from elastic_cp.protocol.jobs import leader
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.node import Node
-from elastic_cp.protocol.owner import Shard
-from elastic_cp.protocol.ports import Entry, Unreachable
-from elastic_cp.protocol.records import JobRecord
+from elastic_cp.protocol.train.owner import Shard
+from elastic_cp.protocol.core.ports import Entry, Unreachable
+from elastic_cp.protocol.core.records import JobRecord
 from tests.faults.record import Recorder, sketch
 from tests.faults.switches import BRAKE_AFTER, Switches
 

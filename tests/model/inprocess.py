@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
-from elastic_cp.model.baseline import baseline
+from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.block import Block
 from elastic_cp.model.center import initial_rows, merge
 from elastic_cp.model.controller import Controller

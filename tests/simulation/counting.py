@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.exchange import Baseline, Decision, Plan, Proposal, Report, Rule, Score, Verdict
-from elastic_cp.protocol.numerics import Numerics
+from elastic_cp.protocol.core.numerics import Numerics
 
 MOST_BLOCKS = 8
 RANK = 1 + MOST_BLOCKS

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol import messages
-from elastic_cp.protocol.ports import Request
+from elastic_cp.protocol.core import messages
+from elastic_cp.protocol.core.ports import Request
 from tests.simulation import inputs
 from tests.simulation.network import Weather
 

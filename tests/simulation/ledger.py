@@ -1,6 +1,6 @@
 """A linearizable ledger that has outages, and whose swaps may time out and yet land, at once or later."""
 
-from elastic_cp.protocol.ports import Entry, LedgerUnavailable
+from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
 from tests.simulation.loop import settle
 
 TIMEOUT_S = 2.0

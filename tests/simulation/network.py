@@ -10,8 +10,8 @@ import traceback
 from dataclasses import dataclass
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol import codec
-from elastic_cp.protocol.ports import Refused, Request, Unreachable
+from elastic_cp.protocol.core import codec
+from elastic_cp.protocol.core.ports import Refused, Request, Unreachable
 from tests.simulation.loop import settle
 
 RETRANSMIT_S = 0.3

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol import loader, standby
+from elastic_cp.protocol.load import loader
+from elastic_cp.protocol.nodes import standby
 from tests.simulation import inputs, users
 from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults

@@ -6,15 +6,16 @@ import copy
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol import exporting, store
-from elastic_cp.protocol.crew import Crew
-from elastic_cp.protocol.loader import Loader
-from elastic_cp.protocol.membership import Membership
-from elastic_cp.protocol.owner import Owner
-from elastic_cp.protocol.ports import Refused
-from elastic_cp.protocol.serving import Serving
-from elastic_cp.protocol.store import Store
-from elastic_cp.protocol.worker import Working
+from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.storage import store
+from elastic_cp.protocol.epochs.view import Crew
+from elastic_cp.protocol.load.loader import Loader
+from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.train.owner import Owner
+from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.train.serving import Serving
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.train.worker import Working
 from tests.simulation import users
 from tests.simulation.checkers import Violation
 from tests.simulation.disk import Platter

@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol import exporting, reader, rendering
-from elastic_cp.protocol.watchdog import Overdue, Watchdog
+from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.load import reader
+from elastic_cp.protocol.access import rendering
+from elastic_cp.protocol.core.watchdog import Overdue, Watchdog
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, play, request, role, scenario, stalled, training
 from tests.simulation.world import World

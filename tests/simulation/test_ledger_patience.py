@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.book import Book
-from elastic_cp.protocol.ports import LedgerUnavailable
+from elastic_cp.protocol.core.registry import Book
+from elastic_cp.protocol.core.ports import LedgerUnavailable
 from tests.simulation.scenarios import scenario
 
 

@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
-from elastic_cp.protocol.placement import keepers, place_blocks
-from elastic_cp.protocol.ports import Member
+from elastic_cp.protocol.core.placement import keepers, place_blocks
+from elastic_cp.protocol.core.ports import Member
 
 
 def cluster(machines, nodes_a_machine):

@@ -5,8 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol import coordinator, exporting, leader, packing, records
-from elastic_cp.protocol.messages import Epoch
+from elastic_cp.protocol.jobs import coordinator
+from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.jobs import leader
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import records
+from elastic_cp.protocol.core.messages import Epoch
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol import exporting
+from elastic_cp.protocol.access import exporting
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.network import Weather

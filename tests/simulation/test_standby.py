@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 
-from elastic_cp.client.job import status_of
+from elastic_cp.client.api.job import status_of
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, role, scenario, training, written
 

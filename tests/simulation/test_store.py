@@ -2,10 +2,10 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.messages import Keeper
-from elastic_cp.protocol.ports import Member, Refused
-from elastic_cp.protocol.store import replicate
-from elastic_cp.protocol.tasks import Scope
+from elastic_cp.protocol.core.messages import Keeper
+from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.storage.store import replicate
+from elastic_cp.protocol.core.tasks import Scope
 
 KEEPERS = [
     Keeper.of(

@@ -6,8 +6,8 @@ import numpy as np
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol import exporting
-from elastic_cp.protocol.records import Spec
+from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputOptions
 from tests.simulation import counting, inputs

@@ -11,11 +11,11 @@ from unittest import mock
 
 import xxhash
 
-from elastic_cp.protocol import book
-from elastic_cp.protocol.control import Control
+from elastic_cp.protocol.core import registry as book
+from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.node import Node
-from elastic_cp.protocol.ports import Host, Member
-from elastic_cp.protocol.records import JobRecord, Roster, Seat
+from elastic_cp.protocol.core.ports import Host, Member
+from elastic_cp.protocol.core.records import JobRecord, Roster, Seat
 from tests.simulation import counting, inputs
 from tests.simulation.checkers import Violation
 from tests.simulation.checkers.center import CenterChecker

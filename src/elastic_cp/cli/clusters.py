@@ -111,7 +111,7 @@ def dashboard(
     ] = None,
 ) -> None:
     """Serve a live, read-only status page and Prometheus metrics, to holders of its token."""
-    from elastic_cp.client.dashboard import serve
+    from elastic_cp.client.monitor.dashboard import serve
 
     with elastic_cp.Cluster(cluster) as connected:
         serve(connected, listen, port, certificate, announce=answer)

@@ -10,7 +10,7 @@ import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table
 from elastic_cp.cli.watching import announce, status_line, tensor_lines, watching
-from elastic_cp.client.staging import check_destination
+from elastic_cp.client.results.staging import check_destination
 from elastic_cp.client.status import STALL_TIMEOUT_S, Node, Status
 from elastic_cp.client.wording import duration, moment
 

@@ -12,7 +12,7 @@ from elastic_cp.client.status import OnStatus, Stalled, Status
 from elastic_cp.client.wording import duration
 
 if TYPE_CHECKING:
-    from elastic_cp.client.summary import Summary
+    from elastic_cp.client.results.summary import Summary
 
 
 def status_line(status: Status) -> str:

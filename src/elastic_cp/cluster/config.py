@@ -12,7 +12,7 @@ import msgspec
 
 from elastic_cp.cluster import files, json_files
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.ports import Ledger, Network
+from elastic_cp.protocol.core.ports import Ledger, Network
 
 FORMAT = 1
 LOCAL_FILE_NAME = "cluster.json"

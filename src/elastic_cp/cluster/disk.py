@@ -24,7 +24,7 @@ import msgspec
 
 from elastic_cp.cluster import files
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.ports import Member
+from elastic_cp.protocol.core.ports import Member
 
 T = TypeVar("T")
 

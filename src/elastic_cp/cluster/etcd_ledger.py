@@ -13,7 +13,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from elastic_cp.protocol.ports import Entry, LedgerUnavailable
+from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
 
 ATTEMPT_S = 2.0
 """The first attempt's deadline. Later ones get longer, so that a slow ledger is not taken for a dead one."""

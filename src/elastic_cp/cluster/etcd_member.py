@@ -24,7 +24,7 @@ from elastic_cp.cluster.etcd_process import EtcdProcess, LedgerHost
 from elastic_cp.cluster.server import serve
 from elastic_cp.cluster.transport import TcpNetwork
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.ports import LedgerUnavailable, Request
+from elastic_cp.protocol.core.ports import LedgerUnavailable, Request
 
 FAILURES_BEFORE_REPLACING = 3
 OTHERS_S = 6.0

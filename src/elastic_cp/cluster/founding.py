@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from elastic_cp.cluster import files, json_files
-from elastic_cp.protocol.ports import Network, Refused, Request, Unreachable
+from elastic_cp.protocol.core.ports import Network, Refused, Request, Unreachable
 
 FORMAT = 1
 ASK_S = 5.0

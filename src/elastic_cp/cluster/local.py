@@ -22,7 +22,7 @@ from elastic_cp.cluster import disk, files, sqlite_ledger
 from elastic_cp.cluster.config import FORMAT, KEY_BYTES, LOCAL_FILE_NAME, ClusterConfig, ClusterFile, Keys
 from elastic_cp.cluster.launch import DEFAULT_ENTRY, Launch, NodePlan, Plan
 from elastic_cp.errors import ElasticError, InputError
-from elastic_cp.protocol.ports import Member
+from elastic_cp.protocol.core.ports import Member
 
 MAX_NODES = 2048
 STOP_PATIENCE_S = 60.0

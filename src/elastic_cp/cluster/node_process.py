@@ -19,7 +19,7 @@ from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.launch import NodePlan
 from elastic_cp.cluster.server import serve
 from elastic_cp.cluster.threads import ThreadPools
-from elastic_cp.protocol.ports import Host, Ledger, Member, Network, Request
+from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
 
 LOG_BYTES = 2 << 20
 SWITCH_INTERVAL_S = 0.0005

@@ -16,7 +16,7 @@ from typing import TypeVar
 
 from elastic_cp.cluster import files
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.ports import Entry, LedgerUnavailable
+from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
 
 T = TypeVar("T")
 

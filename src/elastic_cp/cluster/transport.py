@@ -12,8 +12,8 @@ from elastic_cp.cluster import sockets
 from elastic_cp.cluster.connection import Connection
 from elastic_cp.cluster.frames import Kind, Message
 from elastic_cp.errors import InputError
-from elastic_cp.protocol import codec
-from elastic_cp.protocol.ports import Refused, Request, Unreachable
+from elastic_cp.protocol.core import codec
+from elastic_cp.protocol.core.ports import Refused, Request, Unreachable
 
 T = TypeVar("T")
 

@@ -6,25 +6,25 @@ import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
-from elastic_cp.protocol import messages as m
-from elastic_cp.protocol.book import Book
-from elastic_cp.protocol.election import Election
-from elastic_cp.protocol.leader import Leader
-from elastic_cp.protocol.loader import Loader
-from elastic_cp.protocol.numerics import GENERALIZED_CP, Numerics
-from elastic_cp.protocol.owner import Rows
-from elastic_cp.protocol.peers import Peers
-from elastic_cp.protocol.ports import Host, Member, Refused, Request, Unreachable
-from elastic_cp.protocol.reader import Reader
-from elastic_cp.protocol.records import Seat
-from elastic_cp.protocol.rendering import Renderer
-from elastic_cp.protocol.serving import Serving
-from elastic_cp.protocol.session import HeldBlock, Session
-from elastic_cp.protocol.standby import Standby
-from elastic_cp.protocol.store import Store
-from elastic_cp.protocol.tasks import every
-from elastic_cp.protocol.watched_disk import WatchedDisk
-from elastic_cp.protocol.worker import Working
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.registry import Book
+from elastic_cp.protocol.jobs.election import Election
+from elastic_cp.protocol.jobs.leader import Leader
+from elastic_cp.protocol.load.loader import Loader
+from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
+from elastic_cp.protocol.train.owner import Rows
+from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
+from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.core.records import Seat
+from elastic_cp.protocol.access.rendering import Renderer
+from elastic_cp.protocol.train.serving import Serving
+from elastic_cp.protocol.epochs.session import HeldBlock, Session
+from elastic_cp.protocol.nodes.standby import Standby
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.watched_disk import WatchedDisk
+from elastic_cp.protocol.train.worker import Working
 
 T = TypeVar("T")
 Handler: TypeAlias = Callable[[Any], Coroutine[Any, Any, Any]]

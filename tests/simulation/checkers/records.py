@@ -9,8 +9,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
-from elastic_cp.protocol import packing
-from elastic_cp.protocol.owner import Shard
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.tensor.dictionary import Dictionary
 from tests.simulation import counting, inputs
 from tests.simulation.checkers.center import LABELS, MARKS, ORIGIN

@@ -14,7 +14,7 @@ from elastic_cp.model.general.arithmetic import all_but_each
 from elastic_cp.model.general.chunks import Chunk
 from elastic_cp.model.general.newton import NewtonSteps, Term
 from elastic_cp.model.losses import FreeLoss
-from elastic_cp.model.zeros import row_chances
+from elastic_cp.model.scoring.zeros import row_chances
 
 LARGEST_SLICE_CHANGE = 2.0
 """Of the model at any cell that a slice's step looks at."""

@@ -19,7 +19,7 @@ from elastic_cp.model.general.momentum import Momentum
 from elastic_cp.model.general.units import scaled, unit_of
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.zeros import AllCells
+from elastic_cp.model.scoring.zeros import AllCells
 
 ENTRIES_PER_ROW = 40
 """A full local step rests on at least this many entries for each row that it moves."""

@@ -1,0 +1,1 @@
+"""Clusters, jobs and fits, as Python programs use them."""

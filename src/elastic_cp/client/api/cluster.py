@@ -1,0 +1,168 @@
+"""A client's connection to a cluster."""
+
+import contextlib
+import os
+import weakref
+from collections import defaultdict
+from pathlib import Path
+from typing import Any, Self, Unpack
+
+import msgspec
+
+from elastic_cp.client.api import warm_start as warm
+from elastic_cp.client.api.bridge import Bridge
+from elastic_cp.client.api.job import Job, status_of
+from elastic_cp.client.options import Location, Options, checked, paths_in
+from elastic_cp.client.results.result import Result
+from elastic_cp.client.status import Node, Status
+from elastic_cp.client.tables import as_paths
+from elastic_cp.cluster import local
+from elastic_cp.cluster.config import ClusterConfig, connect
+from elastic_cp.errors import InputError
+from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Settings
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.tensor.files import local_files
+from elastic_cp.tensor.source import InputFile, InputOptions
+
+_JOIN_TIMEOUT_S = 120.0
+
+
+class Cluster:
+    """Opened from a local cluster's folder or a cluster file. Closing it leaves the jobs running."""
+
+    def __init__(self, path: Location) -> None:
+        self.config = ClusterConfig.load(Path(path))
+        with contextlib.ExitStack() as cleanup:
+            bridge, connection = Bridge(), contextlib.AsyncExitStack()
+            cleanup.callback(bridge.close)
+            network, ledger = bridge.run(connection.enter_async_context(connect(self.config)))
+            cleanup.callback(lambda: bridge.run(connection.aclose()))
+            self._close = weakref.finalize(self, cleanup.pop_all().close)
+        self._run = bridge.run
+        self._control = Control(network, ledger)
+
+    @classmethod
+    def up(cls, folder: Location, nodes: int | None = None) -> Self:
+        """Starts a local cluster, or those of its nodes that are dead. It runs until `down`."""
+        local.up(Path(folder), nodes)
+        cluster = cls(folder)
+        cluster.wait_for_nodes()
+        return cluster
+
+    def down(self) -> None:
+        """Stops a local cluster and keeps its data."""
+        local.down(self.config.path)
+
+    def wait_for_nodes(self) -> None:
+        """Returns once the leader has heard from every running node of a local cluster."""
+        self._run(self._control.wait_for_nodes(len(local.running(self.config.path)), _JOIN_TIMEOUT_S))
+
+    def close(self) -> None:
+        self._close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def submit(
+        self,
+        data: Any,
+        rank: int,
+        *,
+        warm_start: Result | Location | None = None,
+        upload: bool | None = None,
+        **options: Unpack[Options],
+    ) -> Job:
+        """Queues a fit of `data`, which is in any form that `fit` takes.
+
+        Files are sent to the cluster if its nodes cannot see them, or if `upload` says so.
+        """
+        values = checked(rank, options)
+        settings = msgspec.convert(values, Settings)
+        loss_named(settings.loss)
+        earlier = warm_start if isinstance(warm_start, Result | None) else Result(warm_start)
+        rows = (earlier.modes, warm.rows_of(earlier, settings)) if earlier else None
+        with as_paths(data) as paths:
+            spec = Spec(
+                inputs=tuple(paths),
+                options=msgspec.convert(values, InputOptions),
+                settings=settings,
+                grid=tuple(values["grid"]) if values.get("grid") else None,
+                partition=values.get("partition", "hash"),
+                owners=values.get("owners"),
+                time_limit_s=values.get("time_limit"),
+                notes=warm.notes_on(earlier) if earlier else {},
+            )
+            uploads = self._uploads(paths, True if paths_in(data) is None else upload)
+            return self._job(self._run(self._control.submit(spec, uploads, rows)))
+
+    def job(self, id: str) -> Job:
+        """Raises InputError if there is no such job."""
+        self._run(self._control.job(id))
+        return self._job(id)
+
+    def jobs(self) -> list[Status]:
+        """Oldest first."""
+        records = self._run(self._control.jobs())
+        return self._run(every(status_of(self._control, record) for record in records))
+
+    def nodes(self) -> list[Node]:
+        return [
+            Node(
+                id=node.member.id,
+                machine=node.member.machine,
+                host=node.member.host,
+                address=node.member.address,
+                pid=node.member.pid,
+                data_dir=node.member.data_dir,
+                alive=node.alive,
+                roles=node.roles,
+                drained=node.drained,
+                safe_to_stop=node.released,
+            )
+            for node in self._run(self._control.nodes())
+        ]
+
+    def drain(self, name: str, *, undo: bool = False) -> None:
+        """Moves work and copies off a node or a machine, or lets it have them again."""
+        self._run(self._control.drain(name, undo=undo))
+
+    def forget(self, name: str) -> None:
+        """Removes a node or a machine that will not come back, so that nothing waits for it."""
+        self._run(self._control.forget(name))
+
+    def _job(self, id: str) -> Job:
+        return Job(id, self, self._control, self._run)
+
+    def _uploads(self, paths: list[str], upload: bool | None) -> list[InputFile]:
+        if upload is not None:
+            return local_files(paths) if upload else []
+        if self.config.is_local:
+            local_files(paths)  # The nodes see what the client does, so a mistyped path can be refused now.
+            return []
+
+        # Files of one folder are seen or unseen together, which keeps the questions few.
+        by_folder = defaultdict(list)
+        for path in paths:
+            by_folder[os.path.dirname(path) if os.path.isfile(path) else path].append(path)
+        for unseen in by_folder.values():
+            if not (seen := self._run(self._control.sees(unseen))):
+                break
+        else:
+            return []
+        try:
+            return local_files(paths)
+        except InputError as error:
+            nodes = self.nodes()
+            if seen is None or not nodes or not all(node.alive for node in nodes):
+                return []  # A silent machine may hold the files, and the job will wait for it.
+            folders = ", ".join(self.config.data_folders or ()) or "none"
+            raise InputError(
+                f"the nodes cannot read {unseen[0]} (their data folders: {folders}), and the input cannot "
+                f"be sent from this machine: {error}"
+            ) from None

@@ -1,0 +1,121 @@
+"""Fills a staging folder with one version's factors and its `result.json`."""
+
+import asyncio
+import time
+from collections.abc import Callable, Collection
+from pathlib import Path
+
+import msgspec
+
+from elastic_cp import __version__
+from elastic_cp.client.api import warm_start
+from elastic_cp.client.results.staging import FACTORS
+from elastic_cp.client.status import Stalled
+from elastic_cp.client.results.summary import FORMAT, Event, Fingerprint, SavedVersion, Summary
+from elastic_cp.protocol.access import rendering
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
+from elastic_cp.protocol.core.records import LOAD_PHASES, Inputs, JobRecord
+
+
+async def export_into(
+    control: Control,
+    job: str,
+    version: int | None,
+    omit: Collection[str],
+    staging: Path,
+    stall_timeout_s: float,
+    began: float | None,
+    progress: Callable[[int, int], None],
+) -> None:
+    """The result is `<staging>/result`. `began` is when the whole job did, if this process ran all of it."""
+    export_began = time.monotonic()
+    folder = staging / rendering.RESULT
+
+    def prepare(folders: list[str]) -> None:
+        for name in (FACTORS, *folders):
+            (folder / name).mkdir()
+        (staging / rendering.UNFINISHED).mkdir()
+
+    async def write(path: str, data: memoryview) -> None:
+        await asyncio.to_thread(rendering.write_staged, staging, path, data)
+
+    try:
+        destination = Destination(write, prepare, str(staging), omit, progress)
+        exported = await export(control, job, version, destination, stall_timeout_s)
+    except ExportStalled as error:
+        raise Stalled(str(error)) from None
+    record, layout = exported.record, exported.layout
+    if record.warm_start:
+        names = [mode.name for mode in layout.schema.modes]
+        kept = [name for name in names if name not in omit and name != names[layout.grid.slice_mode]]
+        await warm_start.keep_previous(control, record.warm_start, kept, folder)
+    inputs = await control.inputs(record)
+
+    seconds = {
+        "load": sum(record.seconds.get(phase, 0.0) for phase in LOAD_PHASES),
+        "fit": record.fit_seconds,
+        "export": time.monotonic() - export_began,
+    }
+    seconds["total"] = sum(seconds.values()) if began is None else time.monotonic() - began
+    _summary(exported, inputs, omit, seconds).write(folder)
+
+
+def history_of(record: JobRecord) -> list[SavedVersion]:
+    return msgspec.convert(record.history, list[SavedVersion], from_attributes=True)
+
+
+def events_of(record: JobRecord) -> list[Event]:
+    return msgspec.convert(record.events, list[Event], from_attributes=True)
+
+
+def _summary(
+    exported: Exported, inputs: Inputs | None, omit: Collection[str], seconds: dict[str, float]
+) -> Summary:
+    record, layout, manifest, spec = exported.record, exported.layout, exported.manifest, exported.record.spec
+    assert spec is not None
+    modes = [mode.name for mode in layout.schema.modes]
+    files = [source.file for source in inputs.sources] if inputs else []
+    return Summary(
+        format=FORMAT,
+        software_version=__version__,
+        job=record.id,
+        version=manifest.version,
+        converged=exported.converged,
+        loss_name=spec.settings.loss,
+        loss=manifest.score.loss,
+        standard_error=manifest.score.variance**0.5,
+        null_loss=layout.baseline.null,
+        saturated_loss=layout.baseline.saturated,
+        fit=layout.baseline.fit(manifest.score.loss),
+        rank=spec.settings.rank,
+        weights=exported.weights.tolist(),
+        modes=modes,
+        omitted_modes=[mode for mode in modes if mode in omit],
+        shape=list(layout.problem.shape),
+        value=layout.schema.value,
+        nnz=layout.problem.totals.nnz,
+        repeats=layout.repeats,
+        dropped_rows=layout.dropped,
+        exchanges=manifest.exchanges,
+        bytes_exchanged=manifest.bytes_exchanged,
+        seconds=seconds,
+        phase_seconds=record.seconds,
+        copies_on_one_host=record.one_host,
+        options={
+            **msgspec.to_builtins(spec.settings),
+            **msgspec.to_builtins(spec.options),
+            "grid": spec.grid,
+            "partition": spec.partition,
+            "owners": spec.owners,
+            "time_limit": spec.time_limit_s,
+        },
+        warm_start=warm_start.origin_in(spec),
+        grid=list(layout.grid.counts),
+        slice_mode=layout.grid.slice_mode,
+        layer_sizes=[list(sizes) for sizes in layout.layer_sizes],
+        history=[saved for saved in history_of(record) if saved.version <= manifest.version],
+        events=events_of(record),
+        inputs=msgspec.convert(files, list[Fingerprint], from_attributes=True),
+        date_orders={mode.name: mode.date_order for mode in layout.schema.modes if mode.date_order},
+    )

@@ -1,0 +1,82 @@
+"""The whole job in one call: submit, wait and export, on a cluster of its own if none is given."""
+
+import contextlib
+import shutil
+import tempfile
+import time
+import weakref
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Unpack
+
+from elastic_cp.client.api import sizing
+from elastic_cp.client.options import Location, Options, checked, paths_in
+from elastic_cp.client.results.staging import check_destination, nearest_folder
+from elastic_cp.client.status import STALL_TIMEOUT_S, OnStatus
+from elastic_cp.cluster import local
+from elastic_cp.errors import InputError
+
+if TYPE_CHECKING:
+    from elastic_cp.client.api.cluster import Cluster
+    from elastic_cp.client.results.result import Result
+
+
+def fit(
+    data: Any,
+    rank: int,
+    out: Location | None = None,
+    *,
+    cluster: "Cluster | Location | None" = None,
+    nodes: int | None = None,
+    warm_start: "Result | Location | None" = None,
+    overwrite: bool = False,
+    upload: bool | None = None,
+    stall_timeout: float = STALL_TIMEOUT_S,
+    work_dir: Location | None = None,
+    on_status: OnStatus | None = None,
+    **options: Unpack[Options],
+) -> "Result":
+    """Fits `data` and returns the result, which says whether it converged.
+
+    `data` is a file, folder or glob, or a list of them; a pandas, Polars or Arrow table, or a dict of
+    columns; `Coordinates`, or a tuple of its fields; or a pyttb `sptensor`. Without `out`, the result's
+    files last as long as the returned object. Raises InputError, Stalled or JobFailed.
+    """
+    began = time.monotonic()
+    grid = checked(rank, options).get("grid")
+    if cluster is not None and (nodes is not None or work_dir is not None):
+        raise InputError(
+            "--nodes and --work-dir are for a fit's own cluster, so they cannot go with --cluster"
+        )
+
+    with contextlib.ExitStack() as stack, contextlib.ExitStack() as unless_returned:
+        folder = Path(out if out is not None else tempfile.mkdtemp("", "elastic-cp-", sizing.work_folder()))
+        if out is None:
+            unless_returned.callback(shutil.rmtree, folder, ignore_errors=True)
+        check_destination(folder, overwrite)
+
+        starting = None
+        if cluster is None:
+            work = Path(work_dir) if work_dir is not None else sizing.work_folder(nearest_folder(folder))
+            if (paths := paths_in(data)) is None:
+                from elastic_cp.client.tables import as_paths
+
+                paths = stack.enter_context(as_paths(data, work))
+            count = sizing.nodes_for(paths, grid) if nodes is None else nodes
+            starting = stack.enter_context(local.starting(count, work))
+            cluster, data, upload = starting.folder, paths, bool(upload)
+
+        # Imported only now, so that the nodes start meanwhile.
+        from elastic_cp.client.api.cluster import Cluster
+
+        if not isinstance(cluster, Cluster):
+            cluster = stack.enter_context(Cluster(cluster))
+        if starting:
+            starting.wait()
+            cluster.wait_for_nodes()
+        job = cluster.submit(data, rank, warm_start=warm_start, upload=upload, **options)
+        job.wait(stall_timeout=stall_timeout, on_status=on_status)
+        result = job.export(
+            folder, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
+        )
+        weakref.finalize(result, unless_returned.pop_all().close)
+        return result

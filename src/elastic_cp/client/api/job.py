@@ -1,0 +1,217 @@
+"""One job on a cluster: watching it, ending it, and exporting its versions."""
+
+import asyncio
+import time
+from collections.abc import Collection, Coroutine
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar
+
+from msgspec.structs import replace
+
+from elastic_cp.client.api.exporting import events_of, export_into, history_of
+from elastic_cp.client.options import Location, several
+from elastic_cp.client.results.result import Result
+from elastic_cp.client.results.staging import staged
+from elastic_cp.client.status import STALL_TIMEOUT_S, JobFailed, OnStatus, Stalled, Status
+from elastic_cp.client.results.summary import Event, SavedVersion
+from elastic_cp.client.wording import duration
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.ports import LedgerUnavailable
+from elastic_cp.protocol.core.records import JobRecord
+
+if TYPE_CHECKING:
+    from elastic_cp.client.api.cluster import Cluster
+
+T = TypeVar("T")
+
+_SHORTEST_POLL_S = 0.02
+_LONGEST_POLL_S = 0.5
+_POLL_SHARE = 0.01
+"""The pause between polls as a share of the time waited, which bounds the delay that polling adds."""
+_NO_NODES = "no node of the cluster is running"
+_NO_COORDINATOR = "no answer from the coordinator"
+_ROLL_CALL_S = 0.5
+"""Dead nodes refuse at once. Waiting for silent ones would delay the news of the stall."""
+
+
+class _Run(Protocol):
+    def __call__(self, work: Coroutine[Any, Any, T]) -> T: ...
+
+
+class Job:
+    """From `Cluster.submit` or `Cluster.job`."""
+
+    def __init__(self, id: str, cluster: "Cluster", control: Control, run: _Run) -> None:
+        self.id = id
+        self.cluster = cluster
+        self._control = control
+        self._run = run
+
+    def __repr__(self) -> str:
+        return f"<Job {self.id}>"
+
+    def status(self) -> Status:
+        return self._status(self._record())
+
+    def versions(self) -> list[SavedVersion]:
+        """Oldest first. Only the latest ones can still be exported."""
+        return history_of(self._record())
+
+    def logs(self) -> list[Event]:
+        return events_of(self._record())
+
+    def wait(self, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None) -> Status:
+        """Returns when the job has converged, or has stopped without converging.
+
+        Raises InputError or JobFailed if it ends otherwise, and Stalled after `stall_timeout` seconds of one
+        stall. `on_status` is called many times a second.
+        """
+        began = moving_at = time.monotonic()
+        while True:
+            try:
+                record = self._record()
+                status = self._run(status_of(self._control, record, patient=True))
+            except LedgerUnavailable as error:
+                stall: str | None = str(error)
+            else:
+                if on_status:
+                    on_status(status)
+                if status.ended:
+                    return _outcome(status, record.bad_input)
+                stall = status.reason if status.state == "stalled" or status.reason == _NO_NODES else None
+            now = time.monotonic()
+            if stall is None:
+                moving_at = now
+            elif now - moving_at > stall_timeout:
+                raise Stalled(f"job {self.id} has been stalled for {duration(now - moving_at)}: {stall}")
+            time.sleep(min(max(_POLL_SHARE * (now - began), _SHORTEST_POLL_S), _LONGEST_POLL_S))
+
+    def export(
+        self,
+        out: Location,
+        *,
+        version: int | None = None,
+        omit: Collection[str] = (),
+        overwrite: bool = False,
+        stall_timeout: float = STALL_TIMEOUT_S,
+        began: float | None = None,
+        on_status: OnStatus | None = None,
+    ) -> Result:
+        """Writes the latest saved version, or the given one, without the modes in `omit`.
+
+        With `began`, a reading of `time.monotonic`, the result's total time counts from then. `on_status`
+        is called, from another thread, as each shard is written.
+        """
+        omit = several(omit)
+        status = self.status() if on_status else None
+
+        def progress(done: int, total: int) -> None:
+            if on_status and status:
+                on_status(replace(status, phase="export", phase_done=done / total))
+
+        with staged(Path(out), overwrite) as staging:
+            self._run(
+                export_into(self._control, self.id, version, omit, staging, stall_timeout, began, progress)
+            )
+        return Result(out)
+
+    def cancel(self) -> Status:
+        """Ends the job and keeps its saved versions. A job that has ended stays as it is."""
+        return self._status(self._run(self._control.cancel(self.id)))
+
+    def restart(self) -> Status:
+        """Runs a job that has no result again, from its input."""
+        return self._status(self._run(self._control.restart(self.id)))
+
+    def delete(self) -> None:
+        """Removes the job and its data from every node, also from nodes that return later."""
+        self._run(self._control.delete(self.id))
+
+    def _record(self) -> JobRecord:
+        return self._run(self._control.job(self.id))
+
+    def _status(self, record: JobRecord) -> Status:
+        return self._run(status_of(self._control, record))
+
+
+def _outcome(status: Status, bad_input: bool) -> Status:
+    if status.state == "cancelled":
+        raise JobFailed(f"job {status.job} was cancelled")
+    if status.state == "failed":
+        raise (
+            InputError(status.reason) if bad_input else JobFailed(f"job {status.job} failed: {status.reason}")
+        )
+    return status
+
+
+async def status_of(control: Control, record: JobRecord, *, patient: bool = False) -> Status:
+    """`patient` waits for silent nodes, to learn whether any is left to start a queued job."""
+    assert record.spec is not None
+    saved = record.history[-1] if record.history else None
+    status = Status(
+        job=record.id,
+        state=record.state,
+        ended=record.ended,
+        reason=record.reason,
+        version=record.version,
+        loss=saved.loss if saved else None,
+        fit=saved.fit if saved else None,
+        epoch=record.epoch,
+        submitted_at=record.submitted_at,
+        inputs=record.spec.inputs,
+        rank=record.spec.settings.rank,
+        loss_name=record.spec.settings.loss,
+        method=record.spec.settings.method,
+        copies_on_one_host=record.one_host,
+        exchanges=saved.exchanges if saved else 0.0,
+        bytes_exchanged=saved.bytes_exchanged if saved else 0,
+    )
+    if layout := record.layout:
+        status = replace(
+            status,
+            modes=tuple(mode.name for mode in layout.schema.modes),
+            value=layout.schema.value,
+            shape=layout.problem.shape,
+            nnz=layout.problem.totals.nnz,
+            repeats=layout.repeats,
+            dropped_rows=layout.dropped,
+        )
+    if record.ended:
+        return status
+    if record.state == "queued":
+        down = await _no_node_runs(control, None if patient else _ROLL_CALL_S)
+        return replace(status, reason=_NO_NODES) if down else status
+    if progress := await control.progress(record.id):
+        if record.state == "running" and progress.failure:
+            status = replace(status, state="stalled", reason=progress.failure)
+        elif progress.epoch > record.epoch and (newer := await _undeleted(control, record.id)):
+            return await status_of(control, newer)  # The coordinator vouches only for its own epoch.
+        return replace(
+            status,
+            phase=progress.phase,
+            phase_done=progress.done,
+            exchanges=max(progress.exchanges, status.exchanges),
+            bytes_exchanged=max(progress.bytes_exchanged, status.bytes_exchanged),
+            stragglers=progress.stragglers,
+            controller=progress.controller,
+        )
+    # With the coordinator or every node gone, nobody is left to write the stall to the ledger.
+    if await _no_node_runs(control, _ROLL_CALL_S):
+        return replace(status, state="stalled", reason=_NO_NODES)
+    if (newer := await _undeleted(control, record.id)) and newer.ended:
+        return await status_of(control, newer)  # A job that has just ended needs no coordinator.
+    return replace(status, state="stalled", reason=record.reason or _NO_COORDINATOR)
+
+
+async def _undeleted(control: Control, job: str) -> JobRecord | None:
+    record = await control.book.job(job)
+    return None if record is None or record.deleted else record
+
+
+async def _no_node_runs(control: Control, timeout_s: float | None) -> bool:
+    """False if that is not known in time."""
+    try:
+        return not await asyncio.wait_for(control.alive(), timeout_s)
+    except TimeoutError:
+        return False

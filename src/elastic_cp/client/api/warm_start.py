@@ -1,0 +1,85 @@
+"""What a job takes from an earlier result, and what its own result keeps of it for the report."""
+
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.client.results.result import Result, previous_file
+from elastic_cp.client.results.summary import Origin
+from elastic_cp.errors import InputError
+from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Settings
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.messages import Get
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.records import Spec, WarmStart
+from elastic_cp.tensor import factor_files
+from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.labels import Labels
+
+_NOTE = "warm_start"
+_FETCH_TIMEOUT_S = 30.0
+
+
+def rows_of(earlier: Result, settings: Settings) -> dict[str, EarlierRows]:
+    """A mode that is clearly the longest is not sent: its rows are refitted from the others in one pass."""
+    if earlier.rank != settings.rank:
+        raise InputError(
+            f"{earlier.path} has rank {earlier.rank}, so a warm start needs --rank {earlier.rank}"
+        )
+    if earlier.nonnegative != loss_named(settings.loss).nonnegative:
+        raise InputError(
+            f"{earlier.path} has the {earlier.summary.loss_name} loss, whose factors cannot start "
+            f"a fit with the {settings.loss} loss"
+        )
+    *_, (second, _), (longest, long_mode) = sorted(zip(earlier.shape, earlier.modes, strict=True))
+    refitted = longest >= 2 * second or long_mode not in earlier.exported_modes
+    rows = {}
+    for mode in earlier.modes:
+        if not (mode == long_mode and refitted):
+            labels = earlier.labels(mode)
+            as_integers = pa.types.is_boolean(labels.type) or (
+                pa.types.is_integer(labels.type) and labels.type != pa.uint64()
+            )
+            labels = labels.cast(pa.int64() if as_integers else pa.large_string())
+            matrix = earlier.matrix(mode).astype(np.float32, copy=False)
+            if not np.isfinite(matrix).all() or (earlier.nonnegative and matrix.min() < 0):
+                raise InputError(f"{earlier.path} is damaged: {mode!r} has rows that its loss does not allow")
+            rows[mode] = EarlierRows(Labels.from_arrow(labels), matrix)
+    return rows
+
+
+def notes_on(earlier: Result) -> dict[str, str]:
+    origin = Origin(str(earlier.path), earlier.summary.job, earlier.summary.version, earlier.summary.weights)
+    return {_NOTE: msgspec.json.encode(origin).decode()}
+
+
+def origin_in(spec: Spec) -> Origin | None:
+    return msgspec.json.decode(spec.notes[_NOTE], type=Origin) if _NOTE in spec.notes else None
+
+
+async def keep_previous(control: Control, start: WarmStart, modes: list[str], folder: Path) -> None:
+    """Writes the rows that the job started from. If none can be had, the report compares only weights."""
+    (stored,) = start.rows.files
+    for member in sorted(await control.alive(), key=lambda member: member.id not in stored.holders):
+        data = await ask(
+            control.network, member.address, Get(start.rows.name(0), stored.checksum), _FETCH_TIMEOUT_S
+        )
+        if data is not None and packing.checksum(data) == stored.checksum:
+            break
+    else:
+        return
+    for mode, earlier in packing.unpack(data, dict[str, EarlierRows]).items():
+        if mode in modes:
+            rank = earlier.rows.shape[1]
+            label_type = "int64" if earlier.labels.text is None else "string"
+            path = previous_file(folder, mode)
+            path.parent.mkdir(exist_ok=True)
+            path.write_bytes(
+                factor_files.render(
+                    earlier.labels, label_type, earlier.rows, np.ones(rank), tuple(range(rank))
+                )
+            )

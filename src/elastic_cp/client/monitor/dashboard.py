@@ -1,0 +1,150 @@
+"""The live status page and the Prometheus metrics. Read-only, and only for holders of the token."""
+
+import asyncio
+import hmac
+import ipaddress
+import socket
+import ssl
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from aiohttp import web
+
+from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.monitor.metrics import exposition
+from elastic_cp.client.pages.rendering import CONTENT_POLICY, Curve, fit_curve, render
+from elastic_cp.client.status import Node, Status
+from elastic_cp.client.results.summary import Event
+from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.errors import ElasticError, InputError
+
+REFRESH_S = 2
+ANSWER_WITHIN_S = 9.0
+"""Prometheus gives a scrape up after 10 s, long before a client gives up the ledger."""
+_ENDED_JOBS_SHOWN = 3
+_FAILURES_SHOWN = 8
+_HEADERS = {
+    "Cache-Control": "no-store",
+    "Content-Security-Policy": f"{CONTENT_POLICY}; frame-ancestors 'none'",
+    "Referrer-Policy": "no-referrer",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+@dataclass(frozen=True)
+class Detail:
+    status: Status
+    curve: Curve | None
+    failures: list[Event]
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    time: float
+    jobs: list[Status]
+    details: list[Detail]
+    nodes: list[Node]
+    trouble: str | None
+    """Why the snapshot is incomplete."""
+
+
+def token_for(config: ClusterConfig) -> str:
+    """Derived one way from the cluster's key, so it opens the dashboard and nothing else."""
+    return hmac.new(config.key, b"elastic-cp dashboard 1", "sha256").hexdigest()[:32]
+
+
+def take_snapshot(cluster: Cluster) -> Snapshot:
+    jobs: list[Status] = []
+    details, nodes, trouble = [], [], None
+    try:
+        jobs = cluster.jobs()
+        ended = [status for status in jobs if status.ended][-_ENDED_JOBS_SHOWN:]
+        active = [status for status in jobs if not status.ended and status.state != "queued"]
+        for status in [*active, *reversed(ended)]:
+            job = cluster.job(status.job)
+            curve = fit_curve([(saved.version, saved.seconds, saved.fit) for saved in job.versions()])
+            failures = [event for event in job.logs() if event.kind == "failure"]
+            details.append(Detail(status, curve, failures[-_FAILURES_SHOWN:]))
+        nodes = cluster.nodes()
+    except ElasticError as error:
+        trouble = str(error)
+    return Snapshot(time.time(), jobs, details, nodes, trouble)
+
+
+def _is_fresh(taken: asyncio.Future[Snapshot]) -> bool:
+    return taken.exception() is None and 0 <= time.time() - taken.result().time < REFRESH_S / 2
+
+
+def application(cluster: Cluster) -> web.Application:
+    token = token_for(cluster.config).encode()
+    latest: asyncio.Future[Snapshot] | None = None
+
+    async def snapshot() -> Snapshot:
+        """Shared by all viewers, so that their number does not load the ledger."""
+        nonlocal latest
+        if latest is None or (latest.done() and not _is_fresh(latest)):
+            latest = asyncio.ensure_future(asyncio.to_thread(take_snapshot, cluster))
+        try:
+            return await asyncio.wait_for(asyncio.shield(latest), ANSWER_WITHIN_S)
+        except TimeoutError:
+            return Snapshot(time.time(), [], [], [], f"the cluster gave no answer in {ANSWER_WITHIN_S:g} s")
+
+    @web.middleware
+    async def guard(
+        request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
+    ) -> web.StreamResponse:
+        bearer = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        offered = request.query.get("token") or bearer
+        if not hmac.compare_digest(offered.encode(errors="replace"), token):
+            raise web.HTTPUnauthorized(headers={"WWW-Authenticate": "Bearer"}, text="the token is needed\n")
+        response = await handler(request)
+        response.headers.update(_HEADERS)
+        return response
+
+    async def page(_: web.Request) -> web.Response:
+        text = render("dashboard.html", now=await snapshot(), refresh_s=REFRESH_S)
+        return web.Response(text=text, content_type="text/html")
+
+    async def metrics(_: web.Request) -> web.Response:
+        now = await snapshot()
+        text = exposition(now.jobs, now.nodes, reachable=now.trouble is None)
+        return web.Response(body=text.encode(), headers={"Content-Type": "text/plain; version=0.0.4"})
+
+    app = web.Application(middlewares=[guard])
+    app.add_routes([web.get("/", page), web.get("/metrics", metrics)])
+    return app
+
+
+def serve(
+    cluster: Cluster, listen: str, port: int, certificate: Path | None, announce: Callable[[str], None]
+) -> None:
+    """Runs until the process is interrupted."""
+    try:
+        family, _, _, _, address = socket.getaddrinfo(listen, port, type=socket.SOCK_STREAM)[0]
+        tls = tls_for(cluster.config, certificate, ipaddress.ip_address(address[0]).is_loopback)
+        listener = socket.create_server(address, family=family)
+    except OSError as error:
+        raise InputError(f"cannot listen on {listen}, port {port}: {error.strerror}") from error
+    host = f"[{listen}]" if ":" in listen else listen
+    url = f"{'https' if tls else 'http'}://{host}:{listener.getsockname()[1]}"
+    announce(f"page:    {url}/?token={token_for(cluster.config)}")
+    announce(f"metrics: {url}/metrics, with that token as a bearer token")
+    web.run_app(application(cluster), sock=listener, ssl_context=tls, access_log=None, print=None)
+
+
+def tls_for(config: ClusterConfig, certificate: Path | None, on_loopback: bool) -> ssl.SSLContext | None:
+    if certificate is None and on_loopback:
+        return None
+    if certificate is None and config.is_local:
+        raise InputError("off loopback the dashboard needs TLS; a local cluster needs --certificate for that")
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        if certificate:
+            context.load_cert_chain(certificate)
+        else:
+            context.load_cert_chain(config.keys.certificate, config.keys.private_key)
+    except OSError as error:
+        raise InputError(f"cannot use {certificate or config.keys.certificate}: {error}") from error
+    return context

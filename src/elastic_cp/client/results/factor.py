@@ -1,0 +1,127 @@
+"""One mode's factor in a result folder, read from its Parquet files a row group at a time."""
+
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from elastic_cp import resources
+from elastic_cp.client.results.summary import Summary
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.factor_files import LABEL
+
+T = TypeVar("T")
+
+PART_NUMBERS = 1 << 23
+_TILE_NUMBERS = 1 << 17
+"""Columns are turned into rows in tiles, which stay in the cache."""
+
+
+@dataclass(frozen=True)
+class _Group:
+    path: Path
+    footer: pq.FileMetaData
+    number: int
+    first_row: int
+
+
+class Factor:
+    """Opening it reads only the files' footers."""
+
+    def __init__(
+        self, result: Path, summary: Summary, mode: str, files: list[Path], components: Sequence[str]
+    ) -> None:
+        self._result, self._identity = result, summary.identity
+        self.check_unchanged()
+        size = summary.shape[summary.modes.index(mode)]
+        self._size, self._components = size, list(components)
+        self._groups: list[_Group] = []
+        rows = 0
+        for path in files:
+            with damage_named(path):
+                footer = pq.read_metadata(path)
+            if missing := {LABEL, *components}.difference(footer.schema.names):
+                raise InputError(f"{path} is damaged: it has no column {min(missing)}")
+            for number in range(footer.num_row_groups):
+                if count := footer.row_group(number).num_rows:
+                    self._groups.append(_Group(path, footer, number, rows))
+                    rows += count
+        if rows != size or not rows:
+            raise InputError(f"{result} is damaged: the mode {mode!r} has {rows:,} rows, not {size:,}")
+
+    def check_unchanged(self) -> None:
+        if Summary.read(self._result).identity != self._identity:
+            raise InputError(f"{self._result} was overwritten after it was opened; open it again")
+
+    def labels(self) -> pa.Array:
+        parts = [batch.column(LABEL) for batch in self._all_batches([LABEL])]
+        if sum(part.nbytes for part in parts) >= 2**31 and parts[0].type == pa.string():
+            parts = [part.cast(pa.large_string()) for part in parts]
+        return pa.concat_arrays(parts)
+
+    def table(self) -> pa.Table:
+        return pa.Table.from_batches(self._all_batches([LABEL, *self._components]))
+
+    def parts(self) -> Iterator[tuple[pa.Array, Array]]:
+        for group in self._groups:
+            for batch in self._batches(group, [LABEL, *self._components], use_threads=True):
+                yield batch.column(LABEL), self._columns(batch).T
+
+    def empty_matrix(self) -> Array:
+        """Its rows take no memory until they are filled."""
+        first_column = self._groups[0].footer.schema.to_arrow_schema().field(self._components[0])
+        number = np.float32 if first_column.type == pa.float32() else np.float64
+        return np.empty((self._size, len(self._components)), number)
+
+    def groups_of(self, rows: Array) -> set[int]:
+        """The row groups that hold these rows."""
+        first_rows = [group.first_row for group in self._groups]
+        return set(np.flatnonzero(np.bincount(np.searchsorted(first_rows, rows, "right") - 1)).tolist())
+
+    def fill(self, matrix: Array, groups: Iterable[int] | None = None) -> None:
+        """Reads some row groups, or all, into their places."""
+        tile_rows = _TILE_NUMBERS // len(self._components)
+
+        def fill_group(group: _Group) -> None:
+            row = group.first_row
+            for batch in self._batches(group, self._components):
+                columns, rows = self._columns(batch), matrix[row : row + len(batch)]
+                for start in range(0, len(batch), tile_rows):
+                    rows[start : start + tile_rows] = columns[:, start : start + tile_rows].T
+                row += len(batch)
+
+        _in_parallel(fill_group, self._groups if groups is None else [self._groups[i] for i in groups])
+
+    def _columns(self, batch: pa.RecordBatch) -> Array:
+        return np.stack([as_numpy(batch.column(name)) for name in self._components])
+
+    def _all_batches(self, columns: list[str]) -> list[pa.RecordBatch]:
+        by_group = _in_parallel(lambda group: list(self._batches(group, columns)), self._groups)
+        return [batch for batches in by_group for batch in batches]
+
+    def _batches(
+        self, group: _Group, columns: list[str], use_threads: bool = False
+    ) -> Iterator[pa.RecordBatch]:
+        batch_rows = PART_NUMBERS // len(self._components)
+        with damage_named(group.path), pq.ParquetFile(group.path, metadata=group.footer) as file:
+            yield from file.iter_batches(batch_rows, [group.number], columns, use_threads=use_threads)
+
+
+def _in_parallel(work: Callable[[_Group], T], groups: Sequence[_Group]) -> list[T]:
+    with resources.thread_pool() as pool:
+        return list(pool.map(work, groups))
+
+
+@contextlib.contextmanager
+def damage_named(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, pa.ArrowInvalid) as error:
+        raise InputError(f"{path} cannot be read: {error}") from error

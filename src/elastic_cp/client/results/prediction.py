@@ -1,0 +1,58 @@
+"""The model's value at cells that are named by their labels."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.client.results.factor import PART_NUMBERS, Factor
+from elastic_cp.client.results.lookup import ABSENT, RowLookup
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+
+
+class RowsByLabel:
+    """Keeps a mode's labels, and those row groups of its factor that have been asked about."""
+
+    def __init__(self, mode: str, factor: Factor) -> None:
+        self._mode, self._factor = mode, factor
+        labels = factor.labels()
+        self._label_type, self._lookup = labels.type, RowLookup(_comparable(labels))
+        self.matrix = factor.empty_matrix()
+        self._filled_groups: set[int] = set()
+
+    def find(self, cells: pa.Table) -> Array:
+        """Each cell's row of `matrix`, which is then filled in, or ABSENT."""
+        column = cells[self._mode]
+        if column.null_count:
+            raise InputError(f"the column {self._mode!r} has an empty label")
+        try:
+            labels = column.combine_chunks().cast(self._label_type)
+        except pa.ArrowException as error:
+            raise InputError(
+                f"the labels of {self._mode!r} are of type {self._label_type}: {error}"
+            ) from None
+        rows = self._lookup.rows(_comparable(labels))
+        if groups := self._factor.groups_of(rows[rows != ABSENT]) - self._filled_groups:
+            self._factor.check_unchanged()
+            self._factor.fill(self.matrix, groups)
+            self._filled_groups |= groups
+        return rows
+
+
+def predict(cells: pa.Table, modes: Sequence[RowsByLabel], weights: Array) -> Array:
+    """NaN where a label is unknown."""
+    rows = [mode.find(cells) for mode in modes]
+    known = np.flatnonzero(np.all([of_mode != ABSENT for of_mode in rows], axis=0))
+    values = np.full(cells.num_rows, np.nan)
+    step = PART_NUMBERS // len(weights)
+    for start in range(0, len(known), step):
+        some, product = known[start : start + step], weights
+        for mode, of_mode in zip(modes, rows, strict=True):
+            product = product * mode.matrix[of_mode[some]]
+        values[some] = product.sum(axis=1)
+    return values
+
+
+def _comparable(labels: pa.Array) -> pa.Array:
+    return labels.cast(pa.int64() if pa.types.is_signed_integer(labels.type) else pa.large_string())

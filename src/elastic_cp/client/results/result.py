@@ -1,0 +1,147 @@
+"""A result folder, read lazily."""
+
+import os
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from elastic_cp.client.results.factor import Factor, damage_named
+from elastic_cp.client.options import several
+from elastic_cp.client.results.prediction import RowsByLabel, predict
+from elastic_cp.client.results.staging import PREVIOUS, REPORT, write_whole
+from elastic_cp.client.results.summary import Summary
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.factor_files import mode_folder
+
+if TYPE_CHECKING:
+    import pyttb
+    import tensorly.cp_tensor
+
+
+class Result:
+    """Weights and labelled factors. Opening one reads only `result.json`.
+
+    The model at a cell is the sum over r of `weights[r]` times the product of the modes' columns `c<r>`.
+    `labels`, `matrix` and `factor` give a mode's rows in the same, otherwise arbitrary, order.
+    """
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.path = Path(path).absolute()
+        self.summary = Summary.read(self.path)
+        """Everything in `result.json`."""
+        self.modes = tuple(self.summary.modes)
+        self.shape = tuple(self.summary.shape)
+        self.rank = self.summary.rank
+        self.weights: Array = np.array(self.summary.weights)
+        self.converged = self.summary.converged
+        self.loss = self.summary.loss
+        self.fit = self.summary.fit
+        self.components = tuple(f"c{number}" for number in range(self.rank))
+        self.exported_modes = tuple(mode for mode in self.modes if mode not in self.summary.omitted_modes)
+        self._by_label: dict[str, RowsByLabel] = {}
+
+    def __repr__(self) -> str:
+        return f"<Result {self.path}: rank {self.rank}, fit {self.fit:.4f}, converged={self.converged}>"
+
+    @property
+    def nonnegative(self) -> bool:
+        """Whether columns are shares that sum to 1. Otherwise they have length 1."""
+        return loss_named(self.summary.loss_name).nonnegative
+
+    def previous_factor(self, mode: str) -> pa.Table | None:
+        """The factor that the job was warm-started from. A result keeps all but the long mode's."""
+        path = previous_file(self.path, mode)
+        with damage_named(path):
+            return pq.read_table(path) if path.exists() else None
+
+    def mode_index(self, mode: str) -> int:
+        if mode not in self.modes:
+            raise InputError(f"{self.path} has no mode {mode!r}; its modes are {', '.join(self.modes)}")
+        return self.modes.index(mode)
+
+    def files(self, mode: str) -> list[Path]:
+        """The Parquet files of a mode's factor, in the order of its rows."""
+        self.mode_index(mode)
+        if mode not in self.exported_modes:
+            raise InputError(f"{self.path} was exported without the mode {mode!r}")
+        return sorted((self.path / mode_folder(mode)).glob("*.parquet"))
+
+    def factor(self, mode: str) -> pa.Table:
+        """The columns `label` and `c0`, `c1`, ... Use `.to_pandas()` or `polars.from_arrow` to convert it."""
+        return self._open(mode).table()
+
+    def labels(self, mode: str) -> pa.Array:
+        return self._open(mode).labels()
+
+    def matrix(self, mode: str) -> Array:
+        """The factor as (rows, rank)."""
+        factor = self._open(mode)
+        whole = factor.empty_matrix()
+        factor.fill(whole)
+        return whole
+
+    def parts(self, mode: str) -> Iterator[tuple[pa.Array, Array]]:
+        """The labels and rows of a factor, a few tens of megabytes at a time."""
+        return self._open(mode).parts()
+
+    def predict(self, cells: Any) -> Array:
+        """The model's value at each cell, or NaN where the result does not know a label.
+
+        `cells` is a table or a dict with a column of labels for each mode. What is read stays in memory.
+        """
+        try:
+            table = pa.table(cells)
+        except (pa.ArrowException, TypeError, ValueError) as error:
+            raise InputError(f"the cells must be a table, or a dict of equally long lists: {error}") from None
+        for mode in self.modes:
+            if mode not in table.column_names:
+                raise InputError(f"the cells have no column {mode!r}; they need {', '.join(self.modes)}")
+            if mode not in self._by_label:
+                self._by_label[mode] = RowsByLabel(mode, self._open(mode))
+        return predict(table, [self._by_label[mode] for mode in self.modes], self.weights)
+
+    def to_ktensor(self) -> "pyttb.ktensor":
+        """For pyttb. Each mode's rows are in the order of their labels, so index i is the i-th smallest."""
+        import pyttb
+
+        return pyttb.ktensor(self._sorted_matrices(), self.weights.copy())
+
+    def to_cp_tensor(self) -> "tensorly.cp_tensor.CPTensor":
+        """For TensorLy, with rows as in `to_ktensor`."""
+        import tensorly
+
+        factors = [tensorly.tensor(matrix) for matrix in self._sorted_matrices()]
+        return tensorly.cp_tensor.CPTensor((tensorly.tensor(self.weights), factors))
+
+    def report(
+        self,
+        path: str | os.PathLike[str] | None = None,
+        *,
+        show: Sequence[str] = (),
+        hide: Sequence[str] = (),
+    ) -> Path:
+        """Writes the HTML report, by default into the result. The long mode is left out unless shown."""
+        from elastic_cp.client.pages.report import report_page
+
+        target = self.path / REPORT if path is None else Path(path)
+        write_whole(target, report_page(self, several(show), several(hide)))
+        return target
+
+    def _sorted_matrices(self) -> list[Array]:
+        orders = {mode: as_numpy(pc.sort_indices(self.labels(mode))) for mode in self.modes}
+        return [np.asfortranarray(self.matrix(mode)[order], np.float64) for mode, order in orders.items()]
+
+    def _open(self, mode: str) -> Factor:
+        return Factor(self.path, self.summary, mode, self.files(mode), self.components)
+
+
+def previous_file(result: Path, mode: str) -> Path:
+    return result / PREVIOUS / f"{Path(mode_folder(mode)).name}.parquet"

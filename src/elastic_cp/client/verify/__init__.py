@@ -1,0 +1,1 @@
+"""Recomputes a result from its factors and the input."""

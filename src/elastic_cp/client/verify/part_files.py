@@ -1,0 +1,97 @@
+"""The file in which one machine sends its share of a verification, and the check that the shares are all."""
+
+import struct
+from collections import defaultdict
+from collections.abc import Sequence
+from pathlib import Path, PurePath
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.client.results.staging import write_whole
+from elastic_cp.client.results.summary import Fingerprint, Summary
+from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.model.scoring.recompute import Terms
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.epochs.view import some
+
+FORMAT = 1
+
+
+class Margin(msgspec.Struct, frozen=True, eq=False):
+    """A part's sums of magnitudes, for the rows of one mode that it has."""
+
+    gaps: np.ndarray
+    """From each row to the next, beginning at 0. They compress better than the rows."""
+    sums: np.ndarray
+
+
+class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """Sums over some of a result's input files. They hold no label."""
+
+    format: int = FORMAT
+    job: str
+    version: int
+    files: list[Fingerprint]
+    nonzero_rows: int = 0
+    nnz: int = 0
+    terms: Terms = (0.0, 0.0, 0.0)
+    margins: list[Margin] = []
+    """By mode, unless the files have no entry."""
+
+    def write(self, path: Path) -> None:
+        write_whole(path, packing.pack(self).tobytes())
+
+    @staticmethod
+    def read(path: Path, summary: Summary) -> "Part":
+        try:
+            data = path.read_bytes()
+        except OSError as error:
+            raise InputError(f"{path}: cannot be read ({error.strerror})") from None
+        if not data.startswith(packing.MAGIC):
+            raise InputError(f"{path} was not written by `verify --save-part`")
+        try:
+            part = packing.unpack(packing.as_array(data), Part)
+        except (ElasticError, ValueError, OSError, MemoryError, struct.error, pa.ArrowException) as error:
+            raise InputError(f"{path} is cut off, damaged or from a later release ({error})") from None
+        if part.format != FORMAT:
+            raise InputError(f"{path} has format {part.format}; this release reads format {FORMAT}")
+        if (part.job, part.version) != summary.identity:
+            raise InputError(
+                f"{path} is of version {part.version} of job {part.job}, and the result is version "
+                f"{summary.version} of job {summary.job}"
+            )
+        return part
+
+
+def check_replaceable(path: Path) -> None:
+    """With its name forgotten, as in `--save-part *.csv`, a part would land on the first input file."""
+    if path.is_file():
+        with path.open("rb") as file:
+            if file.read(len(packing.MAGIC)) not in (b"", packing.MAGIC):
+                raise InputError(f"{path} exists and is not an earlier part; name a new file for the part")
+
+
+def check_coverage(summary: Summary, parts: Sequence[tuple[Path, list[Fingerprint]]]) -> None:
+    """Every file of the job must be in exactly one part. Files are known by content, not by path."""
+    left: dict[tuple[int, str], list[str]] = defaultdict(list)
+    for file in summary.inputs:
+        left[file.size, file.fingerprint].append(file.path)
+    taken_by: dict[tuple[int, str], Path] = {}
+    for path, files in parts:
+        for file in files:
+            key, name = (file.size, file.fingerprint), PurePath(file.path).name
+            if key not in left:
+                raise InputError(
+                    f"{path} counts {file.path}, which the job did not read, or has changed since"
+                )
+            if not left[key]:
+                raise InputError(
+                    f"{file.path} is counted twice, in {taken_by[key]} and in {path}; give each part once, "
+                    "and name a file that several machines have on only one of them"
+                )
+            left[key].remove(max(left[key], key=lambda fitted: PurePath(fitted).name == name))
+            taken_by[key] = path
+    if missing := sorted(path for paths in left.values() for path in paths):
+        raise InputError(f"no part counts {some(missing)}")

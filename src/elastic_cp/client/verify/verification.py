@@ -1,0 +1,105 @@
+"""Recomputes a result's loss and fit from its exported factors and the input, in float64."""
+
+import math
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import msgspec
+
+from elastic_cp import resources
+from elastic_cp.client.verify.entries import Entries, Input, OnStep
+from elastic_cp.client.options import Location
+from elastic_cp.client.results.result import Result
+from elastic_cp.client.results.summary import Summary
+from elastic_cp.client.tables import as_paths
+from elastic_cp.errors import InputError
+from elastic_cp.model.exchange import Baseline
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.scoring.recompute import Recomputation
+from elastic_cp.tensor.files import local_files
+
+TOLERANCE = 1e-6
+
+
+class Verification(msgspec.Struct, frozen=True, kw_only=True):
+    """The recomputed figures. Only `verify_parts` gives None for some, which `unchecked` then names."""
+
+    agrees: bool
+    disagreements: list[str]
+    loss: float
+    relative_error: float
+    """Of the reported loss."""
+    null_loss: float | None
+    fit: float | None
+    nnz: int | None
+    unchecked: list[str] = []
+    """What could not be recomputed, and why."""
+
+
+def verify(
+    result: Result | Location, data: Any, *, memory_bytes: int | None = None, on_step: OnStep | None = None
+) -> Verification:
+    """`data` is what was fitted, in any form that `fit` takes.
+
+    Entries take about 8 bytes each. If they need more than `memory_bytes`, by default a quarter of the
+    machine's, the input is read several times. The factors are held in memory besides.
+    """
+    result = result if isinstance(result, Result) else Result(result)
+    tell = on_step or (lambda step, done: None)
+    with as_paths(data) as paths, resources.thread_pool() as pool:
+        tell("reading the factors", 0.0)
+        source = Input(result, local_files(paths), pool)
+        entries = pool.submit(lambda: Entries(source, [result.labels(mode) for mode in result.modes]))
+        recomputation = recomputation_of(result, pool)
+        entries.result().add_to(recomputation, memory_bytes, tell)
+        if not recomputation.nnz:
+            raise InputError("the input has no entries")
+        score, baseline = recomputation.result(pool.map)
+    return judge(result.summary, score.loss, baseline.null, baseline.saturated, recomputation.nnz)
+
+
+def recomputation_of(result: Result, pool: ThreadPoolExecutor) -> Recomputation:
+    summary = result.summary
+    return Recomputation(
+        msgspec.convert(summary.options, Settings),
+        list(pool.map(result.matrix, result.modes)),
+        result.weights,
+        summary.grid,
+        summary.slice_mode,
+        summary.layer_sizes,
+        summary.nnz,
+    )
+
+
+def judge(
+    summary: Summary, loss: float, null: float | None, saturated: float | None, nnz: int | None
+) -> Verification:
+    """Compares the reported figures with those that were recomputed, which are the ones that are not None."""
+    null_size = abs(summary.null_loss if null is None else null)
+    # A near-perfect fit has a loss near zero, which is only known to a share of the null loss.
+    scale = max(abs(loss), 1e-6 * null_size, math.ulp(0.0))
+    checks: dict[str, tuple[float, float | None, float]] = {
+        "loss": (summary.loss, loss, TOLERANCE * scale),
+        "null loss": (summary.null_loss, null, TOLERANCE * null_size),
+    }
+    fit, allowed = None, TOLERANCE * (null_size + scale)
+    if null is None or saturated is None:
+        checks["saturated loss"] = (summary.saturated_loss, saturated, allowed)
+    else:
+        fit = Baseline(null, saturated).fit(loss)
+        checks["fit"] = (summary.fit, fit, allowed / (abs(null - saturated) or 1.0))
+    checks["number of nonzeros"] = (summary.nnz, nnz, 0)
+    disagreements = [
+        f"the {name} is reported as {reported:.12g}, but recomputes to {found:.12g}"
+        for name, (reported, found, allowed) in checks.items()
+        if found is not None and not abs(reported - found) <= allowed
+    ]
+    return Verification(
+        agrees=not disagreements,
+        disagreements=disagreements,
+        loss=loss,
+        relative_error=abs(summary.loss - loss) / scale,
+        null_loss=null,
+        fit=fit,
+        nnz=nnz,
+    )

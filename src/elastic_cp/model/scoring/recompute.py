@@ -1,0 +1,197 @@
+"""Recomputes a result's loss from its factors and the input, in float64, without the fit's kernels."""
+
+import functools
+import itertools
+import math
+import os
+import tempfile
+import threading
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+import numpy as np
+
+from elastic_cp import libraries
+from elastic_cp.model.scoring.baseline import null_needs_only_margins
+from elastic_cp.model.block import Array
+from elastic_cp.model.exchange import Baseline, Score
+from elastic_cp.model.losses import Loss, loss_named
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.scoring.zeros import ZERO, AllCells, Cells, beyond_absent
+
+MOST_MODES = 8
+Map = Callable[..., Iterable[Any]]
+Terms = tuple[float, float, float]
+"""For some cells: their own loss, what they cost beyond absent cells, and their term of the baseline."""
+
+
+class EntrySums:
+    """What a loss needs of the nonzeros. Takes them in one pass, in any order."""
+
+    def __init__(self, loss: Loss, factors: Sequence[Array], weights: Sequence[float] | Array) -> None:
+        if len(factors) > MOST_MODES or any(rows.shape[1] != len(weights) for rows in factors):
+            raise ValueError("the factors and the weights do not make a model")
+        self.nnz = 0
+        self.margins = [np.zeros(len(rows)) for rows in factors]
+        self._loss = loss
+        number = np.float32 if all(rows.dtype == np.float32 for rows in factors) else np.float64
+        self._factors = [np.ascontiguousarray(rows, number) for rows in factors]
+        self._weights = np.ascontiguousarray(weights, dtype=np.float64)
+        self._margin_locks = [threading.Lock() for _ in factors]
+        self._lock = threading.Lock()
+        self._terms: list[Terms] = []
+        self._kept: _KeptEntries | None = None
+
+    def add(self, indices: Sequence[Array], values: Array) -> None:
+        """Adds cells that no other call names. Several threads may call this at once."""
+        cells = [np.ascontiguousarray(rows, np.int64) for rows in indices]
+        x = np.ascontiguousarray(values, np.float64)
+        if not x.all():
+            cells, x = [rows[x != 0] for rows in cells], x[x != 0]
+        if not len(x):
+            return
+        for mode, rows in enumerate(cells):
+            self._add_to_margin(mode, rows, x)
+        loss = self._loss
+        m = _evaluate(self._factors, self._weights, cells)
+        own = float(loss.value(x, m).sum())
+        beyond = own if loss.positive else own - float(loss.value(ZERO, m).sum())
+        reference = loss.value(x, ZERO) if loss.signed else loss.saturated(x)
+
+        with self._lock:
+            self.nnz += len(x)
+            self._terms.append((own, beyond, float(reference.sum())))
+        if self._kept is not None:
+            self._kept.add(x, cells)
+
+    def terms(self) -> Terms:
+        own, beyond, reference = (math.fsum(terms[i] for terms in self._terms) for i in range(3))
+        return own, beyond, reference
+
+    def _add_to_margin(self, mode: int, rows: Array, x: Array) -> None:
+        margin, first, end = self.margins[mode], int(rows.min()), int(rows.max()) + 1
+        if first < 0 or end > len(margin) or len(rows) != len(x):
+            raise IndexError("a cell lies outside the factors")
+        if end - first > len(rows):
+            with self._margin_locks[mode]:
+                _call("add_magnitudes", margin, 0, rows, x, len(x))
+            return
+        sums = np.zeros(end - first)
+        _call("add_magnitudes", sums, first, rows, x, len(x))
+        with self._margin_locks[mode]:
+            margin[first:end] += sums
+
+
+class Recomputation(EntrySums):
+    """The sums over a whole tensor, and its loss. The rows of each factor are its layers, in order."""
+
+    def __init__(
+        self,
+        settings: Settings,
+        factors: Sequence[Array],
+        weights: Sequence[float] | Array,
+        grid: Sequence[int],
+        slice_mode: int,
+        layer_sizes: Sequence[Sequence[int]],
+        expected_nnz: int = 0,
+    ) -> None:
+        super().__init__(loss_named(settings.loss), factors, weights)
+        self.knows_null = True
+        """If not, the null loss in `result` means nothing."""
+        self._seed = settings.seed
+        self._blocks = math.prod(grid)
+        self._layers = [
+            [slice(*ends) for ends in itertools.pairwise([0, *itertools.accumulate(sizes)])]
+            for sizes in layer_sizes
+        ]
+        # The null loss may need the entries again once the margins are known.
+        shape = [len(rows) for rows in factors]
+        if not (self._loss.signed or null_needs_only_margins(self._loss, shape, expected_nnz)):
+            self._kept = _KeptEntries(shape)
+
+    def add_sums(self, nnz: int, terms: Terms, margins: Sequence[tuple[Array, Array]]) -> None:
+        """Adds cells that were summed elsewhere. Each margin is some distinct rows, and their sums."""
+        self.nnz += nnz
+        self._terms.append(terms)
+        for margin, (rows, sums) in zip(self.margins, margins, strict=False):
+            margin[rows] += sums
+        self.knows_null = self._kept is None
+
+    def result(self, map_with: Map = map) -> tuple[Score, Baseline]:
+        """Call it once, after the last `add`. `map_with` may be a thread pool's `map`."""
+        loss = self._loss
+        own, beyond, reference = self.terms()
+        dense = self.nnz == math.prod(len(rows) for rows in self._factors)
+        total = float(self.margins[0].sum())
+
+        def of_all_cells(block: int, layers: tuple[slice, ...]) -> tuple[Score, float]:
+            """What the model and the null model would cost if every cell of a block were absent."""
+            margins = [margin[layer] for margin, layer in zip(self.margins, layers, strict=True)]
+            rows = [factor[layer] for factor, layer in zip(self._factors, layers, strict=True)]
+            cells = AllCells(self._seed, block, self._blocks, margins)
+            model = functools.partial(_evaluate, rows, self._weights)
+            score = Score(0.0) if dense else cells.cost(loss, rows, self._weights, model)
+            return score, 0.0 if loss.signed or loss.positive else cells.null_cost(loss, total)
+
+        value, variance, null = own if dense else beyond, 0.0, 0.0
+        for score, null_cost in map_with(of_all_cells, range(self._blocks), itertools.product(*self._layers)):
+            value, variance, null = value + score.loss, variance + score.variance, null + null_cost
+
+        if loss.signed:
+            return Score(value, variance), Baseline(reference, 0.0)
+        return Score(value, variance), Baseline(null + self._null_at_nonzeros(total, map_with), reference)
+
+    def _null_at_nonzeros(self, total: float, map_with: Map) -> float:
+        if (kept := self._kept) is None:
+            used = np.concatenate([margin[margin > 0] for margin in self.margins])
+            return -total * math.log(total) - float(used @ np.log(used / total))
+        shares = [margin / total for margin in self.margins]
+
+        def of_batch(extent: tuple[int, int]) -> float:
+            x, cells = kept.read(*extent)
+            mean = total * math.prod(share[rows] for share, rows in zip(shares, cells, strict=True))
+            return beyond_absent(self._loss, x, self._loss.model_for(np.asarray(mean)))
+
+        with kept.file:
+            return math.fsum(map_with(of_batch, kept.extents))
+
+
+class _KeptEntries:
+    """Batches of entries in an unnamed temporary file. Several threads may add them, or read them."""
+
+    def __init__(self, shape: Sequence[int]) -> None:
+        self.file = tempfile.TemporaryFile()  # noqa: SIM115
+        self.extents: list[tuple[int, int]] = []
+        """Each batch's offset and length, in bytes."""
+        self._modes = [f"mode{mode}" for mode in range(len(shape))]
+        self._record = np.dtype(
+            [("x", np.float64), *zip(self._modes, map(np.min_scalar_type, shape), strict=True)]
+        )
+        self._lock = threading.Lock()
+
+    def add(self, x: Array, cells: Cells) -> None:
+        records = np.rec.fromarrays([x, *cells], self._record)
+        with self._lock:
+            self.extents.append((self.file.tell(), records.nbytes))
+            self.file.write(records.data)
+            self.file.flush()
+
+    def read(self, offset: int, length: int) -> tuple[Array, Cells]:
+        records = np.frombuffer(os.pread(self.file.fileno(), length, offset), self._record)
+        return records["x"], [records[mode] for mode in self._modes]
+
+
+def _evaluate(factors: Sequence[Array], weights: Array, cells: Cells) -> Array:
+    """The model at cells that lie within the factors, which are contiguous."""
+    indices = [np.ascontiguousarray(rows, np.int64) for rows in cells]
+    structs = [
+        (libraries.address(rows), libraries.address(of_cells))
+        for rows, of_cells in zip(factors, indices, strict=True)
+    ]
+    m, shape = np.empty(len(indices[0])), (len(factors), factors[0].itemsize)
+    _call("evaluate", np.array(structs, np.uint64), *shape, weights, len(weights), len(m), m)
+    return m
+
+
+def _call(name: str, *arguments: object) -> None:
+    libraries.call(libraries.load("model", "recompute"), name, *arguments)

@@ -1,0 +1,234 @@
+"""What a client does to a cluster. State comes from the ledger and goes to it; the leader is only nudged."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Callable, Mapping, Sequence
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.registry import Book
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Ledger, Member, Network, Request
+from elastic_cp.protocol.core.records import (
+    SUCCEEDED,
+    Event,
+    Inputs,
+    JobRecord,
+    Roster,
+    Spec,
+)
+from elastic_cp.protocol.core.tasks import every, now
+from elastic_cp.protocol.access.uploading import Uploader
+from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.source import InputFile
+
+T = TypeVar("T")
+
+LEDGER_PATIENCE_S = 30.0
+ASK_TIMEOUT_S = 2.0
+PROBES_AT_ONCE = 64
+"""Hundreds of TLS handshakes at once would all time out, as if no node were running."""
+LISTING_TIMEOUT_S = 60.0
+LARGEST_UPLOAD_BYTES = 1 << 30
+
+
+class Control:
+    def __init__(self, network: Network, ledger: Ledger, wall_clock: Callable[[], float] = time.time) -> None:
+        self.network = network
+        self.book = Book(ledger, LEDGER_PATIENCE_S)
+        self.wall_clock = wall_clock
+
+    async def submit(
+        self,
+        spec: Spec,
+        uploads: Sequence[InputFile] = (),
+        warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None = None,
+    ) -> str:
+        """Returns the job's id.
+
+        `uploads` are files of this machine to send, in place of letting the nodes list `spec.inputs`.
+        `warm_start` is the names of an earlier result's modes, and its rows for those worth sending.
+        """
+        for file in uploads:
+            if file.size > LARGEST_UPLOAD_BYTES:
+                raise InputError(
+                    f"{file.path}: its {file.size:,} bytes are over the 1 GiB that can be sent to the nodes; "
+                    "split it, or let them read it from one of the cluster's data folders"
+                )
+        submitted_at = self.wall_clock()
+        job = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(submitted_at))}-{secrets.token_hex(3)}"
+        sending = bool(uploads or warm_start)
+        record = JobRecord(id=job, submitted_at=submitted_at, spec=spec, uploading=sending)
+        await self.book.create_job(self._noted(record, "submitted"))
+        if sending:
+            try:
+                await self._send_files(job, uploads, warm_start)
+            except (ElasticError, OSError, asyncio.CancelledError):
+                await self.delete(job)
+                raise
+        await self._ask_leader(m.Nudge(job))
+        return job
+
+    async def job(self, job: str) -> JobRecord:
+        return _existing(job, await self.book.job(job))
+
+    async def jobs(self) -> list[JobRecord]:
+        return [record for record in await self.book.jobs() if not record.deleted]
+
+    async def inputs(self, record: JobRecord) -> Inputs | None:
+        """None until the files have been listed."""
+        return await self.book.inputs(record)
+
+    async def cancel(self, job: str) -> JobRecord:
+        """Stops a job, keeping its saved versions. A job that has ended stays as it is."""
+
+        def change(record: JobRecord) -> JobRecord:
+            return record if record.ended else self._noted(record.given_up("cancelled", None), "cancelled")
+
+        return await self.update(job, change)
+
+    async def restart(self, job: str) -> JobRecord:
+        """Starts a job again from its input. Its versions are given up, and their numbers not reused."""
+
+        def change(record: JobRecord) -> JobRecord:
+            if record.state in SUCCEEDED or record.uploading:
+                why = "its files never arrived" if record.uploading else "it has a result"
+                raise InputError(f"job {job} is not restarted, since {why}; submit a new job")
+            fresh = replace(record, state="queued", reason=None, bad_input=False, setbacks=0, seconds={})
+            fresh = replace(
+                fresh, run=record.run + 1, epoch=record.epoch + 1, layout=None, manifests=(), holds={}
+            )
+            return self._noted(fresh, "restarted from the input")
+
+        return await self.update(job, change)
+
+    async def delete(self, job: str) -> None:
+        """Every node removes the job's files when it next hears from the leader, however late that is."""
+
+        def change(record: JobRecord) -> JobRecord:
+            return JobRecord(
+                id=job,
+                submitted_at=record.submitted_at,
+                spec=None,
+                state="cancelled",
+                run=record.run,
+                epoch=record.epoch,
+            )
+
+        await self.book.erase_inputs(await self.update(job, change))
+
+    async def update(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
+        record = await self.book.update_job(job, lambda record: change(_existing(job, record)))
+        await self._ask_leader(m.Nudge(job))
+        return record
+
+    async def progress(self, job: str) -> m.Progress | None:
+        return await self._ask_leader(m.GetProgress(job))
+
+    async def nodes(self) -> list[m.NodeStatus]:
+        """As the leader sees them. While there is none, each node of the roster is asked itself."""
+        if (listed := await self._ask_leader(m.ListNodes())) is not None:
+            return listed
+        roster = await self.book.roster()
+        members = [roster.members[node] for node in sorted(roster.members)]
+        turns = asyncio.Semaphore(PROBES_AT_ONCE)
+
+        async def probe(member: Member) -> Member | None:
+            async with turns:
+                return await ask(self.network, member.address, m.Probe(), ASK_TIMEOUT_S)
+
+        answers = await every(map(probe, members))
+        return [
+            m.NodeStatus(member, answer == member, drained=roster.is_drained(member))
+            for member, answer in zip(members, answers, strict=True)
+        ]
+
+    async def alive(self) -> list[Member]:
+        return [node.member for node in await self.nodes() if node.alive]
+
+    async def wait_for_nodes(self, count: int, timeout_s: float) -> None:
+        """Until the leader has heard from this many."""
+        deadline = now() + timeout_s
+        while (heard := sum(node.alive for node in await self._ask_leader(m.ListNodes()) or ())) < count:
+            if now() > deadline:
+                raise ElasticError(f"only {heard} of {count} nodes joined within {timeout_s:.0f} s")
+            await asyncio.sleep(0.01 + count / 4000)
+
+    async def sees(self, patterns: Sequence[str]) -> bool | None:
+        """Whether any node may read, and finds, a file for these patterns. None if a silent one might."""
+        request = m.ListInputs(tuple(patterns))
+
+        async def finds(member: Member) -> bool | None:
+            try:
+                listing = await ask(self.network, member.address, request, LISTING_TIMEOUT_S)
+            except InputError:
+                return False
+            return None if listing is None else bool(listing)
+
+        one_a_machine = [nodes[0] for nodes in placement.by_machine(await self.alive())]
+        answers = await every(map(finds, one_a_machine[:1]))
+        if not any(answers):
+            answers += await every(map(finds, one_a_machine[1:]))
+        return any(answers) or (None if None in answers else False)
+
+    async def drain(self, name: str, *, undo: bool = False) -> None:
+        """Moves work and copies off a node or a machine, or lets it have them again."""
+
+        def change(roster: Roster) -> Roster:
+            _named(roster, name)
+            others = tuple(other for other in roster.drained if other != name)
+            return replace(roster, drained=others if undo else (*others, name))
+
+        await self.book.update_roster(change)
+        await self._ask_leader(m.Nudge(None))
+
+    async def forget(self, name: str) -> None:
+        """Removes a node or a machine that will not come back, so that nothing waits for it."""
+        gone = _named(await self.book.roster(), name)
+        if any(member.id in gone for member in await self.alive()):
+            raise InputError(f"{name} is running; drain it and stop it first")
+
+        def change(roster: Roster) -> Roster:
+            members = {node: member for node, member in roster.members.items() if node not in gone}
+            drained = tuple(other for other in roster.drained if other != name)
+            return replace(roster, members=members, drained=drained)
+
+        await self.book.update_roster(change)
+        await self._ask_leader(m.Nudge(None))
+
+    async def _send_files(
+        self,
+        job: str,
+        files: Sequence[InputFile],
+        warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
+    ) -> None:
+        members = [node.member for node in await self.nodes() if node.alive and not node.drained]
+        uploader = Uploader(self.network, members, self.alive)
+        uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
+        warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
+        await self.update(job, lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm))
+
+    async def _ask_leader(self, request: Request[T]) -> T | None:
+        seat, _ = await self.book.seat()
+        return await ask(self.network, seat.leader.address, request, ASK_TIMEOUT_S) if seat else None
+
+    def _noted(self, record: JobRecord, text: str) -> JobRecord:
+        return record.with_event(Event(self.wall_clock(), "note", text))
+
+
+def _existing(job: str, record: JobRecord | None) -> JobRecord:
+    if record is None or record.deleted:
+        raise InputError(f"there is no job {job}" if record is None else f"job {job} was deleted")
+    return record
+
+
+def _named(roster: Roster, name: str) -> set[str]:
+    nodes = {member.id for member in roster.members.values() if name in (member.id, member.machine)}
+    if not nodes:
+        raise InputError(f"the cluster has no node or machine named {name}")
+    return nodes

@@ -1,0 +1,78 @@
+"""A node's part in an export: turning one saved shard into Parquet files."""
+
+import os
+import secrets
+from functools import partial
+from pathlib import Path
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.core.messages import Render
+from elastic_cp.protocol.train.owner import Shard
+from elastic_cp.protocol.core.packing import as_array
+from elastic_cp.protocol.core.ports import Host
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, Overdue, Watchdog
+from elastic_cp.tensor import factor_files, files
+from elastic_cp.tensor.dictionary import Dictionary
+
+UNFINISHED = "unfinished"
+RESULT = "result"
+FIRST_PATIENCE_S = 30.0
+"""For the client's folder, which may be on a dead mount. Then files go to the client instead."""
+
+
+class Renderer:
+    def __init__(self, host: Host, store: Store) -> None:
+        self._host = host
+        self._store = store
+        self._watchdog = Watchdog(FIRST_PATIENCE_S)
+
+    async def render(self, request: Render) -> dict[str, Array]:
+        shard = await self._store.load(request.rows, Shard, insist=False)
+        dictionary = await self._store.load(request.dictionary, Dictionary, insist=False)
+        unwritten = {}
+        for mode, column in request.modes.items():
+            labels, rows = dictionary.labels[mode], shard.rows[mode]
+            if not len(labels):
+                continue
+            data = await self._host.threads.compute(
+                partial(factor_files.render, labels, column.label_type, rows, column.scales, request.order)
+            )
+            if not await self._write_shared(request.staging, column.path, data):
+                unwritten[column.path] = as_array(data)
+        return unwritten
+
+    async def _write_shared(self, staging: str | None, path: str, data: bytes) -> bool:
+        """A staging folder has a random name, so one that exists here is the client's own."""
+        if staging is None or self._watchdog.overdue():
+            return False
+
+        def write() -> None:
+            files.check_allowed(staging, self._host.data_folders)
+            write_staged(Path(staging), path, data)
+
+        try:
+            await self._watchdog.watch(
+                lambda _: self._host.threads.mounted(write), extra_s=len(data) / SLOWEST_BYTES_PER_S
+            )
+        except (InputError, OSError, Overdue):
+            return False
+        return True
+
+
+def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:
+    """Makes `<staging>/result/<path>` whole and durable, or leaves it alone.
+
+    It creates no folder, so a writer that wakes from a pause cannot add to a result that has been moved into
+    place. The folders are synced by whoever moves it.
+    """
+    target = (staging / RESULT / path).resolve()
+    if not target.is_relative_to((staging / RESULT).resolve()):
+        raise InputError(f"{path} is outside the result folder")
+    unfinished = staging / UNFINISHED / secrets.token_hex(8)
+    with unfinished.open("xb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    unfinished.replace(target)

@@ -1,0 +1,1 @@
+"""What every role builds on: ports, messages, records, and calls to peers."""

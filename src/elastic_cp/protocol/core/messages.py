@@ -1,0 +1,476 @@
+"""Every request that a node answers, with its reply.
+
+Requests may be lost, repeated, reordered or late. Most name an epoch, and a node answers
+them only between that epoch's `Open` and its end. `Open` names the node's incarnation, so a restarted node
+refuses everything that was meant for its earlier life.
+"""
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Score
+from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.protocol.core.ports import Member, Request
+from elastic_cp.protocol.core.records import Norms, Seat, Source, Stored
+from elastic_cp.tensor.dictionary import Offer
+from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.shuffle import Chunk
+from elastic_cp.tensor.source import InputFile, InputOptions, Schema
+from elastic_cp.tensor.survey import Survey
+
+
+class Epoch(msgspec.Struct, frozen=True, array_like=True):
+    job: str
+    number: int
+
+
+class Located(msgspec.Struct, frozen=True, array_like=True):
+    """A stored file, with addresses to ask for it."""
+
+    name: str
+    checksum: int
+    addresses: tuple[str, ...]
+
+
+class Keeper(msgspec.Struct, frozen=True, array_like=True):
+    """A node that is asked to keep a copy."""
+
+    id: str
+    incarnation: str
+    address: str
+
+    @classmethod
+    def of(cls, member: Member) -> "Keeper":
+        return cls(member.id, member.incarnation, member.address)
+
+
+# Membership: from any node or client to the leader, and the leader's probe.
+
+
+class Pulse(msgspec.Struct, frozen=True):
+    interval_s: float
+    patience_s: float
+    """How long a silence is taken for a failure, at this cluster's size."""
+    successor: bool
+    """Whether this node is among the first to take over."""
+    fit_to_lead: bool
+    """Whether the leader reaches the ledger, and the receiver should not take its seat over a cut."""
+    catalog: str
+    """Changes whenever a node should `Sweep` again."""
+    heir: str | None = None
+    """The address of the successor that goes first, and keeps its connections with every node open."""
+    spare_owners: tuple[str, ...] = ()
+    """The addresses of the nodes that would be the next to own shared rows."""
+
+
+class Heartbeat(Request[Pulse], frozen=True):
+    urgent = True
+    member: Member
+    unreachable: tuple[str, ...]
+    """Addresses that the node keeps failing to call."""
+
+
+class Probe(Request[Member], frozen=True):
+    """Asks who listens, and tells a node that has no leader to look for one."""
+
+    seat: Seat | None = None
+    """The caller's, if it leads."""
+    urgent = True
+
+
+class Greet(Request[None], frozen=True):
+    """Opens a connection, or keeps it from falling idle."""
+
+    back: str | None = None
+    """The caller's address, if it is to be greeted in turn."""
+
+
+class GreetUrgently(Request[None], frozen=True):
+    """The same for the connection of urgent requests."""
+
+    urgent = True
+
+
+class Retention(msgspec.Struct, frozen=True):
+    """What a node may let go of. Acting on an old one is safe: it only lets go of less."""
+
+    open_from: int
+    """Epochs below this have ended."""
+    idle: bool
+    """Nothing needs to stay in memory."""
+    before: str
+    """Folders whose path sorts below this may be deleted, unless they are kept."""
+    keep: tuple[str, ...]
+    deleted: bool
+
+
+class Sweep(Request[dict[str, Retention]], frozen=True):
+    jobs: tuple[str, ...]
+
+
+class Nudge(Request[None], frozen=True):
+    """A client has written to the ledger: to a job's record, or else to the roster."""
+
+    job: str | None
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    member: Member
+    alive: bool
+    roles: tuple[str, ...] = ()
+    drained: bool = False
+    released: bool = False
+    """Drained, without a role, and with its files copied elsewhere: safe to stop."""
+
+
+class ListNodes(Request[list[NodeStatus]], frozen=True):
+    pass
+
+
+class Progress(msgspec.Struct, frozen=True, kw_only=True):
+    """From the coordinator's memory, for display alone."""
+
+    epoch: int
+    phase: str
+    done: float | None = None
+    """The finished part of the phase, where that is known."""
+    exchanges: float = 0.0
+    bytes_exchanged: int = 0
+    controller: dict[str, float] = {}
+    stragglers: tuple[str, ...] = ()
+    """Node ids."""
+    failure: str | None = None
+    """What holds the job up. The record that the client has read may not show it yet."""
+
+
+class GetProgress(Request[Progress | None], frozen=True):
+    job: str
+
+
+# Files.
+
+
+class Put(Request[None], frozen=True):
+    """Answered once the file is durable."""
+
+    incarnation: str
+    name: str
+    checksum: int
+    data: np.ndarray
+
+
+class Get(Request[np.ndarray], frozen=True):
+    name: str
+    checksum: int
+
+
+class Copy(Request[None], frozen=True):
+    """Asks a node to fetch a file and keep it."""
+
+    file: Located
+
+
+class Scrub(Request[None], frozen=True):
+    """Asks a node to delete those of its copies that no longer match their checksums."""
+
+    checksums: dict[str, int]
+    """By file name."""
+
+
+class ListFolders(Request[dict[str, list[str]]], frozen=True):
+    paths: tuple[str, ...]
+    readable_only: bool = False
+    """Leaves out the files whose last reading failed."""
+
+
+class ListInputs(Request[list[InputFile]], frozen=True):
+    patterns: tuple[str, ...]
+
+
+class Describe(Request[list[Schema | None]], frozen=True):
+    sources: tuple[Source, ...]
+    options: InputOptions
+
+
+class HashInput(Request[str], frozen=True):
+    source: Source
+
+
+class Column(msgspec.Struct, frozen=True):
+    """How one mode of a shard is exported."""
+
+    path: str
+    """Relative to the result folder."""
+    label_type: str
+    scales: np.ndarray
+    """By component, in the center's order."""
+
+
+class Render(Request[dict[str, np.ndarray]], frozen=True):
+    """Asks for a shard's Parquet files by path. Those that the node wrote under `staging` are left out."""
+
+    rows: Located
+    dictionary: Located
+    modes: dict[int, Column]
+    order: tuple[int, ...]
+    staging: str | None
+
+
+# An epoch: from the coordinator.
+
+
+class Opened(msgspec.Struct, frozen=True):
+    blocks: tuple[int, ...]
+    """Held in memory, under the layout that was asked about."""
+    free_bytes: int
+    hung_reads: tuple[str, ...]
+    """Input files and patterns, of any job."""
+    read_patience_s: float
+
+
+class Open(Request[Opened], frozen=True):
+    """Begins an epoch on a node, and ends those before it."""
+
+    epoch: Epoch
+    incarnation: str
+    coordinator: str
+    layout_epoch: int
+    keepers: tuple[Keeper, ...]
+    """Who keeps copies of this node's files, each on another machine: first choices, then stand-ins."""
+    copies: int
+
+
+class Confirm(Request[None], frozen=True):
+    """Answered only by the incarnation that opened the epoch, so its acknowledgements still stand."""
+
+    epoch: Epoch
+
+
+class SurveyPiece(Request[Survey | None], frozen=True):
+    epoch: Epoch
+    source: Source
+    piece: int
+    schema: Schema
+    options: InputOptions
+    loss: str
+
+
+class Prepare(Request[None], frozen=True):
+    """Readies a node to read pieces and to collect its blocks."""
+
+    epoch: Epoch
+    schema: Schema
+    options: InputOptions
+    loss: str
+    grid: Grid
+    destinations: dict[int, str]
+    """The address for each block that is to be built. Other blocks' entries are passed over."""
+    read_patience_s: float
+    """The longest of any node's, so that a slow server does not cost a load for each node that uses it."""
+
+
+class Shuffled(msgspec.Struct, frozen=True):
+    rows: int
+    dropped: int
+
+
+class Shuffle(Request[Shuffled], frozen=True):
+    """Answered once every entry of the pieces has reached its block."""
+
+    epoch: Epoch
+    bundle: int
+    pieces: tuple[tuple[Source, int], ...]
+
+
+class CountLabels(Request[tuple[int, ...]], frozen=True):
+    """The most labels that any of the node's blocks has, by mode."""
+
+    epoch: Epoch
+
+
+class SendOffers(Request[None], frozen=True):
+    epoch: Epoch
+    sharding: Sharding
+    owners: dict[int, str]
+
+
+class SavedDictionary(msgspec.Struct, frozen=True):
+    stored: Stored
+    rows: dict[int, int]
+    integers: dict[int, bool]
+    """By mode: whether every label is a plain integer."""
+
+
+class SaveDictionaries(Request[dict[int, SavedDictionary]], frozen=True):
+    epoch: Epoch
+    sharding: Sharding
+    shards: tuple[int, ...]
+    folder: str
+
+
+class BuiltBlock(msgspec.Struct, frozen=True):
+    block: int
+    content_hash: int
+    totals: Totals
+    repeats: int
+
+
+class Build(Request[list[BuiltBlock]], frozen=True):
+    epoch: Epoch
+    sharding: Sharding
+    dictionaries: dict[int, Located]
+    expected: dict[int, int]
+    """The content hash of each block that was built before."""
+
+
+class MeasureBaseline(Request[list[Baseline]], frozen=True):
+    epoch: Epoch
+    problem: Problem
+
+
+class FetchBlocks(Request[None], frozen=True):
+    """Leaves the node with exactly these blocks in memory. None stands for one that it has."""
+
+    epoch: Epoch
+    blocks: dict[int, Located | None]
+
+
+class SaveBlocks(Request[dict[int, Stored]], frozen=True):
+    epoch: Epoch
+    folder: str
+    attempt: int
+
+
+class ShardOrder(msgspec.Struct, frozen=True):
+    dictionary: Located
+    rows: Located | None
+    """None before the first version."""
+
+
+class Serve(Request[None], frozen=True):
+    """Makes a node the owner of shards."""
+
+    epoch: Epoch
+    problem: Problem
+    schema: Schema
+    sharding: Sharding
+    shards: dict[int, ShardOrder]
+    warm_start: Located | None
+
+
+class Work(Request[None], frozen=True):
+    """Starts a block's worker. Answered when it has finished."""
+
+    epoch: Epoch
+    problem: Problem
+    block: int
+    sequence: int
+    owners: dict[int, str]
+    plan: Plan
+
+
+class Apply(Request[None], frozen=True):
+    """A sealed step, as far as it concerns one node."""
+
+    epoch: Epoch
+    step: int
+    after: int
+    """The epoch's previous step for this node, or 0. This one waits until that one has been applied."""
+    rule: Rule
+    exchanges: tuple[tuple[int, int], ...]
+    """(block, sequence number), in order."""
+    pin: bool
+    """Keep the rows as of this step, to be saved and scored."""
+    unpin: bool = False
+    """No save is under way, so rows that were pinned can go."""
+
+
+class SavedShard(msgspec.Struct, frozen=True):
+    stored: Stored
+    norms: dict[int, Norms]
+
+
+class SaveShards(Request[dict[int, SavedShard]], frozen=True):
+    epoch: Epoch
+    step: int
+    folder: str
+    attempt: int
+
+
+class ScoreBlock(Request[Score], frozen=True):
+    epoch: Epoch
+    step: int
+    block: int
+    owners: dict[int, str]
+    problem: Problem
+
+
+# An epoch: between nodes.
+
+
+class Parcel(msgspec.Struct, frozen=True, array_like=True):
+    block: int
+    chunk: Chunk
+
+
+class Deliver(Request[None], frozen=True):
+    """Entries for blocks. The receiver passes on those that are not its own."""
+
+    epoch: Epoch
+    name: tuple[int, int]
+    """(bundle, serial). With the epoch and the block, it names a chunk."""
+    parcels: tuple[Parcel, ...]
+
+
+class Offers(Request[None], frozen=True):
+    epoch: Epoch
+    block: int
+    offers: dict[int, Offer]
+
+
+class Stage(Request[None], frozen=True):
+    epoch: Epoch
+    shard: int
+    block: int
+    sequence: int
+    part: dict[int, Proposal]
+    """By mode."""
+
+
+class Sealed(msgspec.Struct, frozen=True):
+    plan: Plan | None
+    """For the next period. None ends the worker."""
+    step: Apply | None
+    """For the worker to hand to its own node, which spares the coordinator a call."""
+
+
+class Ready(Request[Sealed], frozen=True):
+    """To the coordinator. Answered once a step names the exchange."""
+
+    epoch: Epoch
+    block: int
+    sequence: int
+    report: Report
+    sent_bytes: int
+    """To and from owners of shared rows."""
+
+
+class Read(Request[dict[int, np.ndarray]], frozen=True):
+    """A shard's rows by mode, as of the step that names the exchange. Waits for that step."""
+
+    epoch: Epoch
+    shard: int
+    block: int
+    sequence: int
+
+
+class StageAndRead(Request[dict[int, np.ndarray]], frozen=True):
+    """A Stage and then its Read in one round trip, for when nothing waits for the acknowledgement."""
+
+    stage: Stage
+
+
+class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
+    epoch: Epoch
+    shard: int
+    step: int

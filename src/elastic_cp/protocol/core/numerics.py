@@ -1,0 +1,25 @@
+"""The mathematics that the protocol drives. A simulator can put a model that counts in its place."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from elastic_cp.model.scoring import baseline
+from elastic_cp.model import center, replica
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.controller import Controller
+from elastic_cp.model.exchange import Baseline, Proposal, Rule
+from elastic_cp.model.problem import Problem
+
+
+@dataclass(frozen=True)
+class Numerics:
+    make_replica: Callable[[Problem, int, Block, list[Array]], replica.Replica]
+    baseline: Callable[[Problem, int, Block, list[Array]], Baseline]
+    initial_rows: Callable[[Problem, int, Array, Array, Array | None], Array]
+    merge: Callable[[Problem, Rule, int, Array, Sequence[Proposal]], Array]
+    make_controller: Callable[[Problem, bytes | None, int], Controller]
+
+
+GENERALIZED_CP = Numerics(
+    replica.make_replica, baseline.baseline, center.initial_rows, center.merge, Controller
+)

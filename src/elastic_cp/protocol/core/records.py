@@ -1,0 +1,294 @@
+"""What the ledger holds: one record a job, each job's list of inputs, the leader's seat and the roster."""
+
+from collections.abc import Collection
+from typing import Literal
+
+import msgspec
+
+from elastic_cp.model.exchange import Baseline, Score
+from elastic_cp.model.problem import Problem, Settings
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.source import InputFile, InputOptions, Schema
+
+State = Literal["queued", "loading", "running", "stalled", "converged", "stopped", "failed", "cancelled"]
+ACTIVE: tuple[State, ...] = ("loading", "running", "stalled")
+SUCCEEDED: tuple[State, ...] = ("converged", "stopped")
+HOLD_S = 600.0
+"""A hold ends when one leader has seen it go unrenewed for this long, by its own clock."""
+KEPT_VERSIONS = 2
+"""A job that has succeeded keeps only its last."""
+
+
+class Stored(msgspec.Struct, frozen=True, array_like=True):
+    """A file that never changes, and the ids of the nodes known to have made it durable."""
+
+    checksum: int
+    size: int
+    holders: tuple[str, ...]
+
+
+class Folder(msgspec.Struct, frozen=True):
+    """Files that are kept or deleted together. File i is `<path>/<i>` on its holders' disks."""
+
+    path: str
+    files: tuple[Stored, ...]
+
+    def name(self, index: int) -> str:
+        return f"{self.path}/{index}"
+
+
+class Upload(msgspec.Struct, frozen=True):
+    """An input file that the client sent, because the nodes cannot see it."""
+
+    file: InputFile
+    """As the client sees it."""
+    name: str
+    stored: Stored
+
+
+class WarmStart(msgspec.Struct, frozen=True):
+    modes: tuple[str, ...]
+    """The names of all modes of the earlier result."""
+    rows: Folder
+    """One file: `EarlierRows` by mode name."""
+
+
+class Spec(msgspec.Struct, frozen=True, kw_only=True):
+    """What the user asked for."""
+
+    inputs: tuple[str, ...]
+    """Absolute files, folders or globs."""
+    options: InputOptions
+    settings: Settings
+    grid: tuple[int, ...] | None = None
+    partition: Literal["hash", "ranges"] = "hash"
+    owners: int | None = None
+    time_limit_s: float | None = None
+    notes: dict[str, str] = {}
+    """The client's own, such as where a warm start came from."""
+
+
+class Source(msgspec.Struct, frozen=True):
+    """One input file and where it can be read."""
+
+    file: InputFile
+    machines: dict[str, int] | None = None
+    """The machines that have it, with its modification time on each. None: all see the same file."""
+    upload: Upload | None = None
+
+    @property
+    def name(self) -> str:
+        """What a node opens: the file, or its uploaded copy."""
+        return self.upload.name if self.upload else self.file.path
+
+    def seen_from(self, machine: str) -> InputFile:
+        mtime_ns = (self.machines or {}).get(machine, self.file.mtime_ns)
+        return msgspec.structs.replace(self.file, mtime_ns=mtime_ns)
+
+
+class Inputs(msgspec.Struct, frozen=True):
+    """The list of files, fixed when the job is accepted. It is too large for the job's record."""
+
+    sources: tuple[Source, ...]
+    schema: Schema
+
+
+class Layout(msgspec.Struct, frozen=True, kw_only=True):
+    """What loading decided and found."""
+
+    epoch: int
+    """In which it was loaded. Blocks and versions mean something only under this layout."""
+    schema: Schema
+    """With each `auto` label type resolved."""
+    grid: Grid
+    sharding: Sharding
+    problem: Problem
+    baseline: Baseline
+    repeats: int
+    dropped: int
+    layer_sizes: tuple[tuple[int, ...], ...]
+    """By mode, then layer."""
+    dictionaries: Folder
+    content_hashes: tuple[int, ...] = ()
+    """By block, to know a rebuilt one by. Empty in a record from before they were kept."""
+    blocks: Folder | None = None
+    """Absent until the copies are made, and always where the nodes share one host."""
+
+
+class Norms(msgspec.Struct, frozen=True):
+    """The sums and the sums of squares of a factor's columns."""
+
+    sums: tuple[float, ...]
+    squares: tuple[float, ...]
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+    """A saved version. It is scored before it is committed."""
+
+    version: int
+    epoch: int
+    step: int
+    shards: Folder
+    sequences: tuple[int, ...]
+    """Each block's last applied exchange."""
+    score: Score
+    norms: tuple[Norms, ...]
+    """By mode."""
+    controller: bytes
+    bytes_exchanged: int
+
+    @property
+    def exchanges(self) -> float:
+        """The mean per worker."""
+        return sum(self.sequences) / len(self.sequences)
+
+
+class Version(msgspec.Struct, frozen=True, array_like=True):
+    """A line of the job's history, which outlives the version's files."""
+
+    version: int
+    loss: float
+    fit: float
+    seconds: float
+    """Of fitting, loading left out."""
+    exchanges: float
+    bytes_exchanged: int
+
+
+class Event(msgspec.Struct, frozen=True, array_like=True):
+    time: float
+    kind: Literal["note", "failure"]
+    text: str
+
+
+class Hold(msgspec.Struct, frozen=True):
+    """Keeps a version's files while it is exported."""
+
+    version: int
+    renewed_at: float = msgspec.field(name="until")
+    """By the client's clock, so it only tells one renewal from the next."""
+
+
+class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """Everything about a job that must be consistent. Every write swaps on the record's revision."""
+
+    id: str
+    submitted_at: float
+    spec: Spec | None
+    """None once the job is deleted. The record stays, so that a returning node learns of the deletion."""
+    state: State = "queued"
+    reason: str | None = None
+    bad_input: bool = False
+    """Whether a failure was the input's fault."""
+    uploading: bool = False
+    uploads: tuple[Upload, ...] = ()
+    warm_start: WarmStart | None = None
+    run: int = 0
+    """Restarts by the user. Each lists the inputs anew."""
+    epoch: int = 0
+    coordinator: str | None = None
+    term: int = 0
+    """The leader's term in which the epoch was raised."""
+    waited_in: int = 0
+    """An epoch in which the job waited for its turn. The failures before it were no fault of the job's."""
+    setbacks: int = 0
+    layout: Layout | None = None
+    manifests: tuple[Manifest, ...] = ()
+    """The versions whose files are kept, oldest first."""
+    history: tuple[Version, ...] = ()
+    holds: dict[str, Hold] = {}
+    events: tuple[Event, ...] = ()
+    seconds: dict[str, float] = {}
+    """By phase: those of LOAD_PHASES, then `train`, `save` (the final version) and `recover`."""
+    one_host: bool = False
+    """Whether all copies are on one host."""
+    scrubbed_at: float | None = None
+    """When the holders last read all of the job's files, by the leader's wall clock."""
+    serial: int = 0
+    """Counts the writes."""
+    writes: tuple[str, ...] = ()
+    """Tokens of the latest writes, by which a writer that got no answer learns whether its swap landed."""
+
+    @property
+    def deleted(self) -> bool:
+        return self.spec is None
+
+    @property
+    def ended(self) -> bool:
+        return self.state != "queued" and self.state not in ACTIVE
+
+    @property
+    def version(self) -> int | None:
+        return self.history[-1].version if self.history else None
+
+    @property
+    def latest(self) -> Manifest | None:
+        return self.manifests[-1] if self.manifests else None
+
+    @property
+    def fruitless_epochs(self) -> int:
+        return self.epoch - max(self.waited_in, self.latest.epoch if self.latest else 0)
+
+    @property
+    def fit_seconds(self) -> float:
+        return sum(seconds for phase, seconds in self.seconds.items() if phase not in LOAD_PHASES)
+
+    def folders(self) -> list[Folder]:
+        """The files that the record keeps, uploaded inputs aside."""
+        found = [manifest.shards for manifest in self.manifests]
+        if self.layout:
+            found.append(self.layout.dictionaries)
+        if self.layout and self.layout.blocks:
+            found.append(self.layout.blocks)
+        if self.warm_start:
+            found.append(self.warm_start.rows)
+        return found
+
+    def files(self) -> dict[str, Stored]:
+        """Every file that the record keeps, by name."""
+        found = {upload.name: upload.stored for upload in self.uploads if self.state not in SUCCEEDED}
+        for folder in self.folders():
+            found |= {folder.name(index): file for index, file in enumerate(folder.files)}
+        return found
+
+    def given_up(self, state: State, reason: str | None, *, bad_input: bool = False) -> "JobRecord":
+        """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
+        layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
+        return msgspec.structs.replace(self, state=state, reason=reason, bad_input=bad_input, layout=layout)
+
+    def pruned(self, expired: Collection[tuple[str, Hold]] = ()) -> "JobRecord":
+        """Without the expired holds, and the old versions that no other hold names."""
+        holds = {key: hold for key, hold in self.holds.items() if (key, hold) not in expired}
+        newest = self.manifests[-1 if self.state in SUCCEEDED else -KEPT_VERSIONS :]
+        wanted = {each.version for each in newest} | {hold.version for hold in holds.values()}
+        manifests = tuple(each for each in self.manifests if each.version in wanted)
+        unchanged = (len(holds), len(manifests)) == (len(self.holds), len(self.manifests))
+        return self if unchanged else msgspec.structs.replace(self, holds=holds, manifests=manifests)
+
+    def with_event(self, event: Event) -> "JobRecord":
+        return msgspec.structs.replace(self, events=(*self.events[-MOST_EVENTS + 1 :], event))
+
+
+LOAD_PHASES = ("list", "survey", "shuffle", "labels", "build")
+MOST_EVENTS = 200
+
+
+class Seat(msgspec.Struct, frozen=True):
+    """Who leads. The leader rewrites it to show that it is alive; safety never depends on it."""
+
+    leader: Member
+    term: int
+
+
+class Roster(msgspec.Struct, frozen=True):
+    """Every node that has joined and has not been forgotten, as last seen."""
+
+    members: dict[str, Member] = {}
+    drained: tuple[str, ...] = ()
+    """Node ids and machine names that are to get no work and no copies."""
+    absent: tuple[str, ...] = ()
+    """Ids of nodes that were given up, so that a new leader need not wait for them again."""
+
+    def is_drained(self, member: Member) -> bool:
+        return member.id in self.drained or member.machine in self.drained

@@ -1,0 +1,151 @@
+"""Typed reads and writes of the ledger's records."""
+
+import asyncio
+import secrets
+import zlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Roster, Seat
+from elastic_cp.protocol.core.tasks import now
+
+T = TypeVar("T")
+
+FORMAT = 1
+LARGEST_VALUE_BYTES = 1_000_000
+REMEMBERED_WRITES = 64
+RETRY_S = 0.2
+SLOWNESS_REMEMBERED_S = 120.0
+
+
+def encode(value: object) -> bytes:
+    data = bytes([FORMAT]) + zlib.compress(msgspec.msgpack.encode(value), 1)
+    if len(data) > LARGEST_VALUE_BYTES:
+        raise InputError(
+            f"the job's description takes {len(data):,} bytes, and the ledger holds {LARGEST_VALUE_BYTES:,}; "
+            "give it fewer, larger files"
+        )
+    return data
+
+
+def decode(entry: Entry, kind: type[T]) -> T:
+    if entry.value[0] != FORMAT:
+        raise ElasticError(f"the ledger holds format {entry.value[0]}; this release reads format {FORMAT}")
+    return msgspec.msgpack.decode(zlib.decompress(entry.value[1:]), type=kind)
+
+
+class Book:
+    """Retries while the ledger is unavailable: for `patience_s`, or without end if that is None."""
+
+    def __init__(self, ledger: Ledger, patience_s: float | None = None) -> None:
+        self._ledger = ledger
+        self._patience_s = patience_s
+        self._slowest_s = self._slowest_until = 0.0
+
+    @property
+    def slowness_s(self) -> float:
+        """The longest that the ledger has lately taken to give an answer. Outages do not count."""
+        return self._slowest_s if now() < self._slowest_until else 0.0
+
+    async def job(self, job: str) -> JobRecord | None:
+        return await self._read(f"jobs/{job}", JobRecord)
+
+    async def jobs(self) -> list[JobRecord]:
+        """In the order of submission, deleted ones included."""
+        entries = await self._retry(lambda: self._ledger.scan("jobs/"))
+        records = [decode(entry, JobRecord) for entry in entries.values()]
+        return sorted(records, key=lambda record: (record.submitted_at, record.id))
+
+    async def create_job(self, record: JobRecord) -> JobRecord:
+        return await self._swap(f"jobs/{record.id}", JobRecord, lambda found: found or record)
+
+    async def update_job(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
+        """Applies `change` to the current record exactly once. If it raises, nothing is written."""
+        token = secrets.token_hex(6)
+
+        def once(record: JobRecord | None) -> JobRecord:
+            if record is None:
+                raise InputError(f"there is no job {job}")
+            if token in record.writes:
+                return record
+            changed = change(record)
+            if changed is record:
+                return record
+            writes = (*record.writes[-REMEMBERED_WRITES + 1 :], token)
+            return replace(changed, serial=record.serial + 1, writes=writes)
+
+        return await self._swap(f"jobs/{job}", JobRecord, once)
+
+    async def inputs(self, record: JobRecord) -> Inputs | None:
+        return await self._read(f"inputs/{record.id}/{record.run}", Inputs)
+
+    async def fix_inputs(self, record: JobRecord, inputs: Inputs) -> Inputs:
+        """The first list to be written stands."""
+        return await self._swap(f"inputs/{record.id}/{record.run}", Inputs, lambda found: found or inputs)
+
+    async def erase_inputs(self, record: JobRecord) -> None:
+        for run in range(record.run + 1):
+            if found := await self._read(key := f"inputs/{record.id}/{run}", Inputs):
+                erased = replace(found, sources=())
+                await self._swap(key, Inputs, lambda _, erased=erased: erased)  # type: ignore[misc]
+
+    async def roster(self) -> Roster:
+        return await self._read("roster", Roster) or Roster()
+
+    async def update_roster(self, change: Callable[[Roster], Roster]) -> Roster:
+        """`change` may be applied twice, so it must be idempotent."""
+        return await self._swap("roster", Roster, lambda found: change(found or Roster()))
+
+    async def seat(self) -> tuple[Seat | None, int]:
+        """The seat and its revision."""
+        entry = await self._retry(lambda: self._ledger.read("seat"))
+        return (decode(entry, Seat), entry.revision) if entry else (None, 0)
+
+    async def claim_seat(self, seat: Seat, revision: int) -> int | None:
+        """One attempt. None if it lost or is undecided: read the seat to learn more."""
+        try:
+            return await self._timed(self._ledger.swap("seat", revision, encode(seat)))
+        except LedgerUnavailable:
+            return None
+
+    async def _read(self, key: str, kind: type[T]) -> T | None:
+        entry = await self._retry(lambda: self._ledger.read(key))
+        return decode(entry, kind) if entry else None
+
+    async def _swap(self, key: str, kind: type[T], change: Callable[[T | None], T]) -> T:
+        async def attempt() -> T | None:
+            entry = await self._ledger.read(key)
+            old = decode(entry, kind) if entry else None
+            new = change(old)
+            if new is old or await self._ledger.swap(key, entry.revision if entry else 0, encode(new)):
+                return new
+            return None
+
+        while (written := await self._retry(attempt)) is None:
+            pass
+        return written
+
+    async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        failure = LedgerUnavailable("the ledger is unavailable (no answer in time); any write may yet land")
+        try:
+            async with asyncio.timeout(self._patience_s):
+                while True:
+                    try:
+                        return await self._timed(attempt())
+                    except LedgerUnavailable as error:
+                        failure = error
+                    await asyncio.sleep(RETRY_S)
+        except TimeoutError:
+            raise failure from None
+
+    async def _timed(self, call: Awaitable[T]) -> T:
+        began = now()
+        answer = await call
+        if (took_s := now() - began) >= self.slowness_s:
+            self._slowest_s, self._slowest_until = took_s, now() + SLOWNESS_REMEMBERED_S
+        return answer

@@ -1,0 +1,62 @@
+"""Turns a disk that hangs into one that fails, which the rest of the protocol gets round."""
+
+import errno
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+from elastic_cp.protocol.core.ports import Disk
+from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, OnStep, Overdue, Watchdog
+
+T = TypeVar("T")
+
+FIRST_PATIENCE_S = 60.0
+
+
+class WatchedDisk:
+    """A Disk that refuses all work for as long as some is overdue."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._watchdog = Watchdog(FIRST_PATIENCE_S)
+        self._writing_bytes = 0
+
+    async def write(self, name: str, data: bytes | memoryview) -> None:
+        await self._watch(lambda: self._disk.write(name, data), len(data))
+
+    async def read(self, name: str) -> bytes | None:
+        return await self._watch(lambda: self._disk.read(name))
+
+    async def list(self, folder: str) -> list[str]:
+        return await self._watch(lambda: self._disk.list(folder))
+
+    async def delete(self, name: str) -> None:
+        await self._watch(lambda: self._disk.delete(name))
+
+    def path(self, name: str) -> str:
+        return self._disk.path(name)
+
+    def free_bytes(self) -> int:
+        self._refuse_if_overdue()
+        return self._disk.free_bytes()
+
+    def _refuse_if_overdue(self) -> None:
+        if self._watchdog.overdue():
+            raise _hung()
+
+    async def _watch(self, start: Callable[[], Coroutine[Any, Any, T]], size_bytes: int = 0) -> T:
+        async def work(_: OnStep) -> T:
+            try:
+                return await start()
+            finally:
+                self._writing_bytes -= size_bytes
+
+        self._refuse_if_overdue()
+        self._writing_bytes += size_bytes
+        try:
+            return await self._watchdog.watch(work, extra_s=self._writing_bytes / SLOWEST_BYTES_PER_S)
+        except Overdue:
+            raise _hung() from None
+
+
+def _hung() -> OSError:
+    return OSError(errno.EIO, "the disk does not answer")

@@ -1,0 +1,56 @@
+"""What the roles of one node share during one epoch of one job."""
+
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Block
+from elastic_cp.protocol.core.messages import Epoch, Open
+from elastic_cp.protocol.core.numerics import Numerics
+from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.ports import Host, Threads
+from elastic_cp.protocol.core.records import Stored
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.core.tasks import Scope
+
+
+class Span(msgspec.Struct, frozen=True, array_like=True):
+    """The rows that one shard has of one of a block's layers."""
+
+    shard: int
+    start: int
+    stop: int
+
+
+class HeldBlock(msgspec.Struct, frozen=True):
+    """A block with all that its worker needs, as it is kept in memory and stored."""
+
+    block: Block
+    margins: list[np.ndarray]
+    """By mode, for the rows of the block's layer."""
+    spans: list[list[Span]]
+    """By mode, in the order of the rows."""
+
+
+@dataclass
+class Session:
+    opened: Open
+    host: Host
+    peers: Peers
+    store: Store
+    numerics: Numerics
+    blocks: dict[int, HeldBlock]
+    """Taken over from the previous epoch where the layout is the same."""
+    scope: Scope = field(default_factory=Scope)
+
+    @property
+    def epoch(self) -> Epoch:
+        return self.opened.epoch
+
+    @property
+    def threads(self) -> Threads:
+        return self.host.threads
+
+    async def save(self, name: str, value: object) -> Stored:
+        return await self.store.save(name, value, self.opened.keepers, self.opened.copies, self.scope)

@@ -1,0 +1,241 @@
+"""What the coordinator's parts share during one epoch: its nodes, and its pen for the job's record."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.nodes import standby
+from elastic_cp.protocol.core.registry import Book
+from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.core.numerics import Numerics
+from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.ports import Host, Member, Request
+from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Spec, State, Stored
+from elastic_cp.protocol.core.tasks import Signal, every, now
+from elastic_cp.protocol.epochs.turns import Turns
+from elastic_cp.tensor.grid import Sharding
+
+T = TypeVar("T")
+
+QUEUE_PHASE = "queue"
+"""Time spent in it is not the job's."""
+
+
+class Stall(Exception):
+    """The job cannot go on with the nodes that are alive and the files they hold. The message says why."""
+
+
+class Hindrance(Stall):
+    """A stall that may end unseen, as when a disk is emptied. Only trying again will show."""
+
+
+class Recover(Exception):
+    """The epoch must end, and the next can begin at once. The message says why."""
+
+
+class Superseded(Exception):
+    """The job was cancelled, restarted or taken over."""
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """What the leader lends to each job's coordinator."""
+
+    host: Host
+    book: Book
+    peers: Peers
+    members: Membership
+    numerics: Numerics
+    term: int
+    learn: Callable[[JobRecord], None]
+    turns: Turns
+
+
+@dataclass
+class Blind:
+    """What a job has learned of machines that do not see their input files. It outlasts an epoch."""
+
+    machines: dict[str, set[str]] = field(default_factory=dict)
+    """By file."""
+    false_alarms: int = 0
+
+
+class Pen:
+    """Writes a job's record for as long as the epoch stands, and books the time that passes by phase."""
+
+    def __init__(self, cluster: Cluster, record: JobRecord) -> None:
+        self.record = record
+        self.phase = "recover" if record.layout else "list"
+        self.done: float | None = None
+        self._cluster = cluster
+        self._writing = asyncio.Lock()
+        self._undecided = False
+        """A write was cancelled on its way, so the ledger may be ahead of `record`."""
+        self._unbooked: dict[str, float] = defaultdict(float)
+        self._booked_at = now()
+
+    def enter(self, phase: str) -> None:
+        self._unbooked[self.phase] += now() - self._booked_at
+        self._booked_at = now()
+        self.phase, self.done = phase, None
+
+    def seconds(self) -> float:
+        """How long the job has been worked on."""
+        return sum(self.record.seconds.values()) + sum(self._pending().values())
+
+    async def write(self, change: Callable[[JobRecord], JobRecord]) -> None:
+        async with self._writing:
+            mine, seconds = self.record, self._pending()
+            self._unbooked.clear()
+            self._booked_at = now()
+
+            def fenced(record: JobRecord) -> JobRecord:
+                if record.epoch != mine.epoch or record.ended or record.term > self._cluster.term:
+                    raise Superseded
+                return change(self._with_time(record, seconds))
+
+            self._undecided = True
+            written = await self._cluster.book.update_job(mine.id, fenced)
+            # A write that landed unanswered is read back later, by when another may have followed it.
+            taken_over = (written.term, written.run) != (self._cluster.term, mine.run)
+            if written.deleted or (taken_over and written.epoch != mine.epoch):
+                raise Superseded
+            self.record, self._undecided = written, False
+        self._cluster.learn(written)
+
+    async def set_state(self, state: State, reason: str | None = None) -> None:
+        def change(record: JobRecord) -> JobRecord:
+            record = replace(record, state=state, reason=reason)
+            return self.noted(record, f"{state}: {reason}" if reason else state, failure=reason is not None)
+
+        async with self._writing:
+            needed = self._undecided or (self.record.state, self.record.reason) != (state, reason)
+        if needed:
+            await self.write(change)
+
+    def noted(self, record: JobRecord, text: str, *, failure: bool = False) -> JobRecord:
+        return record.with_event(
+            Event(self._cluster.host.wall_clock(), "failure" if failure else "note", text)
+        )
+
+    def _pending(self) -> dict[str, float]:
+        spent = {**self._unbooked, self.phase: self._unbooked.get(self.phase, 0.0) + now() - self._booked_at}
+        spent.pop(QUEUE_PHASE, None)
+        return spent
+
+    @staticmethod
+    def _with_time(record: JobRecord, seconds: Mapping[str, float]) -> JobRecord:
+        added = {phase: record.seconds.get(phase, 0.0) + spent for phase, spent in seconds.items()}
+        return replace(record, seconds=record.seconds | added)
+
+
+class Crew:
+    """The nodes of one epoch. They are fixed: if one is lost, the epoch ends."""
+
+    def __init__(self, cluster: Cluster, pen: Pen, blind: Blind) -> None:
+        assert pen.record.spec is not None
+        self.cluster = cluster
+        self.pen = pen
+        self.spec: Spec = pen.record.spec
+        self.epoch = m.Epoch(pen.record.id, pen.record.epoch)
+        self.generation = cluster.members.generation
+        self.members = cluster.members.usable()
+        self.workers = [member for member in self.members if member.works]
+        self.by_id = {member.id: member for member in self.members}
+        self.blind = blind
+        self.hung: dict[str, set[str]] = {}
+        """By machine: the job's files and patterns whose reads hang there."""
+        self.opened: dict[Member, m.Opened] = {}
+        self.inventory = Inventory({})
+        self.blocks: list[Member] = []
+        """Each block's node, once placed."""
+        self.owners: list[Member] = []
+        """Each shard's node, once placed."""
+        self.spare_owners: list[Member] = []
+        self.sharding: Sharding | None = None
+        self.state: State = pen.record.state
+        self.obstacle: str | None = pen.record.reason
+        """What keeps the job from going on although all its nodes answer."""
+        self.changed = Signal()
+
+    async def open(self) -> None:
+        record, me = self.pen.record, self.cluster.host.me
+        machines = {member.machine for member in self.members}
+        if len(machines) < 2 or not self.workers:
+            raise Stall(f"a job needs nodes on two machines, and {len(machines)} can be used")
+        keepers, copies = placement.keepers(self.members), placement.copy_count(self.members)
+        layout_epoch = record.layout.epoch if record.layout else self.epoch.number
+
+        def request(member: Member) -> m.Open:
+            its_keepers = tuple(map(m.Keeper.of, keepers[member.id]))
+            return m.Open(self.epoch, member.incarnation, me.address, layout_epoch, its_keepers, copies)
+
+        self.opened = await self.each(self.members, request)
+        self.inventory = await self.take_inventory()
+
+    async def take_inventory(self) -> Inventory:
+        members, files = self.cluster.members, self.pen.record.files()
+        return await Inventory.for_files(self.cluster.peers, members.alive(), files, 2 * members.patience_s)
+
+    def go_on(self, state: State) -> None:
+        """Ends a stall. The coordinator's watch writes it to the ledger."""
+        self.state, self.obstacle = state, None
+        self.changed.notify()
+
+    async def call(self, member: Member, request: Request[T]) -> T:
+        return await self.cluster.peers.insist(member.address, request)
+
+    async def each(
+        self, members: Iterable[Member], request: Callable[[Member], Request[T]]
+    ) -> dict[Member, T]:
+        distinct = list(dict.fromkeys(members))
+        replies = await every(self.call(member, request(member)) for member in distinct)
+        return dict(zip(distinct, replies, strict=True))
+
+    async def confirm(self) -> None:
+        """A restart voids a node's acknowledgements, so this comes between them and their commit."""
+        await self.each(self.members, lambda _: m.Confirm(self.epoch))
+
+    def place_shards(self, sharding: Sharding) -> None:
+        self.sharding = sharding
+        rota = placement.owner_rota(self.blocks, self.workers, self.cluster.host.me)
+        self.owners = placement.place_shards(sharding, self.blocks, rota)
+        if standby.is_needed(self.members):
+            shared = sum(not sharding.is_private(shard) for shard in range(sharding.count))
+            self.spare_owners = rota[shared : shared + standby.SPARE_OWNERS]
+
+    def owners_of(self, blocks: Iterable[int]) -> dict[int, str]:
+        """The address of every shard that the blocks touch."""
+        assert self.sharding is not None
+        return {
+            shard: self.owners[shard].address for block in blocks for shard in self.sharding.shards_of(block)
+        }
+
+    def folder(self, path: str, replies: Iterable[Mapping[int, Stored]]) -> Folder:
+        """A folder from the files that the crew's nodes have just saved. It is entered in the inventory."""
+        files = {index: stored for reply in replies for index, stored in reply.items()}
+        folder = Folder(path, tuple(files[index] for index in range(len(files))))
+        for index, stored in files.items():
+            self.inventory.holders[folder.name(index)] = [self.by_id[holder] for holder in stored.holders]
+        return folder
+
+
+def by_node(placed: Sequence[Member], indices: Iterable[int] | None = None) -> dict[Member, list[int]]:
+    """Turns "each item's node" into "each node's items"."""
+    items = defaultdict(list)
+    for index in range(len(placed)) if indices is None else indices:
+        items[placed[index]].append(index)
+    return dict(items)
+
+
+def some(names: Sequence[object], most: int = 4) -> str:
+    """A list for a message."""
+    shown = ", ".join(map(str, names[:most]))
+    return shown if len(names) <= most else f"{shown} and {len(names) - most} more"

@@ -1,0 +1,286 @@
+"""The node that watches the others, starts queued jobs, and coordinates them."""
+
+import asyncio
+import logging
+from typing import Any
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.storage import inventory
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.nodes import standby
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.registry import Book
+from elastic_cp.protocol.jobs.coordinator import Coordinator
+from elastic_cp.protocol.epochs.view import Cluster
+from elastic_cp.protocol.nodes.membership import TICK_S, Membership
+from elastic_cp.protocol.core.numerics import Numerics
+from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
+from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord, Roster, Seat
+from elastic_cp.protocol.core.tasks import Scope, Signal, every, now
+from elastic_cp.protocol.epochs.turns import Turns
+
+SUCCESSORS = 4
+RESCAN_EVERY_S = 5.0
+"""Clients nudge the leader after they write, so this only covers a lost nudge."""
+REPAIR_AFTER_S = 2.0
+REPAIR_AGAIN_S = 30.0
+AUDIT_EVERY_S = 120.0
+"""Copies also go missing with no change of nodes: a third one fails, or a damaged one is deleted."""
+SCRUB_EVERY_S = 12 * 3600.0
+
+log = logging.getLogger(__name__)
+
+
+def retention(record: JobRecord) -> m.Retention:
+    if record.state in SUCCEEDED:
+        before = f"{record.id}/~"  # Above every name: a finished job needs none of its uploads.
+    elif record.ended or record.latest is None:
+        before = packing.folder_path(m.Epoch(record.id, record.epoch + record.ended), 0, "")
+    else:
+        before = record.latest.shards.path
+    return m.Retention(
+        open_from=record.epoch + record.ended,
+        idle=record.state not in ACTIVE,
+        before=before,
+        keep=tuple(folder.path for folder in record.folders()),
+        deleted=record.deleted,
+    )
+
+
+class Leader:
+    REQUESTS = (m.Heartbeat, m.Sweep, m.Nudge, m.ListNodes, m.GetProgress, m.Ready)
+
+    def __init__(self, host: Host, book: Book, peers: Peers, numerics: Numerics, term: int) -> None:
+        self.renewal_due_at = now()
+        """When the ledger should next show that this node has the seat."""
+        self._members = Membership(now())
+        self._cluster = Cluster(host, book, peers, self._members, numerics, term, self._learn, Turns())
+        self._scope = Scope()
+        self._records: dict[str, JobRecord] = {}
+        self._retentions: dict[str, m.Retention] = {}
+        self._holds_seen: dict[str, dict[tuple[str, Hold], float]] = {}
+        """For each job, since when its holds have been as they are."""
+        self._catalog = 0
+        self._coordinators: dict[str, Coordinator] = {}
+        self._jobs_changed = Signal()
+        self._successors: set[str] = set()
+        self._heir: Member | None = None
+        self._repaired_generation = -1
+
+    def defends_seat(self) -> bool:
+        """If not, the seat is open to the nodes that cannot reach this one: they may be better placed."""
+        members, me = self._members, self._cluster.host.me
+        return members.hears_most() and not members.is_aside(me) and not self._all_stalled()
+
+    async def run(self) -> None:
+        try:
+            self._members.adopt(await self._cluster.book.roster())
+            duties = (self._watch, self._keep_roster, self._rescan, self._schedule, self._repair, self._scrub)
+            await every(duty() for duty in duties)
+        finally:
+            self._scope.close()
+
+    async def handle(self, request: Request[Any]) -> Any:
+        match request:
+            case m.Heartbeat():
+                return self._pulse(request)
+            case m.Ready():
+                if coordinator := self._coordinators.get(request.epoch.job):
+                    return await coordinator.ready(request)
+                raise Refused("stale", "the job is not coordinated here")
+            case m.Sweep():
+                return {job: self._retentions[job] for job in request.jobs if job in self._retentions}
+            case m.Nudge(job=None):
+                return self._members.adopt(await self._cluster.book.roster())
+            case m.Nudge(job=str(job)):
+                if record := await self._cluster.book.job(job):
+                    self._learn(record)
+                return None
+            case m.ListNodes():
+                return self._list_nodes()
+            case m.GetProgress():
+                coordinator = self._coordinators.get(request.job)
+                return coordinator.progress() if coordinator else None
+
+    def _all_stalled(self) -> bool:
+        return bool(self._coordinators) and self._cluster.turns.is_empty()
+
+    def _pulse(self, heartbeat: m.Heartbeat) -> m.Pulse:
+        members, me = self._members, self._cluster.host.me
+        members.hear(heartbeat.member, heartbeat.unreachable)
+        # A node that was set aside for a cut may hold what the stalled jobs need, and lead better.
+        may_hold_more = self._all_stalled() and members.is_aside_for_cut(heartbeat.member)
+        may_do_better = members.is_aside(me) or may_hold_more
+        return m.Pulse(
+            interval_s=members.interval_s,
+            patience_s=members.patience_s,
+            successor=len(members.nodes) <= 32 or heartbeat.member.id in self._successors,
+            fit_to_lead=now() - self.renewal_due_at < members.patience_s and not may_do_better,
+            catalog=f"{self._cluster.term}.{self._catalog}",
+            heir=self._heir.address if self._heir else None,
+            spare_owners=tuple(
+                node.address for each in self._coordinators.values() for node in each.spare_owners()
+            ),
+        )
+
+    def _list_nodes(self) -> list[m.NodeStatus]:
+        roles = [coordinator.roles() for coordinator in self._coordinators.values()]
+        repaired = self._repaired_generation == self._members.generation
+        listed = []
+        for node, presence in sorted(self._members.nodes.items()):
+            held = {role for by_node in roles for role in by_node.get(node, ()) if presence.alive}
+            drained = self._members.roster.is_drained(presence.member)
+            released = drained and repaired and not held
+            if node == self._cluster.host.me.id:
+                held.add("coordinator")
+            listed.append(
+                m.NodeStatus(presence.member, bool(presence.alive), tuple(sorted(held)), drained, released)
+            )
+        return listed
+
+    def _learn(self, record: JobRecord) -> None:
+        """Takes in a record that was just read or written. Reads may overtake each other."""
+        known = self._records.get(record.id)
+        if known is not None and known.serial >= record.serial:
+            return
+        self._records[record.id] = record
+        seen = self._holds_seen.get(record.id, {})
+        self._holds_seen[record.id] = {
+            hold: seen.get(hold, self._members.clock) for hold in record.holds.items()
+        }
+        if (kept := retention(record)) != self._retentions.get(record.id):
+            self._retentions[record.id] = kept
+            self._catalog += 1
+        if coordinator := self._coordinators.get(record.id):
+            coordinator.learn(record)
+        self._jobs_changed.notify()
+
+    async def _watch(self) -> None:
+        """Gives up on silent nodes, and probes late ones: a process that is gone need not be waited for."""
+        probing: set[Member] = set()
+        seat = Seat(self._cluster.host.me, self._cluster.term)
+
+        async def probe(member: Member) -> None:
+            try:
+                async with asyncio.timeout(self._members.patience_s):
+                    if await self._cluster.peers.call(member.address, m.Probe(seat)) != member:
+                        self._members.gone(member)
+            except Unreachable as error:
+                if error.gone:
+                    self._members.gone(member)
+            finally:
+                await asyncio.sleep(self._members.interval_s)
+                probing.discard(member)
+
+        late = [presence.member for presence in self._members.nodes.values() if presence.alive is None]
+        while True:
+            for member in late:
+                if member not in probing:
+                    probing.add(member)
+                    self._scope.spawn(probe(member))
+            await asyncio.sleep(TICK_S)
+            self._members.tick(now())
+            self._members.mend_cuts(self._cluster.host.me)
+            late = self._members.silent_for(self._members.interval_s + 2 * TICK_S)
+
+    async def _keep_roster(self) -> None:
+        """Records who has joined, so that the next leader waits for them and clients can find them."""
+        while True:
+            generation, alive = self._members.generation, self._members.alive()
+            others = [member for member in alive if member.machine != self._cluster.host.me.machine]
+            self._heir = standby.choose_heir(self._members.usable(), self._cluster.host.me)
+            in_line = sorted(placement.spread(others), key=lambda member: member != self._heir)
+            self._successors = {member.id for member in in_line[:SUCCESSORS]}
+
+            def enrol(roster: Roster, alive: list[Member] = alive) -> Roster:
+                members = roster.members | {member.id: member for member in alive}
+                enrolled = replace(roster, members=members, absent=self._members.absent())
+                return roster if enrolled == roster else enrolled
+
+            self._members.adopt(await self._cluster.book.update_roster(enrol))
+            if generation == self._members.generation:
+                await self._members.changed.wait(RESCAN_EVERY_S)
+            await asyncio.sleep(len(alive) / 1000)
+
+    async def _rescan(self) -> None:
+        while True:
+            for record in await self._cluster.book.jobs():
+                self._learn(record)
+            await asyncio.sleep(RESCAN_EVERY_S)
+
+    async def _schedule(self) -> None:
+        """Every job that is not over has a coordinator."""
+        while True:
+            for job, record in self._records.items():
+                if not (record.ended or record.uploading or job in self._coordinators):
+                    self._coordinators[job] = coordinator = Coordinator(self._cluster, record)
+                    self._scope.spawn(self._coordinate(job, coordinator))
+            await self._jobs_changed.wait()
+
+    async def _coordinate(self, job: str, coordinator: Coordinator) -> None:
+        try:
+            await coordinator.run()
+        except Exception:
+            log.exception("the coordinator of job %s failed", job)
+            await asyncio.sleep(1.0)
+        finally:
+            del self._coordinators[job]
+            self._jobs_changed.notify()
+
+    async def _repair(self) -> None:
+        """Replaces every job's lost copies, when nodes come or go, when the job ends, and now and then."""
+        members = self._members
+        repaired: dict[str, tuple[int, int, bool]] = {}
+        while True:
+            await asyncio.sleep(REPAIR_AFTER_S)
+            generation, complete = members.generation, True
+            if not members.settled() or not members.usable():
+                continue
+            for record in list(self._records.values()):
+                occasion = (generation, int(members.clock / AUDIT_EVERY_S), record.ended)
+                if repaired.get(record.id) != occasion and record.files():
+                    if await self._repair_job(record):
+                        repaired[record.id] = occasion
+                    else:
+                        complete = False
+            if complete:
+                self._repaired_generation = generation
+            elif generation == members.generation:
+                await members.changed.wait(REPAIR_AGAIN_S)
+
+    async def _scrub(self) -> None:
+        """Files of finished or waiting jobs may lie unread for months, while damage to them adds up.
+
+        Each job's record says when it was last scrubbed, so a new leader goes on where the last one stopped.
+        """
+        cluster = self._cluster
+
+        def mark(record: JobRecord) -> JobRecord:
+            return record if record.deleted else replace(record, scrubbed_at=cluster.host.wall_clock())
+
+        while True:
+            await asyncio.sleep(REPAIR_AFTER_S)
+            for job in list(self._records):
+                record = self._records[job]
+                # A date in the future comes from a wrong clock, and must not put the scrub off until then.
+                age_s = abs(cluster.host.wall_clock() - (record.scrubbed_at or record.submitted_at))
+                if age_s >= SCRUB_EVERY_S and self._members.settled() and (files := record.files()):
+                    await inventory.scrub(cluster.peers, files, self._members.alive())
+                    self._learn(await cluster.book.update_job(job, mark))
+
+    async def _repair_job(self, record: JobRecord) -> bool:
+        members = self._members
+        mended, complete = await inventory.repair(
+            self._cluster.peers, record.files(), members.alive(), members.usable(), members.patience_s
+        )
+
+        def change(old: JobRecord) -> JobRecord:
+            seen = self._holds_seen.get(old.id, {})
+            expired = [hold for hold, since in seen.items() if members.clock - since >= HOLD_S]
+            return inventory.with_holders(old, mended).pruned(expired)
+
+        self._learn(await self._cluster.book.update_job(record.id, change))
+        return complete

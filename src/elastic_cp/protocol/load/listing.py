@@ -1,0 +1,200 @@
+"""Fixes a job's list of input files, with their fingerprints and their schema."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.load import hung_reads
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.epochs.view import Crew, Hindrance, Stall, some
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.core.records import Inputs, Source
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.tensor import files, reading
+from elastic_cp.tensor.source import InputFile, Schema
+
+OUTSIDER_TIMEOUT_S = 30.0
+MOST_FALSE_ALARMS = 3
+
+
+async def fixed_inputs(crew: Crew) -> Inputs:
+    record, book = crew.pen.record, crew.cluster.book
+    if inputs := await book.inputs(record):
+        return inputs
+    hung_reads.note_reported(crew)
+    sources = [Source(upload.file, upload=upload) for upload in record.uploads] or await _list(crew)
+    while True:  # Not a new listing, which would leave out a file that has just gone missing.
+        try:
+            await _refuse_twins(crew, sources)
+            schema = await _describe(crew, sources)
+            break
+        except Refused as refusal:
+            if refusal.code != "unseen":
+                raise
+            await note_blind(crew, sources, refusal)
+    names = tuple(mode.name for mode in schema.modes)
+    if record.warm_start and sorted(record.warm_start.modes) != sorted(names):
+        raise InputError(
+            f"the warm start has the modes {', '.join(record.warm_start.modes)}, "
+            f"but the input has {', '.join(names)}"
+        )
+    return await book.fix_inputs(record, Inputs(tuple(sources), schema))
+
+
+def readers(crew: Crew, source: Source) -> Sequence[Member]:
+    """The crew's nodes that can read a file. If there is none, the job stalls."""
+    able = crew.workers
+    if source.upload:
+        able = [node for node in crew.inventory.of(source.upload.name) if node.id in crew.by_id]
+    elif source.machines is not None:
+        able = [node for node in crew.members if node.machine in source.machines]
+    if blind := crew.blind.machines.get(source.file.path):
+        able = [node for node in able if node.machine not in blind]
+    if able:
+        return hung_reads.able_despite(crew, able, source) if crew.hung else able
+    trouble = f"no usable node can read {source.file.path}"
+    if blind:
+        raise Hindrance(f"{trouble}, which is missing on {some(sorted(blind))}")
+    places = source.upload.stored.holders if source.upload else tuple(source.machines or ())
+    raise Stall(f"{trouble}, which is on {some(places)}")
+
+
+async def check_readers(crew: Crew, sources: Sequence[Source]) -> None:
+    """Before a load, if some reads hang: stalls at once, or else logs which machines are passed over."""
+    hung_reads.note_reported(crew)
+    if not crew.hung:
+        return
+    await hung_reads.try_elsewhere(crew, sources)
+    paths = hung_reads.hung_paths(crew)
+    for source in sorted(sources, key=lambda source: source.name not in paths):
+        readers(crew, source)
+    text = f"reading {some(sorted(paths), 1)} hangs on {some(sorted(crew.hung))}; other machines read instead"
+    await crew.pen.write(lambda record: crew.pen.noted(record, text, failure=True))
+
+
+async def note_blind(crew: Crew, sources: Sequence[Source], refusal: Refused) -> None:
+    """A node did not find a file. Learns which machines lack which files, as when a mount is lost.
+
+    Raises InputError if the input itself is at fault: a file has changed, or is gone from wherever it was.
+    """
+
+    async def look(node: Member) -> dict[str, InputFile]:
+        try:
+            return {file.path: file for file in await crew.call(node, m.ListInputs(crew.spec.inputs))}
+        except Refused as refusal:
+            if refusal.code != "input":
+                raise
+            return {}
+
+    asked = [node for node, *_ in placement.by_machine(crew.members) if node.machine not in crew.hung]
+    seen = dict(zip((node.machine for node in asked), await every(map(look, asked)), strict=True))
+    blind, learned = crew.blind, False
+    for source in sources:
+        path, expected = source.file.path, set(source.machines or seen)
+        found = {machine: seen[machine].get(path) for machine in expected & seen.keys()}
+        without = {machine for machine, file in found.items() if file is None}
+        changed = any(file not in (None, source.seen_from(machine)) for machine, file in found.items())
+        if changed or without == expected:
+            raise InputError(str(refusal))
+        if new := without - blind.machines.get(path, set()):
+            blind.machines.setdefault(path, set()).update(new)
+            learned = True
+    blind.false_alarms += not learned
+    if blind.false_alarms >= MOST_FALSE_ALARMS:
+        raise InputError(str(refusal))
+
+
+async def _describe(crew: Crew, sources: list[Source]) -> Schema:
+    shares = defaultdict(list)
+    for index, source in enumerate(sources):
+        able = readers(crew, source)
+        shares[able[index % len(able)]].append(source)
+    described = await crew.each(shares, lambda node: m.Describe(tuple(shares[node]), crew.spec.options))
+    found = [
+        (source.file, schema)
+        for node, schemas in described.items()
+        for source, schema in zip(shares[node], schemas, strict=True)
+        if schema is not None
+    ]
+    if not found:
+        raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
+    return reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path))
+
+
+async def _list(crew: Crew) -> list[Source]:
+    members = crew.cluster.members
+    listings, hangs = await _ask_each_machine(crew)
+    copies: dict[str, dict[str, InputFile]] = defaultdict(dict)
+    for node, listing in listings.items():
+        for file in listing:
+            copies[file.path][node.machine] = file
+    sources = [_source(copies[path], len(listings)) for path in sorted(copies)]
+
+    unmatched = [
+        pattern
+        for pattern in crew.spec.inputs
+        if pattern not in copies and not any(files.matches(pattern, path) for path in copies)
+    ]
+    # Where several machines answer and all see the very same files, they lie on a shared path.
+    shared = len(listings) > 1 and not unmatched and all(source.machines is None for source in sources)
+    known = {presence.member.machine for presence in members.nodes.values()}
+    absent = sorted(known - {node.machine for node in listings})
+    one_host = placement.share_a_host([presence.member for presence in members.nodes.values()])
+    if absent and not shared and (hangs or not one_host):
+        why = f": {some(sorted(hangs), 1)}" if hangs else ""
+        raise Hindrance(f"waiting for {some(absent)}, which may hold input files{why}")
+    if unmatched:
+        raise InputError(f"{unmatched[0]}: no table file is there, on any machine")
+    return sources
+
+
+async def _ask_each_machine(crew: Crew) -> tuple[dict[Member, list[InputFile]], list[str]]:
+    """The listings of those that answer, and the complaints of those whose listings hang."""
+    patterns, hangs = crew.spec.inputs, []
+
+    async def listing(node: Member) -> list[InputFile] | None:
+        if node.id not in crew.by_id:
+            # Its loss does not end the epoch, so it cannot be waited for without end.
+            return await ask(crew.cluster.peers, node.address, m.ListInputs(patterns), OUTSIDER_TIMEOUT_S)
+        try:
+            return await hung_reads.list_on(crew, node, patterns)
+        except Refused as refusal:
+            if refusal.code != "hung":
+                raise
+            hangs.append(str(refusal))
+            return None
+
+    machines = placement.by_machine(crew.cluster.members.alive())
+    asked = [max(nodes, key=lambda node: node.id in crew.by_id) for nodes in machines]
+    replies = await every(map(listing, asked))
+    return {node: reply for node, reply in zip(asked, replies, strict=True) if reply is not None}, hangs
+
+
+def _source(copies: dict[str, InputFile], machines: int) -> Source:
+    (machine, file), *others = copies.items()
+    for other_machine, other in others:
+        if replace(other, mtime_ns=file.mtime_ns) != file:
+            raise InputError(
+                f"{file.path} differs between {machine} and {other_machine}. If it is being written, wait; "
+                "if they are different parts of the input, give them different names"
+            )
+    if len(copies) == machines and all(other == file for _, other in others):
+        return Source(file)
+    return Source(file, {machine: copy.mtime_ns for machine, copy in copies.items()})
+
+
+async def _refuse_twins(crew: Crew, sources: list[Source]) -> None:
+    by_path = {source.file.path: source for source in sources}
+    for suspects in files.suspected_twins([source.file for source in sources]):
+        hashes = []
+        for file in suspects:
+            source = by_path[file.path]
+            hashes.append(await crew.call(readers(crew, source)[0], m.HashInput(source)))
+        for (a, a_hash), (b, b_hash) in itertools.combinations(zip(suspects, hashes, strict=True), 2):
+            if a_hash == b_hash:
+                raise files.twins_error(a, b)

@@ -1,0 +1,137 @@
+"""A node's access to input files: those under its data folders, and those that a client uploaded."""
+
+import contextlib
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.losses import loss_named
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.ports import Host, Refused
+from elastic_cp.protocol.core.records import Source, Stored
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.core.watchdog import OnStep, Overdue, Watchdog
+from elastic_cp.tensor import files, reading
+from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
+
+T = TypeVar("T")
+
+FIRST_PATIENCE_S = 30.0
+"""For one step of a read: a file's header, a batch of rows, or 16 MB of text."""
+FIRST_RETRY_S = 120.0
+
+
+class Reader:
+    def __init__(self, host: Host, store: Store) -> None:
+        self._host = host
+        self._store = store
+        self._watchdog = Watchdog(FIRST_PATIENCE_S)
+
+    @property
+    def patience_s(self) -> float:
+        return self._watchdog.patience_s
+
+    def hung(self) -> tuple[str, ...]:
+        """The files and patterns whose reads hang, and are not yet worth another try.
+
+        A read may never end although a new one would work, as after a remount. But each try may cost a thread
+        for good, so the time between them doubles.
+        """
+        late_s = defaultdict(list)
+        for path, seconds in self._watchdog.overdue():
+            late_s[path].append(seconds)
+        return tuple(path for path, late in late_s.items() if min(late) < max(FIRST_RETRY_S, max(late) / 2))
+
+    async def watched(self, path: str, work: Callable[[OnStep], T], patience_s: float = 0.0) -> T:
+        """Runs work that begins by reading `path`. Refuses if it hangs, and waits at least `patience_s`."""
+
+        async def start(on_step: OnStep) -> T:
+            return await self._host.threads.mounted(lambda: work(on_step))
+
+        try:
+            return await self._watchdog.watch(start, path, least_s=patience_s)
+        except Overdue as overdue:
+            raise self._hangs(str(overdue)) from None
+
+    async def list_inputs(self, request: m.ListInputs) -> list[InputFile]:
+        patterns, allowed = request.patterns, self._host.data_folders
+        if hung := files.matching(patterns, self.hung()):
+            raise self._hangs(hung[0])
+        return await self.watched("the input", lambda on_step: files.list_files(patterns, allowed, on_step))
+
+    async def describe(self, request: m.Describe) -> list[Schema | None]:
+        def schema_of(source: Source, on_step: OnStep) -> Schema | None:
+            on_step(source.name)
+            with self._opened(source) as file:
+                return reading.read_schema(file, request.options)
+
+        for source in request.sources:
+            await self.check_upload(source)
+        return await self.watched(
+            "the input", lambda on_step: [schema_of(source, on_step) for source in request.sources]
+        )
+
+    async def hash_input(self, request: m.HashInput) -> str:
+        path = request.source.name
+
+        def whole_hash(on_step: OnStep) -> str:
+            with self._opened(request.source) as file:
+                return files.full_hash(file, None, lambda _: on_step(path))
+
+        return await self.watched(path, whole_hash)
+
+    async def check_upload(self, source: Source) -> None:
+        """The readers go to the disk directly, so a damaged upload has to be caught first."""
+        if source.upload:
+            await self._store.get(m.Get(source.upload.name, source.upload.stored.checksum))
+
+    def batches(
+        self, source: Source, piece: int, schema: Schema, options: InputOptions, loss: str
+    ) -> Iterator[Batch]:
+        """Blocks on the disk: call it within `watched`."""
+        with self._opened(source) as file:
+            yield from reading.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
+
+    @contextlib.contextmanager
+    def _opened(self, source: Source) -> Iterator[InputFile]:
+        """The source as a file of this machine. Errors name it as the user knows it."""
+        if source.upload is None:
+            try:
+                files.check_allowed(source.file.path, self._host.data_folders)
+                yield source.seen_from(self._host.me.machine)
+            except InputError as error:
+                if not self._is_there(source.file.path):  # The fault may be this machine's alone.
+                    raise Refused("unseen", str(error)) from None
+                raise
+            return
+        path = self._host.disk.path(source.upload.name)
+        try:
+            if not (found := files.list_files([path], None)):
+                raise InputError(f"{path}: the file has vanished")
+            yield found[0]
+        except InputError as error:
+            if not _is_sound(path, source.upload.stored):
+                raise Refused(
+                    "missing", f"{self._host.me.id} has lost its copy of {source.file.path}"
+                ) from None
+            raise InputError(str(error).replace(path, source.file.path)) from None
+
+    def _hangs(self, path: str) -> Refused:
+        return Refused("hung", f"reading {path} hangs on {self._host.me.machine}")
+
+    def _is_there(self, path: str) -> bool:
+        try:
+            return bool(files.list_files([path], self._host.data_folders))
+        except InputError:
+            return False
+
+
+def _is_sound(path: str, stored: Stored) -> bool:
+    """A disk that fails while an upload is read must not pass for bad input."""
+    try:
+        return packing.checksum(packing.as_array(Path(path).read_bytes())) == stored.checksum
+    except OSError:
+        return False

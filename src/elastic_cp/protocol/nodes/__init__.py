@@ -1,0 +1,1 @@
+"""Which nodes are alive, and the connections that are kept ready between them."""

@@ -1,0 +1,248 @@
+"""The leader's view of which nodes are alive.
+
+Silence is measured on a clock that runs only while the leader itself does, so a paused or starved leader
+blames nobody. A wrong verdict costs time, never safety.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import Roster
+from elastic_cp.protocol.core.tasks import Signal
+
+TICK_S = 0.25
+SUSPECT_AFTER_S = 3.0
+ASLEEP_AFTER_S = 2.0
+"""A leader that stood still for so long vouches for no node until it hears from it again."""
+PATIENCE_S = 4.0
+PATIENCE_PER_NODE_S = 1 / 128
+CONGESTED_SHARE = 0.1
+"""When more of the nodes than this are late together, the cause is more likely load than death."""
+CONGESTED_PATIENCE = 3.0
+FLAKY_LOSSES = 3
+FLAKY_WINDOW_S = 120.0
+SET_ASIDE_S = 30.0
+LONGEST_SET_ASIDE_S = 600.0
+
+
+@dataclass
+class Presence:
+    member: Member
+    heard_at: float
+    alive: bool | None
+    """None for a node from the roster that this leader has not heard from yet."""
+    unreachable: dict[str, float] = field(default_factory=dict)
+    """The addresses that the node cannot reach, and since when."""
+    losses: list[float] = field(default_factory=list)
+    aside_until: float = 0.0
+    aside_for_s: float = 0.0
+    blamed_for_cut: bool = False
+    """Why it was last set aside. The other reason is that it keeps being lost."""
+    mended_cuts: dict[str, float] = field(default_factory=dict)
+    """When the other end of a cut was last set aside in this node's favour, by its machine."""
+    retired: set[str] = field(default_factory=set)
+    """Earlier incarnations, whose late heartbeats mean nothing."""
+
+
+class Membership:
+    def __init__(self, now: float) -> None:
+        self.nodes: dict[str, Presence] = {}
+        self.roster = Roster()
+        self.changed = Signal()
+        self.generation = 0
+        """Rises whenever the nodes that are alive or usable change."""
+        self.clock = 0.0
+        self._ticked_at = now
+        self._awake_from = -math.inf
+        self._set_aside_at = 0.0
+
+    @property
+    def interval_s(self) -> float:
+        return 0.5 if len(self.nodes) <= 256 else 1.0
+
+    @property
+    def patience_s(self) -> float:
+        return PATIENCE_S + PATIENCE_PER_NODE_S * len(self.nodes)
+
+    def adopt(self, roster: Roster) -> None:
+        """Takes in the ledger's roster: nodes to expect, to forget and to drain."""
+        if roster == self.roster:
+            return
+        for node in self.roster.members.keys() - roster.members.keys():
+            if node in self.nodes and not self.nodes[node].alive:
+                del self.nodes[node]
+        for node, member in roster.members.items():
+            alive = False if node in roster.absent else None
+            self.nodes.setdefault(node, Presence(member, self.clock, alive))
+        before, self.roster = self.roster, roster
+        if (before.members.keys(), before.drained) != (roster.members.keys(), roster.drained):
+            self._change()
+
+    def hear(self, member: Member, unreachable: tuple[str, ...]) -> None:
+        presence = self.nodes.setdefault(member.id, Presence(member, self.clock, alive=None))
+        if presence.member.incarnation != member.incarnation:
+            if presence.alive and member.incarnation in presence.retired:
+                return
+            presence.retired.add(presence.member.incarnation)
+            self._lose(presence)
+            presence.member = member
+        presence.heard_at = self.clock
+        presence.unreachable = {peer: presence.unreachable.get(peer, self.clock) for peer in unreachable}
+        if not presence.alive:
+            presence.alive = True
+            self._change()
+
+    def gone(self, member: Member) -> None:
+        """The member's process is known to have ended."""
+        presence = self.nodes.get(member.id)
+        if presence is not None and presence.member == member:
+            self._lose(presence)
+
+    def tick(self, now: float) -> None:
+        self.clock += min(now - self._ticked_at, 2 * TICK_S)
+        if now - self._ticked_at > ASLEEP_AFTER_S:
+            self._awake_from = self.clock + TICK_S / 2  # Heartbeats read before the next tick may be old.
+        self._ticked_at = now
+        late = self.silent_for(SUSPECT_AFTER_S)
+        congested = len(late) > max(2, CONGESTED_SHARE * len(self.nodes))
+        patience_s = self.patience_s * (CONGESTED_PATIENCE if congested else 1)
+        for presence in self.nodes.values():
+            if presence.alive is not False and self.clock - presence.heard_at > patience_s:
+                self._lose(presence)
+            if 0 < presence.aside_until <= self.clock:
+                presence.aside_until = 0.0
+                self._change()
+
+    def silent_for(self, seconds: float) -> list[Member]:
+        """Nodes that are late but not yet given up."""
+        since = self.clock - seconds
+        return [p.member for p in self.nodes.values() if p.alive is not False and p.heard_at < since]
+
+    def in_doubt(self, now: float) -> list[Member]:
+        """Nodes that may be down, for all that the leader knows."""
+        if now - self._ticked_at > ASLEEP_AFTER_S:
+            return self.silent_for(-math.inf)
+        return self.silent_for(min(SUSPECT_AFTER_S, self.clock - self._awake_from))
+
+    def settled(self) -> bool:
+        """Whether every node of the roster has been heard from or given up."""
+        return all(presence.alive is not None for presence in self.nodes.values())
+
+    def hears_most(self) -> bool:
+        """Hearing one machine is never enough: nodes that are cut off may not have joined the roster."""
+        heard = [presence.member.machine for presence in self.nodes.values() if presence.alive]
+        return not self.settled() or (2 * len(heard) >= len(self.nodes) and len(set(heard)) > 1)
+
+    def is_alive(self, member: Member) -> bool:
+        presence = self.nodes.get(member.id)
+        return presence is not None and bool(presence.alive) and presence.member == member
+
+    def is_aside(self, member: Member) -> bool:
+        return member.id in self.nodes and self.nodes[member.id].aside_until > 0
+
+    def is_aside_for_cut(self, member: Member) -> bool:
+        return self.is_aside(member) and self.nodes[member.id].blamed_for_cut
+
+    def alive(self) -> list[Member]:
+        return [self.nodes[node].member for node in sorted(self.nodes) if self.nodes[node].alive]
+
+    def absent(self) -> tuple[str, ...]:
+        return tuple(node for node in sorted(self.nodes) if self.nodes[node].alive is False)
+
+    def usable(self) -> list[Member]:
+        """Nodes that may be given work and copies. Those set aside count only if too few others remain."""
+        allowed = [member for member in self.alive() if not self.roster.is_drained(member)]
+        trusted = [member for member in allowed if not self.is_aside(member)]
+        enough = len({member.machine for member in trusted}) >= 2 and any(member.works for member in trusted)
+        return trusted if enough else allowed
+
+    def cuts(self, lasting_s: float) -> list[tuple[Member, Member]]:
+        """Pairs of live nodes of which the first has been unable to reach the second for this long."""
+        complaints = [
+            (presence.member, address)
+            for presence in self.nodes.values()
+            if presence.alive
+            for address, since in presence.unreachable.items()
+            if self.clock - since >= lasting_s
+        ]
+        if not complaints:
+            return []
+        by_address = {member.address: member for member in self.alive()}
+        return [(member, by_address[address]) for member, address in complaints if address in by_address]
+
+    def mend_cuts(self, leader: Member) -> None:
+        """Sets aside one end of each cut that lasts.
+
+        That is the end which is cut off from more machines. In a tie it is not the leader. Then it is the one
+        for which more machines were lately set aside, since a node may meet its cuts one at a time; and then
+        the one that has been set aside more often.
+        """
+        while suspects := self._cut_from(self.patience_s):
+            cut_from = self._cut_from(0.0)
+            blame = {end: (cut_from[end], end != leader, *self._past_blame(end)) for end in suspects}
+            worst = max(blame, key=blame.__getitem__)
+            if any(map(self.is_aside, self.usable())):
+                if self.clock - self._set_aside_at > 2 * self.patience_s:  # By now every cut has shown.
+                    self._judge_again(worst, cut_from)
+                return
+            self._blame(worst)
+
+    def _past_blame(self, end: Member) -> tuple[int, float]:
+        presence = self.nodes[end.id]
+        lately = sum(self.clock - time < FLAKY_WINDOW_S for time in presence.mended_cuts.values())
+        return lately, presence.aside_for_s
+
+    def _blame(self, worst: Member) -> None:
+        for cut in self.cuts(0.0):
+            if worst in cut:
+                other = cut[1 - cut.index(worst)]
+                self.nodes[other.id].mended_cuts[worst.machine] = self.clock
+        self._set_aside(self.nodes[worst.id], for_cut=True)
+
+    def _judge_again(self, worst: Member, cut_from: dict[Member, int]) -> None:
+        """Too many were set aside, so all are in use again. Their cuts now show who was wrongly blamed."""
+        others = [member for member in self.usable() if member.machine != worst.machine]
+        better = [member for member in others if cut_from.get(member, 0) < cut_from[worst]]
+        for member in filter(self.is_aside, better):
+            self.nodes[member.id].aside_until = self.nodes[member.id].aside_for_s = 0.0
+            self._change()
+        if better == others and not self.is_aside(worst):
+            self._blame(worst)
+
+    def _cut_from(self, lasting_s: float) -> dict[Member, int]:
+        """The ends of cuts between usable nodes, and how many machines each is cut off from."""
+        if not (cuts := self.cuts(lasting_s)):
+            return {}
+        usable, machines = set(self.usable()), defaultdict(set)
+        for caller, callee in cuts:
+            if caller in usable and callee in usable:
+                machines[callee].add(caller.machine)
+                machines[caller].add(callee.machine)
+        return {end: len(far) for end, far in machines.items()}
+
+    def _set_aside(self, presence: Presence, *, for_cut: bool) -> None:
+        """The time doubles for each second chance that the node has wasted."""
+        if not presence.aside_until:
+            presence.aside_for_s = min(2 * presence.aside_for_s or SET_ASIDE_S, LONGEST_SET_ASIDE_S)
+        presence.aside_until = self.clock + presence.aside_for_s
+        presence.blamed_for_cut = for_cut
+        self._set_aside_at = self.clock
+        self._change()
+
+    def _lose(self, presence: Presence) -> None:
+        if presence.alive is False:
+            return
+        if presence.alive:
+            recent = [time for time in presence.losses if self.clock - time < FLAKY_WINDOW_S]
+            presence.losses = [*recent, self.clock]
+            if len(presence.losses) >= FLAKY_LOSSES:
+                self._set_aside(presence, for_cut=False)
+        presence.alive = False
+        presence.unreachable = {}
+        self._change()
+
+    def _change(self) -> None:
+        self.generation += 1
+        self.changed.notify()

@@ -1,0 +1,60 @@
+"""Connections that are opened before a failure needs them.
+
+A new leader needs four with every node, and a new owner one. Each costs it milliseconds of TLS, which add up
+to many seconds on a large cluster. So the leader names the nodes that are next in line, and all others greet
+them now and then. Only speed depends on this.
+"""
+
+import asyncio
+import zlib
+from collections.abc import Callable, Sequence
+
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.peers import Peers, ask
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.tasks import every
+
+MOST_NODES_WITHOUT = 32
+SPARE_OWNERS = 3
+"""A lost owner takes up two, since the node that gets its block is often an owner as well."""
+GREET_EVERY = 2.0
+"""In patiences. The nodes' turns are spread over this time, and so are their handshakes."""
+
+
+def is_needed(members: Sequence[Member]) -> bool:
+    return len(members) > MOST_NODES_WITHOUT and not placement.share_a_host(members)
+
+
+def choose_heir(usable: Sequence[Member], leader: Member) -> Member | None:
+    """Who is to lead next: the node that is least likely to be an owner."""
+    others = [member for member in usable if member.machine != leader.machine]
+    return placement.spread(others)[-1] if others and is_needed(usable) else None
+
+
+class Standby:
+    def __init__(self, me: Member, peers: Peers, pulse: Callable[[], m.Pulse]) -> None:
+        self._me = me
+        self._peers = peers
+        self._pulse = pulse
+
+    async def keep_greeting(self) -> None:
+        turn = zlib.crc32(self._me.id.encode()) / 2**32
+        while True:
+            await asyncio.sleep(turn * GREET_EVERY * self._pulse().patience_s)
+            pulse = self._pulse()
+            greetings = [self._send(address, m.Greet()) for address in pulse.spare_owners]
+            if pulse.heir is not None:
+                greetings.append(self._greet_twice(pulse.heir, back=self._me.address))
+            await every(greetings)
+            await asyncio.sleep((1 - turn) * GREET_EVERY * pulse.patience_s)
+
+    async def answer(self, request: m.Greet | m.GreetUrgently) -> None:
+        if isinstance(request, m.Greet) and request.back is not None:
+            await self._greet_twice(request.back)
+
+    async def _greet_twice(self, address: str, back: str | None = None) -> None:
+        await every([self._send(address, m.Greet(back)), self._send(address, m.GreetUrgently())])
+
+    async def _send(self, address: str, greeting: m.Greet | m.GreetUrgently) -> None:
+        await ask(self._peers, address, greeting, self._pulse().patience_s)

@@ -1,0 +1,159 @@
+"""Which live nodes hold which files, and replacing the copies that are lost.
+
+The holders in the ledger say where a file was made durable. What a node has now is asked of the node, and
+every read checks the checksum, so an old or empty disk can only look like a missing copy.
+"""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.messages import Copy, ListFolders, Located, Scrub
+from elastic_cp.protocol.core.peers import Caller, ask
+from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.core.records import Folder, JobRecord, Stored
+from elastic_cp.protocol.core.tasks import every
+
+COPY_TIMEOUT_S = 300.0
+
+
+@dataclass(frozen=True)
+class Inventory:
+    holders: dict[str, list[Member]]
+    """By file name."""
+
+    @classmethod
+    async def take(
+        cls,
+        caller: Caller,
+        members: Sequence[Member],
+        paths: Iterable[str],
+        timeout_s: float,
+        *,
+        readable_only: bool = False,
+    ) -> "Inventory":
+        """Nodes that do not answer in time count as holding nothing."""
+        request = ListFolders(tuple(paths), readable_only)
+        holders = defaultdict(list)
+        if request.paths:
+            replies = await every(ask(caller, member.address, request, timeout_s) for member in members)
+            for member, reply in zip(members, replies, strict=True):
+                for path, names in (reply or {}).items():
+                    for name in names:
+                        holders[f"{path}/{name}"].append(member)
+        return cls(dict(holders))
+
+    @classmethod
+    async def for_files(
+        cls, caller: Caller, members: Sequence[Member], names: Collection[str], timeout_s: float
+    ) -> "Inventory":
+        """A copy whose last reading failed counts only where there is no other."""
+        readable = await cls.take(caller, members, _folders_of(names), timeout_s, readable_only=True)
+        wanting = _folders_of(name for name in names if not readable.of(name))
+        return cls((await cls.take(caller, members, wanting, timeout_s)).holders | readable.holders)
+
+    def of(self, name: str) -> list[Member]:
+        return self.holders.get(name, [])
+
+    def locate(self, folder: Folder, index: int) -> Located:
+        name = folder.name(index)
+        return Located(name, folder.files[index].checksum, tuple(member.address for member in self.of(name)))
+
+    def adds_to(self, earlier: "Inventory") -> bool:
+        return any(not set(holders) <= set(earlier.of(name)) for name, holders in self.holders.items())
+
+    def missing(self, folder: Folder) -> list[int]:
+        return [index for index in range(len(folder.files)) if not self.of(folder.name(index))]
+
+
+async def repair(
+    caller: Caller,
+    files: Mapping[str, Stored],
+    alive: Sequence[Member],
+    usable: Sequence[Member],
+    timeout_s: float,
+) -> tuple[dict[str, Stored], bool]:
+    """Brings every file to its number of copies on usable machines.
+
+    Returns the files with their holders as they now are, and whether no copy is wanting.
+    """
+    if not usable:
+        return {}, False
+    inventory = await Inventory.for_files(caller, alive, files, timeout_s)
+    keepers, copies = placement.keepers(usable), placement.copy_count(usable)
+    complete = True
+
+    async def mend(turn: int, name: str) -> Stored:
+        nonlocal complete
+        file, found = files[name], list(inventory.of(name))
+        kept = [member for member in found if member.id in keepers]
+        start = turn % len(usable)
+        nearby = keepers[kept[0].id] if kept else []
+        source = Located(name, file.checksum, tuple(member.address for member in found))
+        for target in itertools.islice(itertools.chain(nearby, usable[start:], usable[:start]), 64):
+            machines = {member.machine for member in kept}
+            if len(machines) >= copies or not found:
+                break
+            if target.machine not in machines and await _copy(caller, target, source):
+                kept.append(target)
+                found.append(target)
+        holders = [member.id for member in found]
+        if len({member.machine for member in kept}) < copies:
+            complete = False
+            holders += file.holders
+        return replace(file, holders=tuple(dict.fromkeys(holders)))
+
+    mended = await every(itertools.starmap(mend, enumerate(files)))
+    return dict(zip(files, mended, strict=True)), complete
+
+
+async def scrub(caller: Caller, files: Mapping[str, Stored], alive: Sequence[Member]) -> None:
+    """Has the holders read their copies, so that the next repair finds the damaged ones missing."""
+    held: dict[str, dict[str, int]] = defaultdict(dict)
+    for name, file in files.items():
+        for holder in file.holders:
+            held[holder][name] = file.checksum
+    await every(
+        ask(caller, node.address, Scrub(held[node.id]), COPY_TIMEOUT_S) for node in alive if node.id in held
+    )
+
+
+def _folders_of(names: Iterable[str]) -> list[str]:
+    return list(dict.fromkeys(name.rpartition("/")[0] for name in names))
+
+
+def with_holders(record: JobRecord, mended: Mapping[str, Stored]) -> JobRecord:
+    """The record with the holders of those files that it still keeps. The same object if none changed."""
+    if all(mended.get(name, file) == file for name, file in record.files().items()):
+        return record
+
+    def fresh(folder: Folder) -> Folder:
+        files = (mended.get(folder.name(index), file) for index, file in enumerate(folder.files))
+        return Folder(folder.path, tuple(files))
+
+    layout, warm = record.layout, record.warm_start
+    if layout:
+        layout = replace(
+            layout, dictionaries=fresh(layout.dictionaries), blocks=layout.blocks and fresh(layout.blocks)
+        )
+    return replace(
+        record,
+        layout=layout,
+        manifests=tuple(replace(manifest, shards=fresh(manifest.shards)) for manifest in record.manifests),
+        warm_start=warm and replace(warm, rows=fresh(warm.rows)),
+        uploads=tuple(replace(each, stored=mended.get(each.name, each.stored)) for each in record.uploads),
+    )
+
+
+async def _copy(caller: Caller, target: Member, file: Located) -> bool:
+    try:
+        async with asyncio.timeout(COPY_TIMEOUT_S):
+            await caller.call(target.address, Copy(file))
+    except (Refused, Unreachable, TimeoutError):
+        return False
+    return True

@@ -1,0 +1,201 @@
+"""A node's stored files: keeping them, copying them to other machines, fetching and deleting them."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.messages import Copy, Get, Keeper, ListFolders, Located, Put, Retention, Scrub
+from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
+from elastic_cp.protocol.core.records import Stored
+from elastic_cp.protocol.core.tasks import Scope, Signal, first_found
+
+T = TypeVar("T")
+
+SAVED_AT_COPIES = 2
+MOST_WAITING_BYTES = 1 << 30
+"""Spare copies that a slow disk may fall behind by."""
+FETCH_TIMEOUT_S = 120.0
+INSIST_SILENCES = 4
+"""For how many of the network's silences a call is repeated: enough for the leader to judge the cut."""
+
+
+async def replicate(
+    put: Callable[[Keeper], Awaitable[None]], keepers: Sequence[Keeper], copies: int, scope: Scope
+) -> tuple[str, ...]:
+    """Starts `copies` copies, and returns the holders once two are durable. The rest follow within `scope`.
+
+    Keepers must be on different machines. One that fails is replaced by the next.
+    """
+    waiting = iter(keepers)
+    holders: list[str] = []
+    failures: list[str] = []
+    changed = Signal()
+    busy = copies
+
+    async def make_copy() -> None:
+        nonlocal busy
+        try:
+            for keeper in waiting:
+                try:
+                    await put(keeper)
+                except (Refused, Unreachable) as error:
+                    failures.append(f"{keeper.id}: {error}")
+                else:
+                    holders.append(keeper.id)
+                    return
+        finally:
+            busy -= 1
+            changed.notify()
+
+    tasks = [scope.spawn(make_copy()) for _ in range(copies)]
+    await changed.until(lambda: len(holders) >= SAVED_AT_COPIES or not busy)
+    if len(holders) < SAVED_AT_COPIES:
+        for task in tasks:
+            if task.done() and not task.cancelled():
+                task.result()  # A bug must not pass for a full disk, which is waited out.
+        raise Refused("disk", "; ".join(failures) or "fewer than two machines can keep files")
+    return tuple(holders)
+
+
+class Store:
+    def __init__(self, host: Host, peers: Peers) -> None:
+        self._host = host
+        self._peers = peers
+        self._waiting_bytes = 0
+        self._unreadable: set[str] = set()
+        """They are not deleted like damaged files, since the error may pass and the copy may be the last."""
+
+    async def save(
+        self, name: str, value: object, keepers: Sequence[Keeper], copies: int, scope: Scope
+    ) -> Stored:
+        """Writes a value here and to other machines. Returns once it is durable on two."""
+        data = await self._host.threads.compute(lambda: packing.pack(value))
+        checksum = await self._checksum(data)
+        everyone, silent = [Keeper.of(self._host.me), *keepers], set()
+
+        async def put(keeper: Keeper) -> None:
+            call = self._insist if keeper in silent else self._peers.call
+            try:
+                await call(keeper.address, Put(keeper.incarnation, name, checksum, data))
+            except Unreachable as error:
+                if not error.gone:
+                    silent.add(keeper)
+                raise
+
+        try:
+            holders = await replicate(put, everyone, copies, scope)
+        except Refused:
+            if not silent:
+                raise
+            holders = await replicate(put, everyone, copies, scope)
+        return Stored(checksum, len(data), holders)
+
+    async def load(self, file: Located, kind: type[T], *, insist: bool = True) -> T:
+        """`insist` is for an epoch's work, which another crew may get round a cut."""
+        data = await self._fetch(file, insist=insist)
+        return await self._host.threads.quick(lambda: packing.unpack(data, kind))
+
+    async def put(self, request: Put) -> None:
+        if request.incarnation != self._host.me.incarnation:
+            raise Refused("stale", "the node has restarted")
+        if await self._checksum(request.data) != request.checksum:
+            raise Refused("disk", f"{request.name} was damaged on its way")
+        await self._write(request.name, request.data)
+
+    async def get(self, request: Get) -> Array:
+        try:
+            if (found := await self._host.disk.read(request.name)) is not None:
+                if await self._checksum(data := packing.as_array(found)) == request.checksum:
+                    self._unreadable.discard(request.name)
+                    return data
+                # Once it is gone, the next repair sees that a copy is missing.
+                await self._host.disk.delete(request.name)
+        except OSError as error:
+            self._unreadable.add(request.name)
+            raise Refused("missing", f"{self._host.me.id} cannot read {request.name}: {error}") from None
+        raise Refused("missing", f"{self._host.me.id} has no sound copy of {request.name}")
+
+    async def scrub(self, request: Scrub) -> None:
+        for name, checksum in request.checksums.items():
+            with contextlib.suppress(Refused):
+                await self.get(Get(name, checksum))
+
+    async def copy(self, request: Copy) -> None:
+        await self._write(request.file.name, await self._fetch(request.file, insist=False))
+
+    async def list_folders(self, request: ListFolders) -> dict[str, list[str]]:
+        hidden = self._unreadable if request.readable_only else ()
+        try:
+            return {
+                path: [name for name in await self._host.disk.list(path) if f"{path}/{name}" not in hidden]
+                for path in request.paths
+            }
+        except OSError as error:
+            raise Refused("disk", error.strerror or str(error)) from None
+
+    def free_bytes(self) -> int:
+        """A node whose disk has failed can still work, and others keep its files."""
+        try:
+            return self._host.disk.free_bytes()
+        except OSError:
+            return 0
+
+    async def sweep(self, job: str, retention: Retention) -> None:
+        if retention.deleted:
+            await self._host.disk.delete(job)
+            return
+        for name in await self._host.disk.list(job):
+            if (path := f"{job}/{name}") < retention.before and path not in retention.keep:
+                await self._host.disk.delete(path)
+
+    async def _fetch(self, file: Located, *, insist: bool) -> Array:
+        request = Get(file.name, file.checksum)
+        failures: dict[str, str] = {}
+        silent: list[str] = []
+
+        async def checked(address: str, call: Callable[[str, Get], Awaitable[Array]]) -> Array | None:
+            try:
+                async with asyncio.timeout(FETCH_TIMEOUT_S):
+                    data = await call(address, request)
+            except (Refused, Unreachable, TimeoutError) as error:
+                failures[address] = str(error) or f"{address} did not answer"
+                if isinstance(error, Unreachable) and not error.gone:
+                    silent.append(address)
+                return None
+            if await self._checksum(data) == file.checksum:
+                return data
+            failures[address] = f"the copy from {address} was damaged on its way"
+            return None
+
+        for address in sorted(file.addresses, key=lambda address: address != self._host.me.address):
+            if (data := await checked(address, self._peers.call)) is not None:
+                return data
+        # On all at once, since the end that is cut off from more machines gets the blame.
+        if insist and (data := await first_found(checked(each, self._insist) for each in silent)) is not None:
+            return data
+        raise Refused("missing", f"no copy of {file.name} could be read ({'; '.join(failures.values())})")
+
+    async def _insist(self, address: str, request: Request[T]) -> T:
+        """The last resort. Unlike a single attempt, it has a peer that stays silent reported as a cut."""
+        return await self._peers.insist(address, request, INSIST_SILENCES * self._peers.silence_s)
+
+    async def _write(self, name: str, data: Array) -> None:
+        if self._waiting_bytes > MOST_WAITING_BYTES:
+            raise Refused("disk", "the disk is too far behind")
+        self._waiting_bytes += len(data)
+        try:
+            await self._host.disk.write(name, data.data)
+            self._unreadable.discard(name)
+        except OSError as error:
+            raise Refused("disk", error.strerror or str(error)) from None
+        finally:
+            self._waiting_bytes -= len(data)
+
+    async def _checksum(self, data: Array) -> int:
+        if len(data) < 1 << 20:  # Quicker than the trip to a thread.
+            return packing.checksum(data)
+        return await self._host.threads.quick(lambda: packing.checksum(data))

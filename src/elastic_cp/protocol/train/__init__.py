@@ -1,0 +1,1 @@
+"""Exchanges, steps and versions."""

@@ -1,0 +1,92 @@
+"""The owner of one shard of the center.
+
+Rules:
+- A staged part has no effect and never changes. Only a block's next exchange can be staged.
+- A step replaces the rows as a whole, so rows that were handed out stay as of their step.
+- A block reads the rows as of the step that names its exchange, however late it asks.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import TypeAlias
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.exchange import Proposal
+from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.tasks import Scope
+
+Rows: TypeAlias = dict[int, Array]
+"""By mode."""
+Part: TypeAlias = dict[int, Proposal]
+"""By mode."""
+
+
+class Shard(msgspec.Struct, frozen=True):
+    """A shard as of one step, as a version stores it."""
+
+    rows: dict[int, np.ndarray]
+    sequences: dict[int, int]
+    """For each block that touches the shard, its last applied exchange."""
+
+
+class Owner:
+    def __init__(self, shard: Shard, scope: Scope) -> None:
+        self.rows: Rows = shard.rows
+        self.sequences = dict(shard.sequences)
+        self._staged: dict[int, Part] = {}
+        self._unread: dict[int, Rows] = dict.fromkeys(self.sequences, self.rows)
+        self._pinned: Shard | None = None
+        self._pinned_step = 0
+        self._arrived = scope.signal()
+        self._applied = scope.signal()
+
+    def stage(self, block: int, sequence: int, part: Part) -> None:
+        last = self.sequences[block]
+        if sequence > last + 1:
+            raise Refused("stale", f"exchange {sequence} of block {block} came before exchange {last + 1}")
+        if sequence == last + 1 and block not in self._staged:
+            self._staged[block] = part
+            self._unread.pop(block, None)
+            self._arrived.notify()
+
+    def own(self, exchanges: Iterable[tuple[int, int]]) -> dict[int, int]:
+        """The exchanges of a step that touch this shard: sequence numbers by block."""
+        return {block: sequence for block, sequence in exchanges if block in self.sequences}
+
+    async def parts(self, exchanges: Mapping[int, int]) -> list[Part]:
+        """Behind a barrier a step is sealed without waiting for acknowledgements, so parts may be late."""
+        for block, sequence in exchanges.items():
+            if sequence != self.sequences[block] + 1:
+                raise Refused("stale", f"a step names exchange {sequence} of block {block} out of turn")
+        await self._arrived.until(lambda: exchanges.keys() <= self._staged.keys())
+        return [self._staged[block] for block in exchanges]
+
+    def advance(self, exchanges: Mapping[int, int], rows: Rows) -> None:
+        """`rows` are the result of merging the exchanges' parts."""
+        self.rows = rows
+        for block, sequence in exchanges.items():
+            del self._staged[block]
+            self.sequences[block] = sequence
+            self._unread[block] = rows
+        self._applied.notify()
+
+    def pin(self, step: int) -> None:
+        self._pinned, self._pinned_step = Shard(self.rows, dict(self.sequences)), step
+        self._applied.notify()
+
+    def unpin(self) -> None:
+        self._pinned = None
+
+    async def read(self, block: int, sequence: int) -> Rows:
+        await self._applied.until(lambda: self.sequences[block] >= sequence)
+        if self.sequences[block] > sequence or block not in self._unread:
+            raise Refused("stale", f"block {block} has moved on from exchange {sequence}")
+        return self._unread[block]
+
+    async def pinned(self, step: int) -> Shard:
+        await self._applied.until(lambda: self._pinned_step >= step)
+        if self._pinned is None or self._pinned_step > step:
+            raise Refused("stale", f"step {step} is no longer pinned")
+        return self._pinned
