@@ -19,8 +19,8 @@ import numpy as np
 import psutil
 
 from elastic_cp.cluster import local, parent
-from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
+from elastic_cp.protocol.node import Node
 
 RANK = 32
 WARM_UP_ROUNDS = 20

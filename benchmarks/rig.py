@@ -26,8 +26,8 @@ from elastic_cp.model import poisson, tuning
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.kernel import Inner
 from elastic_cp.model.progress import Progress
-from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
+from elastic_cp.protocol.node import Node
 
 RANK = 32
 POLL_S = 0.015

@@ -1,6 +1,6 @@
 """Times recoveries among hundreds of nodes that use TLS and etcd, and take each other for separate hosts.
 
-    python benchmarks/takeover.py INPUT [--nodes 512] [--with-heir]
+    python benchmarks/takeover.py INPUT [--nodes 512] [--with-deputy]
 
 The coordinator is killed, then five workers, then an owner. It needs root and `etcd`: the nodes that may lead
 or own rows get a high priority, which stands in for a core of their own. INPUT needs 5,000 rows a node.
@@ -79,7 +79,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("input", type=Path)
     parser.add_argument("--nodes", type=int, default=512)
-    parser.add_argument("--with-heir", action="store_true", help="kill the heir with the coordinator")
+    parser.add_argument("--with-deputy", action="store_true", help="kill the deputy with the coordinator")
     args = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as folder,
@@ -96,7 +96,7 @@ def main():
         job = cluster.submit([args.input], rank=32, owners=OWNERS, seed=1)
         until(job, lambda status: status.version)
         time.sleep(8)
-        time_recovery(job, "coordinator", having("coordinator") + everyone[-1:] * args.with_heir)
+        time_recovery(job, "coordinator", having("coordinator") + everyone[-1:] * args.with_deputy)
         time_recovery(job, "five workers, at once", having("worker")[50:100:10])
         time.sleep(10)
         time_recovery(job, "owner", having("owner")[:1])

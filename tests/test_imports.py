@@ -73,7 +73,7 @@ def test_the_protocol_has_no_sockets_threads_or_database_of_its_own():
             "elastic_cp.client elastic_cp.cli cryptography jinja2 pandas rich typer",
         ),
         ("cluster.local", "numpy aiohttp"),
-        ("client.fitting", "numpy"),
+        ("client.api.fitting", "numpy"),
         ("cli", "numpy"),
     ],
     ids=["a node", "starting a cluster", "starting a fit", "the command"],

@@ -9,8 +9,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import ElasticError, InputError, save_part, verify_parts
-from elastic_cp.client.verify.part_files import Part
 from elastic_cp.client.results.summary import Fingerprint
+from elastic_cp.client.verify.part_files import Part
 from elastic_cp.model.scoring import baseline
 from elastic_cp.tensor.files import local_files
 from tests.client.handmade import random_matrices, write_result

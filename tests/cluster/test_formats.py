@@ -4,17 +4,17 @@ import numpy as np
 import pytest
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol.core import registry as book
 from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import Hold, Roster
 
 
 def test_a_ledger_value_of_a_later_format_is_refused():
-    value = book.encode(Roster(drained=("a",)))
-    assert book.decode(Entry(value=value, revision=1), Roster).drained == ("a",)
+    value = registry.encode(Roster(drained=("a",)))
+    assert registry.decode(Entry(value=value, revision=1), Roster).drained == ("a",)
     with pytest.raises(ElasticError, match="holds format 2"):
-        book.decode(Entry(value=b"\2" + value[1:], revision=1), Roster)
+        registry.decode(Entry(value=b"\2" + value[1:], revision=1), Roster)
 
 
 def test_a_stored_file_of_a_later_format_is_refused():
@@ -26,5 +26,5 @@ def test_a_stored_file_of_a_later_format_is_refused():
 
 
 def test_a_hold_is_read_under_its_stored_names():
-    stored = Entry(value=book.encode({"version": 3, "until": 1.5}), revision=1)
-    assert book.decode(stored, Hold) == Hold(version=3, renewed_at=1.5)
+    stored = Entry(value=registry.encode({"version": 3, "until": 1.5}), revision=1)
+    assert registry.decode(stored, Hold) == Hold(version=3, renewed_at=1.5)

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster import parent
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
+from elastic_cp.protocol.node import Node
 from tests.faults.recorded_node import RecordedNode
 
 ENTRY = (__file__,)

@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 
 import elastic_cp
-from elastic_cp.protocol.core import registry as book
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import JobRecord
 from tests.faults.recorded_node import Wrapper, retention_of
@@ -19,7 +19,7 @@ class TracedCluster(elastic_cp.Cluster):
     def __init__(self, path, recorder):
         super().__init__(path)
         self.now, self.switches, self.trace = recorder.now, Switches(recorder.folder / "switches"), None
-        ledger = TracedLedger(self._control.book._ledger, self)
+        ledger = TracedLedger(self._control.registry._ledger, self)
         self._control = Control(TracedNetwork(self._control.network, self), ledger)
 
     @contextlib.contextmanager
@@ -79,7 +79,7 @@ class TracedNetwork(Wrapper):
 
 
 def _retention(entry):
-    return retention_of(book.decode(entry, JobRecord))
+    return retention_of(registry.decode(entry, JobRecord))
 
 
 def _folders_in(request):

@@ -20,14 +20,14 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster import parent
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol.core import registry as book
-from elastic_cp.protocol.jobs import leader
-from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.node import Node
-from elastic_cp.protocol.train.owner import Shard
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Entry, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.jobs import leader
+from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.train.owner import Shard
 from tests.faults.record import Recorder, sketch
 from tests.faults.switches import BRAKE_AFTER, Switches
 
@@ -141,7 +141,7 @@ class RecordedLedger(Wrapper):
         commits = False
         if key in self._newest:
             _, version = self._newest[key]
-            commits = (book.decode(Entry(value, revision), JobRecord).version or 0) > version
+            commits = (registry.decode(Entry(value, revision), JobRecord).version or 0) > version
         if commits:
             await self._tap.pass_point("commit")
         if written := await self._inner.swap(key, revision, value):
@@ -152,7 +152,7 @@ class RecordedLedger(Wrapper):
 
     def _seen(self, key, entry):
         if entry and key.startswith("jobs/") and entry.revision != self._newest.get(key, (0,))[0]:
-            job = book.decode(entry, JobRecord)
+            job = registry.decode(entry, JobRecord)
             self._newest[key] = (entry.revision, job.version or 0)
             self._tap.write("ledger", revision=entry.revision, **summary_of(job))
         return entry

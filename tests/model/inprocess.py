@@ -10,13 +10,13 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
-from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.block import Block
 from elastic_cp.model.center import initial_rows, merge
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.replica import make_replica
+from elastic_cp.model.scoring.baseline import baseline
 
 
 def narrowest(values):

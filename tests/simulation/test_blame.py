@@ -1,7 +1,7 @@
 """Which end of a cut the leader sets aside."""
 
-from elastic_cp.protocol.nodes.membership import TICK_S, Membership
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.nodes.membership import TICK_S, Membership
 
 NAMES = ("leader", "faulty", "a", "b", "c")
 LEADER, FAULTY, *HEALTHY = NODES = [

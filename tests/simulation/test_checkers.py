@@ -7,14 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access import exporting
-from elastic_cp.protocol.storage import store
-from elastic_cp.protocol.epochs.view import Crew
+from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load.loader import Loader
 from elastic_cp.protocol.nodes.membership import Membership
-from elastic_cp.protocol.train.owner import Owner
-from elastic_cp.protocol.core.ports import Refused
-from elastic_cp.protocol.train.serving import Serving
+from elastic_cp.protocol.storage import store
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.train.owner import Owner
+from elastic_cp.protocol.train.serving import Serving
 from elastic_cp.protocol.train.worker import Working
 from tests.simulation import users
 from tests.simulation.checkers import Violation
@@ -116,7 +116,7 @@ def test_a_write_that_is_acknowledged_before_it_is_durable(plant):
 
 
 def test_acknowledgements_that_outlive_a_restart(plant):
-    @plant(Crew, "confirm")
+    @plant(View, "confirm")
     async def skipped(*_):
         pass
 
@@ -124,13 +124,13 @@ def test_acknowledgements_that_outlive_a_restart(plant):
 
 
 def test_a_recovery_from_an_older_version(plant):
-    @plant(Crew, "__init__")
-    def from_the_oldest(init, crew, cluster, pen, blind):
-        pen.record = replace(pen.record, manifests=pen.record.manifests[:1])
-        init(crew, cluster, pen, blind)
+    @plant(View, "__init__")
+    def from_the_oldest(init, view, cluster, writer, blind):
+        writer.record = replace(writer.record, manifests=writer.record.manifests[:1])
+        init(view, cluster, writer, blind)
 
-    @plant(Crew, "go_on")
-    def without_a_write(go_on, crew, _):
+    @plant(View, "go_on")
+    def without_a_write(go_on, view, _):
         pass
 
     async def story(world):

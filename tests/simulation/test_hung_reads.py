@@ -4,10 +4,9 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.access import exporting
-from elastic_cp.protocol.load import reader
-from elastic_cp.protocol.access import rendering
+from elastic_cp.protocol.access import exporting, rendering
 from elastic_cp.protocol.core.watchdog import Overdue, Watchdog
+from elastic_cp.protocol.load import reader
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, play, request, role, scenario, stalled, training
 from tests.simulation.world import World

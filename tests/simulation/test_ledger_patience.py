@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.core.registry import Book
 from elastic_cp.protocol.core.ports import LedgerUnavailable
+from elastic_cp.protocol.core.registry import Registry
 from tests.simulation.scenarios import scenario
 
 
@@ -19,5 +19,5 @@ class SlowToFail:
 async def test_an_attempt_does_not_outlast_the_patience(world):
     began = world.now
     with pytest.raises(LedgerUnavailable, match="no member answered"):
-        await Book(SlowToFail(), patience_s=30).roster()
+        await Registry(SlowToFail(), patience_s=30).roster()
     assert 29 < world.now - began < 31

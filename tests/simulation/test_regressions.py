@@ -5,12 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.jobs import coordinator
 from elastic_cp.protocol.access import exporting
-from elastic_cp.protocol.jobs import leader
-from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core import records
+from elastic_cp.protocol.core import packing, records
 from elastic_cp.protocol.core.messages import Epoch
+from elastic_cp.protocol.jobs import coordinator, leader
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults
@@ -60,7 +58,7 @@ async def test_listing_does_not_wait_for_a_drained_node_that_dies(world):
 
 
 @scenario()
-async def test_a_leader_that_keeps_crashing_loses_its_seat(world):
+async def test_a_leader_that_keeps_crashing_loses_its_lease(world):
     job, crashing = await training(world), world.leader
     while world.records[job].state != "converged" and world.now < 60:
         crashing.kill()
@@ -104,7 +102,7 @@ async def test_a_leader_that_hears_all_and_reaches_none_gives_way(world):
 
 
 @scenario(machines=2)
-async def test_a_cut_that_no_other_crew_avoids_does_not_spin_through_epochs(world):
+async def test_a_cut_that_no_other_view_avoids_does_not_spin_through_epochs(world):
     job = await training(world)
     mend = world.wires.cut([world.leader], followers(world), replies_pass=True)
     await asyncio.sleep(60)
@@ -119,7 +117,7 @@ async def test_the_leader_stays_when_most_nodes_are_dead(world):
     for place in followers(world)[:4]:
         place.kill()
     await asyncio.sleep(60)
-    assert world.seat.term == 1
+    assert world.lease.term == 1
     assert world.leader is leader
 
 

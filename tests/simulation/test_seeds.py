@@ -35,12 +35,12 @@ def test_a_seed_gives_the_same_run_in_any_process(hash_seed):
 RARE = {
     "a stall is written after a cancelled write that lands": 15571,
     "a leader that cannot reach the only holder gives way to it": 12367,
-    "two nodes of a machine that is cut off do not keep the seat between them": 81016,
+    "two nodes of a machine that is cut off do not keep the lease between them": 81016,
     "nor do the two ends of a one-way cut": 82565,
     "a node that reaches only the leader does not hold the job up": 93918,
-    "a machine that keeps crashing is not offered the seat": 94689,
+    "a machine that keeps crashing is not offered the lease": 94689,
     "a node that meets its cuts one at a time is blamed for them": 13050,
-    "a leader that keeps crashing does not win the seat back on a slow ledger": 78862,
+    "a leader that keeps crashing does not win the lease back on a slow ledger": 78862,
 }
 
 

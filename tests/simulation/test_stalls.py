@@ -113,7 +113,7 @@ async def test_status_that_a_recovery_overtakes_does_not_say_that_the_broken_epo
 async def test_a_leader_that_wakes_before_an_owner_does_not_say_running(world):
     job = await training(world, exchanges=60)
     owner = await role(world, "owner")
-    world.ledger.stranded.extend(world.places)  # So that no other node takes the seat.
+    world.ledger.stranded.extend(world.places)  # So that no other node takes the lease.
     wake_owner, wake_leader = owner.pause(), world.leader.pause()
     await asyncio.sleep(10)
     wake_leader()

@@ -24,8 +24,8 @@ def watch_connections(world):
     return seen
 
 
-def heir_of(world):
-    return world.wires.by_address[world.leader.node._election.pulse.heir]
+def deputy_of(world):
+    return world.wires.by_address[world.leader.node._election.pulse.deputy]
 
 
 async def long_job(world):
@@ -44,13 +44,13 @@ async def connections_of_a_recovery(world, job):
 
 
 @scenario(machines=MACHINES)
-async def test_the_heir_takes_over_on_open_connections(world):
+async def test_the_deputy_takes_over_on_open_connections(world):
     job, earlier = await long_job(world)
-    lost, heir = world.leader, heir_of(world)
+    lost, deputy = world.leader, deputy_of(world)
     lost.lose_power()
     opened = await connections_of_a_recovery(world, job) - earlier
-    assert world.leader is heir
-    assert not [connection for connection in opened if heir in connection]
+    assert world.leader is deputy
+    assert not [connection for connection in opened if deputy in connection]
     lost.start()
 
 
@@ -65,14 +65,14 @@ async def test_a_lost_owners_rows_go_to_a_node_that_the_workers_are_connected_to
 
 
 @scenario(machines=MACHINES)
-async def test_another_successor_takes_over_when_the_heir_goes_with_the_leader(world):
+async def test_another_successor_takes_over_when_the_deputy_goes_with_the_leader(world):
     job = await training(world)
-    lost = [world.leader, heir_of(world)]
+    lost = [world.leader, deputy_of(world)]
     for place in lost:
         place.kill()
     await users.until(world, lambda: world.leader not in lost, within_s=4)
     await finished(world, job, within_s=30)
-    assert heir_of(world) not in lost
+    assert deputy_of(world) not in lost
     for place in lost:
         place.start()
 

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from elastic_cp.protocol.jobs import leader
 from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.jobs import leader
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.scenarios import (

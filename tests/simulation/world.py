@@ -11,11 +11,11 @@ from unittest import mock
 
 import xxhash
 
-from elastic_cp.protocol.core import registry as book
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Host, Member
-from elastic_cp.protocol.core.records import JobRecord, Roster, Seat
+from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
+from elastic_cp.protocol.node import Node
 from tests.simulation import counting, inputs
 from tests.simulation.checkers import Violation
 from tests.simulation.checkers.center import CenterChecker
@@ -166,18 +166,18 @@ class World:
         return self.scheduler.now
 
     @property
-    def seat(self):
+    def lease(self):
         entry = self.ledger.read("seat")
-        return entry and book.decode(entry, Seat)
+        return entry and registry.decode(entry, Lease)
 
     @property
     def leader(self):
-        return (seat := self.seat) and self.place(seat.leader.id)
+        return (lease := self.lease) and self.place(lease.leader.id)
 
     @property
     def roster(self):
         entry = self.ledger.read("roster")
-        return book.decode(entry, Roster) if entry else Roster()
+        return registry.decode(entry, Roster) if entry else Roster()
 
     def random(self, purpose):
         return random.Random(f"{self.seed} {purpose}")
@@ -226,7 +226,7 @@ class World:
     def ledger_wrote(self, key, entry, place):
         record = None
         if key.startswith("jobs/"):
-            record = self.records[key.removeprefix("jobs/")] = book.decode(entry, JobRecord)
+            record = self.records[key.removeprefix("jobs/")] = registry.decode(entry, JobRecord)
             self.note(
                 f"{place} writes {record.id}: {record.state}, epoch {record.epoch}, "
                 f"version {record.version}, {record.reason}"

@@ -6,24 +6,24 @@ import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
+from elastic_cp.protocol.access.rendering import Renderer
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.core.registry import Book
+from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
+from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
+from elastic_cp.protocol.core.records import Lease
+from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.watched_disk import WatchedDisk
+from elastic_cp.protocol.epochs.session import HeldBlock, Session
 from elastic_cp.protocol.jobs.election import Election
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.load.loader import Loader
-from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
-from elastic_cp.protocol.train.owner import Rows
-from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.load.reader import Reader
-from elastic_cp.protocol.core.records import Seat
-from elastic_cp.protocol.access.rendering import Renderer
-from elastic_cp.protocol.train.serving import Serving
-from elastic_cp.protocol.epochs.session import HeldBlock, Session
 from elastic_cp.protocol.nodes.standby import Standby
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.protocol.core.tasks import every
-from elastic_cp.protocol.core.watched_disk import WatchedDisk
+from elastic_cp.protocol.train.owner import Rows
+from elastic_cp.protocol.train.serving import Serving
 from elastic_cp.protocol.train.worker import Working
 
 T = TypeVar("T")
@@ -89,11 +89,11 @@ class Node:
     def __init__(self, host: Host, numerics: Numerics = GENERALIZED_CP) -> None:
         self._host = host = dataclasses.replace(host, disk=WatchedDisk(host.disk))
         self._numerics = numerics
-        self._book = Book(host.ledger)
+        self._registry = Registry(host.ledger)
         self._peers = Peers(host, self.handle)
         self._store = Store(host, self._peers)
         self._reader = Reader(host, self._store)
-        self._election = Election(host.me, self._book, self._peers, self._make_leader)
+        self._election = Election(host.me, self._registry, self._peers, self._make_leader)
         self._standby = Standby(host.me, self._peers, lambda: self._election.pulse)
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
@@ -138,11 +138,11 @@ class Node:
             raise Refused("stale", f"{self._host.me.id} is not in epoch {epoch.number}")
         return roles.handle
 
-    def _make_leader(self, seat: Seat) -> Leader:
-        return Leader(self._host, self._book, self._peers, self._numerics, seat.term)
+    def _make_leader(self, lease: Lease) -> Leader:
+        return Leader(self._host, self._registry, self._peers, self._numerics, lease.term)
 
     async def _probe(self, request: m.Probe) -> Member:
-        self._election.look_again(request.seat)
+        self._election.look_again(request.lease)
         return self._host.me
 
     async def _stage_and_read(self, request: m.StageAndRead) -> Rows:
@@ -190,10 +190,10 @@ class Node:
         jobs = tuple(sorted({*self._roles, *stored}))
         if not jobs:
             return
-        if self._election.seat is None:
+        if self._election.lease is None:
             raise Unreachable("there is no leader")
         async with asyncio.timeout(10):
-            retentions = await self._peers.call(self._election.seat.leader.address, m.Sweep(jobs))
+            retentions = await self._peers.call(self._election.lease.leader.address, m.Sweep(jobs))
         for job, retention in retentions.items():
             self._open_from[job] = max(self._open_from.get(job, 0), retention.open_from)
             roles = self._roles.get(job)

@@ -40,7 +40,7 @@ class StallChecker:
         """The leader's process, if it is in a position to write the stall down."""
         world, leader = self._world, self._world.leader
         reaches_ledger = not world.ledger.timeout_chance and leader not in world.ledger.stranded
-        able = leader.member == world.seat.leader and not _is_down(leader.process) and reaches_ledger
+        able = leader.member == world.lease.leader and not _is_down(leader.process) and reaches_ledger
         return leader.process if able else None
 
 

@@ -10,8 +10,8 @@ import msgspec
 from elastic_cp import __version__
 from elastic_cp.client.api import warm_start
 from elastic_cp.client.results.staging import FACTORS
-from elastic_cp.client.status import Stalled
 from elastic_cp.client.results.summary import FORMAT, Event, Fingerprint, SavedVersion, Summary
+from elastic_cp.client.status import Stalled
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export

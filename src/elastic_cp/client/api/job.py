@@ -12,8 +12,8 @@ from elastic_cp.client.api.exporting import events_of, export_into, history_of
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results.result import Result
 from elastic_cp.client.results.staging import staged
-from elastic_cp.client.status import STALL_TIMEOUT_S, JobFailed, OnStatus, Stalled, Status
 from elastic_cp.client.results.summary import Event, SavedVersion
+from elastic_cp.client.status import STALL_TIMEOUT_S, JobFailed, OnStatus, Stalled, Status
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.control import Control
@@ -205,7 +205,7 @@ async def status_of(control: Control, record: JobRecord, *, patient: bool = Fals
 
 
 async def _undeleted(control: Control, job: str) -> JobRecord | None:
-    record = await control.book.job(job)
+    record = await control.registry.job(job)
     return None if record is None or record.deleted else record
 
 

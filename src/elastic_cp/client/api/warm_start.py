@@ -11,8 +11,8 @@ from elastic_cp.client.results.summary import Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.messages import Get
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.records import Spec, WarmStart

@@ -15,8 +15,8 @@ from aiohttp import web
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.monitor.metrics import exposition
 from elastic_cp.client.pages.rendering import CONTENT_POLICY, Curve, fit_curve, render
-from elastic_cp.client.status import Node, Status
 from elastic_cp.client.results.summary import Event
+from elastic_cp.client.status import Node, Status
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.errors import ElasticError, InputError
 

@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from elastic_cp.client.pages.rendering import fit_curve, render
 from elastic_cp.client.pages.profiles import DAYS, Profile, describe_week, private_mode, profiles
+from elastic_cp.client.pages.rendering import fit_curve, render
 
 if TYPE_CHECKING:
     from elastic_cp.client.results.result import Result

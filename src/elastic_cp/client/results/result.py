@@ -10,8 +10,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.options import several
+from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.prediction import RowsByLabel, predict
 from elastic_cp.client.results.staging import PREVIOUS, REPORT, write_whole
 from elastic_cp.client.results.summary import Summary

@@ -12,10 +12,10 @@ import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from elastic_cp import resources
-from elastic_cp.client.verify.buckets import Batches, CellBuckets, Packed
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
 from elastic_cp.client.results.result import Result
+from elastic_cp.client.verify.buckets import Batches, CellBuckets, Packed
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.recompute import EntrySums

@@ -7,11 +7,11 @@ from typing import Any
 import msgspec
 
 from elastic_cp import resources
-from elastic_cp.client.verify.entries import Entries, Input, OnStep
 from elastic_cp.client.options import Location
 from elastic_cp.client.results.result import Result
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.tables import as_paths
+from elastic_cp.client.verify.entries import Entries, Input, OnStep
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.problem import Settings

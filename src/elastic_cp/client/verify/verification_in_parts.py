@@ -15,13 +15,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp import resources
-from elastic_cp.client.verify.entries import Entries, Input, OnStep, Piece, comparable, unknown_label
-from elastic_cp.client.results.lookup import ABSENT, RowLookup
 from elastic_cp.client.options import Location, several
-from elastic_cp.client.verify.part_files import Margin, Part, check_coverage, check_replaceable
+from elastic_cp.client.results.lookup import ABSENT, RowLookup
 from elastic_cp.client.results.result import Result
 from elastic_cp.client.results.summary import Fingerprint, Summary
 from elastic_cp.client.tables import as_paths
+from elastic_cp.client.verify.entries import Entries, Input, OnStep, Piece, comparable, unknown_label
+from elastic_cp.client.verify.part_files import Margin, Part, check_coverage, check_replaceable
 from elastic_cp.client.verify.verification import Verification, judge, recomputation_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array

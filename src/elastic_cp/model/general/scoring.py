@@ -5,13 +5,13 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from elastic_cp.model.scoring.baseline import null_loss
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Probe, Score
 from elastic_cp.model.general.cells import Cells, padded
 from elastic_cp.model.general.chunks import slices_holding
 from elastic_cp.model.losses import Loss
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.scoring.baseline import null_loss
 from elastic_cp.model.scoring.zeros import LEAST_BLOCK_SAMPLE, AllCells, beyond_absent
 
 CHUNK_ENTRIES = 1 << 15

@@ -12,11 +12,11 @@ from typing import Any
 import numpy as np
 
 from elastic_cp import libraries
-from elastic_cp.model.scoring.baseline import null_needs_only_margins
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.losses import Loss, loss_named
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.scoring.baseline import null_needs_only_margins
 from elastic_cp.model.scoring.zeros import ZERO, AllCells, Cells, beyond_absent
 
 MOST_MODES = 8

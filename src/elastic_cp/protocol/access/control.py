@@ -9,9 +9,9 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.registry import Book
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Ledger, Member, Network, Request
 from elastic_cp.protocol.core.records import (
@@ -22,8 +22,8 @@ from elastic_cp.protocol.core.records import (
     Roster,
     Spec,
 )
+from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import every, now
-from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
 
@@ -40,7 +40,7 @@ LARGEST_UPLOAD_BYTES = 1 << 30
 class Control:
     def __init__(self, network: Network, ledger: Ledger, wall_clock: Callable[[], float] = time.time) -> None:
         self.network = network
-        self.book = Book(ledger, LEDGER_PATIENCE_S)
+        self.registry = Registry(ledger, LEDGER_PATIENCE_S)
         self.wall_clock = wall_clock
 
     async def submit(
@@ -64,7 +64,7 @@ class Control:
         job = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(submitted_at))}-{secrets.token_hex(3)}"
         sending = bool(uploads or warm_start)
         record = JobRecord(id=job, submitted_at=submitted_at, spec=spec, uploading=sending)
-        await self.book.create_job(self._noted(record, "submitted"))
+        await self.registry.create_job(self._noted(record, "submitted"))
         if sending:
             try:
                 await self._send_files(job, uploads, warm_start)
@@ -75,14 +75,14 @@ class Control:
         return job
 
     async def job(self, job: str) -> JobRecord:
-        return _existing(job, await self.book.job(job))
+        return _existing(job, await self.registry.job(job))
 
     async def jobs(self) -> list[JobRecord]:
-        return [record for record in await self.book.jobs() if not record.deleted]
+        return [record for record in await self.registry.jobs() if not record.deleted]
 
     async def inputs(self, record: JobRecord) -> Inputs | None:
         """None until the files have been listed."""
-        return await self.book.inputs(record)
+        return await self.registry.inputs(record)
 
     async def cancel(self, job: str) -> JobRecord:
         """Stops a job, keeping its saved versions. A job that has ended stays as it is."""
@@ -120,10 +120,10 @@ class Control:
                 epoch=record.epoch,
             )
 
-        await self.book.erase_inputs(await self.update(job, change))
+        await self.registry.erase_inputs(await self.update(job, change))
 
     async def update(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
-        record = await self.book.update_job(job, lambda record: change(_existing(job, record)))
+        record = await self.registry.update_job(job, lambda record: change(_existing(job, record)))
         await self._ask_leader(m.Nudge(job))
         return record
 
@@ -134,7 +134,7 @@ class Control:
         """As the leader sees them. While there is none, each node of the roster is asked itself."""
         if (listed := await self._ask_leader(m.ListNodes())) is not None:
             return listed
-        roster = await self.book.roster()
+        roster = await self.registry.roster()
         members = [roster.members[node] for node in sorted(roster.members)]
         turns = asyncio.Semaphore(PROBES_AT_ONCE)
 
@@ -184,12 +184,12 @@ class Control:
             others = tuple(other for other in roster.drained if other != name)
             return replace(roster, drained=others if undo else (*others, name))
 
-        await self.book.update_roster(change)
+        await self.registry.update_roster(change)
         await self._ask_leader(m.Nudge(None))
 
     async def forget(self, name: str) -> None:
         """Removes a node or a machine that will not come back, so that nothing waits for it."""
-        gone = _named(await self.book.roster(), name)
+        gone = _named(await self.registry.roster(), name)
         if any(member.id in gone for member in await self.alive()):
             raise InputError(f"{name} is running; drain it and stop it first")
 
@@ -198,7 +198,7 @@ class Control:
             drained = tuple(other for other in roster.drained if other != name)
             return replace(roster, members=members, drained=drained)
 
-        await self.book.update_roster(change)
+        await self.registry.update_roster(change)
         await self._ask_leader(m.Nudge(None))
 
     async def _send_files(
@@ -214,8 +214,8 @@ class Control:
         await self.update(job, lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm))
 
     async def _ask_leader(self, request: Request[T]) -> T | None:
-        seat, _ = await self.book.seat()
-        return await ask(self.network, seat.leader.address, request, ASK_TIMEOUT_S) if seat else None
+        lease, _ = await self.registry.lease()
+        return await ask(self.network, lease.leader.address, request, ASK_TIMEOUT_S) if lease else None
 
     def _noted(self, record: JobRecord, text: str) -> JobRecord:
         return record.with_event(Event(self.wall_clock(), "note", text))

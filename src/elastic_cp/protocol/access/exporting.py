@@ -13,14 +13,14 @@ from msgspec.structs import replace
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.epochs.view import some
-from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import SUCCEEDED, Hold, JobRecord, Layout, Manifest
-from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.core.tasks import every, first, now
+from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.nodes.roll_call import RollCall
+from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor.factor_files import mode_folder
 
 RENEW_HOLD_S = 60.0

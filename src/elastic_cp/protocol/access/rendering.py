@@ -8,11 +8,11 @@ from pathlib import Path
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core.messages import Render
-from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.protocol.core.packing import as_array
 from elastic_cp.protocol.core.ports import Host
-from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, Overdue, Watchdog
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.tensor import factor_files, files
 from elastic_cp.tensor.dictionary import Dictionary
 

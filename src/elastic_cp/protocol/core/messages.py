@@ -11,7 +11,7 @@ import numpy as np
 from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Score
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol.core.ports import Member, Request
-from elastic_cp.protocol.core.records import Norms, Seat, Source, Stored
+from elastic_cp.protocol.core.records import Lease, Norms, Source, Stored
 from elastic_cp.tensor.dictionary import Offer
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.shuffle import Chunk
@@ -54,10 +54,10 @@ class Pulse(msgspec.Struct, frozen=True):
     successor: bool
     """Whether this node is among the first to take over."""
     fit_to_lead: bool
-    """Whether the leader reaches the ledger, and the receiver should not take its seat over a cut."""
+    """Whether the leader reaches the ledger, and the receiver should not take its lease over a cut."""
     catalog: str
     """Changes whenever a node should `Sweep` again."""
-    heir: str | None = None
+    deputy: str | None = None
     """The address of the successor that goes first, and keeps its connections with every node open."""
     spare_owners: tuple[str, ...] = ()
     """The addresses of the nodes that would be the next to own shared rows."""
@@ -73,7 +73,7 @@ class Heartbeat(Request[Pulse], frozen=True):
 class Probe(Request[Member], frozen=True):
     """Asks who listens, and tells a node that has no leader to look for one."""
 
-    seat: Seat | None = None
+    lease: Lease | None = None
     """The caller's, if it leads."""
     urgent = True
 

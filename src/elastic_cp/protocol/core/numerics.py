@@ -3,12 +3,12 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from elastic_cp.model.scoring import baseline
 from elastic_cp.model import center, replica
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Baseline, Proposal, Rule
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.scoring import baseline
 
 
 @dataclass(frozen=True)

@@ -63,7 +63,7 @@ class Peers:
     async def insist(self, address: str, request: Request[T], for_s: float = math.inf) -> T:
         """Repeats until there is an answer or a refusal. Giving up on a peer is the coordinator's call.
 
-        `for_s` is for peers that may be outside the crew, whose loss would not end the epoch.
+        `for_s` is for peers that may be outside the view, whose loss would not end the epoch.
         """
         delay_s, until = FIRST_RETRY_S, now() + for_s
         key = object()

@@ -1,4 +1,4 @@
-"""What the ledger holds: one record a job, each job's list of inputs, the leader's seat and the roster."""
+"""What the ledger holds: one record a job, each job's list of inputs, the leader's lease and the roster."""
 
 from collections.abc import Collection
 from typing import Literal
@@ -274,7 +274,7 @@ LOAD_PHASES = ("list", "survey", "shuffle", "labels", "build")
 MOST_EVENTS = 200
 
 
-class Seat(msgspec.Struct, frozen=True):
+class Lease(msgspec.Struct, frozen=True):
     """Who leads. The leader rewrites it to show that it is alive; safety never depends on it."""
 
     leader: Member

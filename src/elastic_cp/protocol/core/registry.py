@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
-from elastic_cp.protocol.core.records import Inputs, JobRecord, Roster, Seat
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.tasks import now
 
 T = TypeVar("T")
@@ -39,7 +39,7 @@ def decode(entry: Entry, kind: type[T]) -> T:
     return msgspec.msgpack.decode(zlib.decompress(entry.value[1:]), type=kind)
 
 
-class Book:
+class Registry:
     """Retries while the ledger is unavailable: for `patience_s`, or without end if that is None."""
 
     def __init__(self, ledger: Ledger, patience_s: float | None = None) -> None:
@@ -101,15 +101,15 @@ class Book:
         """`change` may be applied twice, so it must be idempotent."""
         return await self._swap("roster", Roster, lambda found: change(found or Roster()))
 
-    async def seat(self) -> tuple[Seat | None, int]:
-        """The seat and its revision."""
+    async def lease(self) -> tuple[Lease | None, int]:
+        """The lease and its revision."""
         entry = await self._retry(lambda: self._ledger.read("seat"))
-        return (decode(entry, Seat), entry.revision) if entry else (None, 0)
+        return (decode(entry, Lease), entry.revision) if entry else (None, 0)
 
-    async def claim_seat(self, seat: Seat, revision: int) -> int | None:
-        """One attempt. None if it lost or is undecided: read the seat to learn more."""
+    async def claim_lease(self, lease: Lease, revision: int) -> int | None:
+        """One attempt. None if it lost or is undecided: read the lease to learn more."""
         try:
-            return await self._timed(self._ledger.swap("seat", revision, encode(seat)))
+            return await self._timed(self._ledger.swap("seat", revision, encode(lease)))
         except LedgerUnavailable:
             return None
 

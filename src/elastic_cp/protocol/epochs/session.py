@@ -11,8 +11,8 @@ from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Threads
 from elastic_cp.protocol.core.records import Stored
-from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.core.tasks import Scope
+from elastic_cp.protocol.storage.store import Store
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):

@@ -6,8 +6,8 @@ file only watches for it, and one whose obstacle cannot be watched tries again e
 
 import asyncio
 
-from elastic_cp.protocol.epochs.view import Crew, Hindrance, Stall
 from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.epochs.view import Hindrance, Stall, View
 
 LOOK_EVERY_S = 5.0
 FIRST_RETRY_S = 5.0
@@ -21,21 +21,21 @@ class Stalls:
     def reset(self) -> None:
         self._retry_s = FIRST_RETRY_S
 
-    async def wait_out(self, stall: Stall, crew: Crew) -> None:
-        """`crew` is the one that met the stall."""
-        members = crew.cluster.members
-        causes = [members.changed.until(lambda: members.generation != crew.generation)]
-        if crew.opened:  # Otherwise there were too few nodes, and no file would help.
-            causes.append(_until_a_copy_appears(crew))
+    async def wait_out(self, stall: Stall, view: View) -> None:
+        """`view` is the one that met the stall."""
+        members = view.cluster.members
+        causes = [members.changed.until(lambda: members.generation != view.generation)]
+        if view.opened:  # Otherwise there were too few nodes, and no file would help.
+            causes.append(_until_a_copy_appears(view))
         if isinstance(stall, Hindrance):
             causes.append(asyncio.sleep(self._retry_s))
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
         await first(*causes)
 
 
-async def _until_a_copy_appears(crew: Crew) -> None:
+async def _until_a_copy_appears(view: View) -> None:
     """A disk can come back under a node that never stopped, and a repair can move a file within reach."""
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
-        if (await crew.take_inventory()).adds_to(crew.inventory):
+        if (await view.take_inventory()).adds_to(view.inventory):
             return

@@ -1,4 +1,4 @@
-"""What the coordinator's parts share during one epoch: its nodes, and its pen for the job's record."""
+"""What the coordinator's parts share during one epoch: its nodes, and its writer for the job's record."""
 
 import asyncio
 from collections import defaultdict
@@ -10,16 +10,16 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.nodes import standby
-from elastic_cp.protocol.core.registry import Book
-from elastic_cp.protocol.storage.inventory import Inventory
-from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Member, Request
 from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Spec, State, Stored
+from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Signal, every, now
 from elastic_cp.protocol.epochs.turns import Turns
+from elastic_cp.protocol.nodes import standby
+from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor.grid import Sharding
 
 T = TypeVar("T")
@@ -49,7 +49,7 @@ class Cluster:
     """What the leader lends to each job's coordinator."""
 
     host: Host
-    book: Book
+    registry: Registry
     peers: Peers
     members: Membership
     numerics: Numerics
@@ -67,7 +67,7 @@ class Blind:
     false_alarms: int = 0
 
 
-class Pen:
+class JobWriter:
     """Writes a job's record for as long as the epoch stands, and books the time that passes by phase."""
 
     def __init__(self, cluster: Cluster, record: JobRecord) -> None:
@@ -102,7 +102,7 @@ class Pen:
                 return change(self._with_time(record, seconds))
 
             self._undecided = True
-            written = await self._cluster.book.update_job(mine.id, fenced)
+            written = await self._cluster.registry.update_job(mine.id, fenced)
             # A write that landed unanswered is read back later, by when another may have followed it.
             taken_over = (written.term, written.run) != (self._cluster.term, mine.run)
             if written.deleted or (taken_over and written.epoch != mine.epoch):
@@ -136,15 +136,15 @@ class Pen:
         return replace(record, seconds=record.seconds | added)
 
 
-class Crew:
+class View:
     """The nodes of one epoch. They are fixed: if one is lost, the epoch ends."""
 
-    def __init__(self, cluster: Cluster, pen: Pen, blind: Blind) -> None:
-        assert pen.record.spec is not None
+    def __init__(self, cluster: Cluster, writer: JobWriter, blind: Blind) -> None:
+        assert writer.record.spec is not None
         self.cluster = cluster
-        self.pen = pen
-        self.spec: Spec = pen.record.spec
-        self.epoch = m.Epoch(pen.record.id, pen.record.epoch)
+        self.writer = writer
+        self.spec: Spec = writer.record.spec
+        self.epoch = m.Epoch(writer.record.id, writer.record.epoch)
         self.generation = cluster.members.generation
         self.members = cluster.members.usable()
         self.workers = [member for member in self.members if member.works]
@@ -160,13 +160,13 @@ class Crew:
         """Each shard's node, once placed."""
         self.spare_owners: list[Member] = []
         self.sharding: Sharding | None = None
-        self.state: State = pen.record.state
-        self.obstacle: str | None = pen.record.reason
+        self.state: State = writer.record.state
+        self.obstacle: str | None = writer.record.reason
         """What keeps the job from going on although all its nodes answer."""
         self.changed = Signal()
 
     async def open(self) -> None:
-        record, me = self.pen.record, self.cluster.host.me
+        record, me = self.writer.record, self.cluster.host.me
         machines = {member.machine for member in self.members}
         if len(machines) < 2 or not self.workers:
             raise Stall(f"a job needs nodes on two machines, and {len(machines)} can be used")
@@ -181,7 +181,7 @@ class Crew:
         self.inventory = await self.take_inventory()
 
     async def take_inventory(self) -> Inventory:
-        members, files = self.cluster.members, self.pen.record.files()
+        members, files = self.cluster.members, self.writer.record.files()
         return await Inventory.for_files(self.cluster.peers, members.alive(), files, 2 * members.patience_s)
 
     def go_on(self, state: State) -> None:
@@ -219,7 +219,7 @@ class Crew:
         }
 
     def folder(self, path: str, replies: Iterable[Mapping[int, Stored]]) -> Folder:
-        """A folder from the files that the crew's nodes have just saved. It is entered in the inventory."""
+        """A folder from the files that the view's nodes have just saved. It is entered in the inventory."""
         files = {index: stored for reply in replies for index, stored in reply.items()}
         folder = Folder(path, tuple(files[index] for index in range(len(files))))
         for index, stored in files.items():

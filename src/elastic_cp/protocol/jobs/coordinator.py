@@ -1,6 +1,6 @@
 """One job from the queue to its end, as a series of epochs.
 
-Each epoch starts from the ledger alone and has a fixed crew. Whatever goes wrong in it, the answer is the
+Each epoch starts from the ledger alone and has a fixed view. Whatever goes wrong in it, the answer is the
 same: raise the epoch, and return every shard to the latest saved version.
 """
 
@@ -13,28 +13,27 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.controller import Controller
-from elastic_cp.protocol.load import listing
-from elastic_cp.protocol.load import loading
-from elastic_cp.protocol.train import restoring
 from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.core.records import JobRecord, Layout
+from elastic_cp.protocol.core.tasks import Signal, every, first, now
+from elastic_cp.protocol.epochs.stalls import Stalls
 from elastic_cp.protocol.epochs.view import (
     QUEUE_PHASE,
     Blind,
     Cluster,
-    Crew,
     Hindrance,
-    Pen,
+    JobWriter,
     Recover,
     Stall,
     Superseded,
+    View,
     some,
 )
+from elastic_cp.protocol.load import listing, loading
 from elastic_cp.protocol.nodes.membership import TICK_S
-from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import JobRecord, Layout
-from elastic_cp.protocol.epochs.stalls import Stalls
+from elastic_cp.protocol.train import restoring
 from elastic_cp.protocol.train.steps import Diverged, Steps
-from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.train.versions import Versions
 
 MOST_SETBACKS = 8
@@ -52,10 +51,10 @@ log = logging.getLogger(__name__)
 class Coordinator:
     def __init__(self, cluster: Cluster, record: JobRecord) -> None:
         self._cluster = cluster
-        self._pen = Pen(cluster, record)
+        self._writer = JobWriter(cluster, record)
         self._newest = record
         self._learned = Signal()
-        self._crew: Crew | None = None
+        self._view: View | None = None
         self._fit: tuple[Controller, Steps, Versions] | None = None
         self._failure = None if record.state == "queued" else "the coordinator was lost"
         """Why the last epoch ended, unless that was planned."""
@@ -71,39 +70,39 @@ class Coordinator:
         self._learned.notify()
 
     async def ready(self, request: m.Ready) -> m.Sealed:
-        if self._crew is None or self._fit is None or request.epoch != self._crew.epoch:
+        if self._view is None or self._fit is None or request.epoch != self._view.epoch:
             raise Refused("stale", f"epoch {request.epoch.number} has ended")
         return await self._fit[1].ready(request)
 
     def roles(self) -> dict[str, set[str]]:
         roles = defaultdict(set)
-        if crew := self._crew:
-            for node in crew.blocks:
+        if view := self._view:
+            for node in view.blocks:
                 roles[node.id].add("worker")
-            for shard, node in enumerate(crew.owners):
-                if crew.sharding and not crew.sharding.is_private(shard):
+            for shard, node in enumerate(view.owners):
+                if view.sharding and not view.sharding.is_private(shard):
                     roles[node.id].add("owner")
         return roles
 
     def spare_owners(self) -> list[Member]:
-        return self._crew.spare_owners if self._crew else []
+        return self._view.spare_owners if self._view else []
 
     def progress(self) -> m.Progress | None:
-        if self._pen.phase == QUEUE_PHASE:
+        if self._writer.phase == QUEUE_PHASE:
             return None
-        epoch = self._pen.record.epoch
-        if self._crew is None or self._fit is None:
-            failure = self._failure if self._pen.phase == "recover" else None
-            return m.Progress(epoch=epoch, phase=self._pen.phase, done=self._pen.done, failure=failure)
+        epoch = self._writer.record.epoch
+        if self._view is None or self._fit is None:
+            failure = self._failure if self._writer.phase == "recover" else None
+            return m.Progress(epoch=epoch, phase=self._writer.phase, done=self._writer.done, failure=failure)
         controller, steps, _ = self._fit
         return m.Progress(
             epoch=epoch,
-            phase=self._pen.phase,
+            phase=self._writer.phase,
             exchanges=sum(steps.sequences) / len(steps.sequences),
             bytes_exchanged=steps.bytes_exchanged,
             controller=controller.status(),
-            stragglers=tuple(sorted({self._crew.blocks[block].id for block in controller.stragglers()})),
-            failure=self._holdup(self._crew),
+            stragglers=tuple(sorted({self._view.blocks[block].id for block in controller.stragglers()})),
+            failure=self._holdup(self._view),
         )
 
     async def run(self) -> None:
@@ -111,29 +110,29 @@ class Coordinator:
         try:
             await first(self._run_epochs(), self._until_superseded())
         except Superseded:
-            if record := await self._cluster.book.job(self._pen.record.id):
+            if record := await self._cluster.registry.job(self._writer.record.id):
                 self._cluster.learn(record)
             await asyncio.sleep(TICK_S)
         finally:
-            self._cluster.turns.leave(self._pen.record.id)
+            self._cluster.turns.leave(self._writer.record.id)
 
     async def _until_superseded(self) -> None:
-        run = self._pen.record.run
+        run = self._writer.record.run
         await self._learned.until(lambda: self._newest.ended or self._newest.run != run)
 
     async def _run_epochs(self) -> None:
-        pen, members = self._pen, self._cluster.members
+        writer, members = self._writer, self._cluster.members
         reason = self._failure
         while True:
             self._failure = reason
-            self._cluster.turns.join(pen.record)
+            self._cluster.turns.join(writer.record)
             try:
                 await self._raise_epoch(reason)
                 if reason is not None:
                     await self._rest_if_fruitless()
                 await members.changed.until(members.settled)
-                self._crew = crew = Crew(self._cluster, pen, self._blind)
-                await first(self._run_past_blind_machines(crew), self._watch(crew))
+                self._view = view = View(self._cluster, writer, self._blind)
+                await first(self._run_past_blind_machines(view), self._watch(view))
                 return
             except Stall as stall:
                 reason = await self._stall(stall)
@@ -149,17 +148,17 @@ class Coordinator:
             except Superseded:
                 raise
             except Exception as error:
-                log.exception("job %s hit an internal error", pen.record.id)
+                log.exception("job %s hit an internal error", writer.record.id)
                 reason = await self._explain(Refused("internal", repr(error)))
             finally:
                 self._fit = None
-            if pen.record.ended:
+            if writer.record.ended:
                 return
-            if pen.record.layout:
-                pen.enter("recover")
+            if writer.record.layout:
+                writer.enter("recover")
 
     async def _raise_epoch(self, reason: str | None) -> None:
-        cluster, pen = self._cluster, self._pen
+        cluster, writer = self._cluster, self._writer
 
         def change(record: JobRecord) -> JobRecord:
             record = replace(
@@ -167,11 +166,11 @@ class Coordinator:
             )
             if reason is None or reason == record.reason or record.state == "queued":
                 return record
-            return pen.noted(
+            return writer.noted(
                 replace(record, state="stalled", reason=reason), f"stalled: {reason}", failure=True
             )
 
-        await pen.write(change)
+        await writer.write(change)
         if reason is not None:
             await asyncio.sleep(BATCH_FAILURES_S)
             members = cluster.members
@@ -180,144 +179,146 @@ class Coordinator:
                     break
                 await asyncio.sleep(TICK_S)
 
-    async def _run_past_blind_machines(self, crew: Crew) -> None:
+    async def _run_past_blind_machines(self, view: View) -> None:
         """A machine that cannot see a file fails no job if another can. The next epoch reads it there."""
         try:
-            await self._run_epoch(crew)
+            await self._run_epoch(view)
         except Refused as refusal:
             if refusal.code != "unseen":
                 raise
-            await listing.note_blind(crew, (await listing.fixed_inputs(crew)).sources, refusal)
+            await listing.note_blind(view, (await listing.fixed_inputs(view)).sources, refusal)
             raise Recover(str(refusal)) from None
 
-    async def _run_epoch(self, crew: Crew) -> None:
-        pen = self._pen
-        await crew.open()
-        if pen.record.layout is None:
-            pen.enter("list")
-            inputs = await listing.fixed_inputs(crew)
-            await self._take_turn(crew)
-            await loading.load(crew, inputs)
-            assert pen.record.layout is not None
-            await restoring.serve(crew, pen.record.layout)
+    async def _run_epoch(self, view: View) -> None:
+        writer = self._writer
+        await view.open()
+        if writer.record.layout is None:
+            writer.enter("list")
+            inputs = await listing.fixed_inputs(view)
+            await self._take_turn(view)
+            await loading.load(view, inputs)
+            assert writer.record.layout is not None
+            await restoring.serve(view, writer.record.layout)
         else:
-            restoring.require_files(crew, pen.record.layout)
-            await self._take_turn(crew)
-            await restoring.restore(crew, pen.record.layout)
-        crew.go_on("running")
-        pen.enter("train")
+            restoring.require_files(view, writer.record.layout)
+            await self._take_turn(view)
+            await restoring.restore(view, writer.record.layout)
+        view.go_on("running")
+        writer.enter("train")
         self._stalls.reset()
         self._missed.clear()
         self._blind = Blind()
-        await self._train(crew, pen.record.layout)
+        await self._train(view, writer.record.layout)
 
-    async def _take_turn(self, crew: Crew) -> None:
-        turns, job = self._cluster.turns, self._pen.record.id
+    async def _take_turn(self, view: View) -> None:
+        turns, job = self._cluster.turns, self._writer.record.id
         if not turns.take(job):
-            self._pen.enter(QUEUE_PHASE)
-            crew.go_on("queued")
-            if self._pen.record.fruitless_epochs < MOST_FRUITLESS_EPOCHS:
-                await self._pen.write(lambda record: replace(record, waited_in=record.epoch))
+            self._writer.enter(QUEUE_PHASE)
+            view.go_on("queued")
+            if self._writer.record.fruitless_epochs < MOST_FRUITLESS_EPOCHS:
+                await self._writer.write(lambda record: replace(record, waited_in=record.epoch))
             await turns.wait(job)
-            raise Recover  # The wait may have been long, so the crew is chosen afresh.
+            raise Recover  # The wait may have been long, so the view is chosen afresh.
 
     async def _stall(self, stall: Stall) -> str:
         """Lets other jobs have the cluster until it is worth trying again. Returns the reason."""
-        crew, self._crew = self._crew, None
-        assert crew is not None
-        await self._pen.set_state("stalled", str(stall))
-        self._cluster.turns.leave(self._pen.record.id)
-        await self._stalls.wait_out(stall, crew)
-        self._stalled_in, self._blind = self._pen.record.epoch, Blind()
+        view, self._view = self._view, None
+        assert view is not None
+        await self._writer.set_state("stalled", str(stall))
+        self._cluster.turns.leave(self._writer.record.id)
+        await self._stalls.wait_out(stall, view)
+        self._stalled_in, self._blind = self._writer.record.epoch, Blind()
         return str(stall)
 
     async def _rest_if_fruitless(self) -> None:
         """A job whose epochs keep failing before a version may be what crashes the nodes. Let others by."""
-        record, turns = self._pen.record, self._cluster.turns
+        record, turns = self._writer.record, self._cluster.turns
         if record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS and self._stalled_in != record.epoch - 1:
-            self._crew = None
+            self._view = None
             turns.leave(record.id)
             await asyncio.sleep(FRUITLESS_REST_S)
             turns.join(record)
 
-    async def _train(self, crew: Crew, layout: Layout) -> None:
-        record = self._pen.record
+    async def _train(self, view: View, layout: Layout) -> None:
+        record = self._writer.record
         memory = record.latest.controller if record.latest else None
         controller = self._cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
-        steps = Steps(crew, layout, controller)
-        versions = Versions(crew, layout, steps)
+        steps = Steps(view, layout, controller)
+        versions = Versions(view, layout, steps)
         self._fit = (controller, steps, versions)
 
         async def keep_time() -> None:
-            if (limit_s := crew.spec.time_limit_s) is not None:
-                await asyncio.sleep(limit_s - self._pen.seconds())
+            if (limit_s := view.spec.time_limit_s) is not None:
+                await asyncio.sleep(limit_s - self._writer.seconds())
                 controller.stop()
 
         background = every(
             [
                 steps.run(versions.wants_pin, versions.take),
                 keep_time(),
-                restoring.copy_blocks(crew, layout),
-                self._rebalance(crew, versions),
+                restoring.copy_blocks(view, layout),
+                self._rebalance(view, versions),
             ]
         )
         await first(versions.run(), background)
 
-    async def _rebalance(self, crew: Crew, versions: Versions) -> None:
-        """When nodes are drained, or new ones could ease the busiest, changes the crew just after a save."""
+    async def _rebalance(self, view: View, versions: Versions) -> None:
+        """When nodes are drained, or new ones could ease the busiest, changes the view just after a save."""
         members = self._cluster.members
 
         def worth_it() -> bool:
-            usable, layout = members.usable(), self._pen.record.layout
-            if any(map(members.roster.is_drained, crew.members)):
+            usable, layout = members.usable(), self._writer.record.layout
+            if any(map(members.roster.is_drained, view.members)):
                 return len({member.machine for member in usable}) >= 2
-            best = math.ceil(len(crew.blocks) / max(1, sum(member.works for member in usable)))
+            best = math.ceil(len(view.blocks) / max(1, sum(member.works for member in usable)))
             movable = layout is not None and layout.blocks is not None
-            return movable and len(usable) > len(crew.members) and best < max(Counter(crew.blocks).values())
+            return movable and len(usable) > len(view.members) and best < max(Counter(view.blocks).values())
 
         generation = None
         while True:
             await members.changed.wait(1.0)
-            if generation != (generation := (members.generation, self._pen.record.serial)) and worth_it():
+            if generation != (generation := (members.generation, self._writer.record.serial)) and worth_it():
                 versions.hurry()
                 await versions.saved.wait()
-                await self._pen.write(lambda record: self._pen.noted(record, "moving work to other nodes"))
+                await self._writer.write(
+                    lambda record: self._writer.noted(record, "moving work to other nodes")
+                )
                 raise Recover
 
-    async def _watch(self, crew: Crew) -> None:
+    async def _watch(self, view: View) -> None:
         """Ends the epoch when one of its nodes is lost, and shows in the ledger whatever holds the job up."""
 
         async def end_on_loss() -> None:
             members = self._cluster.members
             while True:
-                if lost := [node for node in crew.members if not members.is_alive(node)]:
-                    raise Recover(f"lost {_described(crew, lost)}")
-                aside = list(filter(members.is_aside, crew.members))
-                trouble = f"set aside {_described(crew, aside)}" if aside else self._fit and crew.obstacle
-                if trouble and members.usable() != crew.members:  # Another crew may do better.
+                if lost := [node for node in view.members if not members.is_alive(node)]:
+                    raise Recover(f"lost {_described(view, lost)}")
+                aside = list(filter(members.is_aside, view.members))
+                trouble = f"set aside {_described(view, aside)}" if aside else self._fit and view.obstacle
+                if trouble and members.usable() != view.members:  # Another view may do better.
                     raise Recover(trouble)
                 await members.changed.wait(TICK_S)
 
         async def show_state() -> None:
             while True:
-                reason = self._holdup(crew)
-                if crew.state == "queued" or (reason is None and crew.state != "stalled"):
-                    await self._pen.set_state(crew.state)
+                reason = self._holdup(view)
+                if view.state == "queued" or (reason is None and view.state != "stalled"):
+                    await self._writer.set_state(view.state)
                 elif reason is not None:
-                    await self._pen.set_state("stalled", reason)
-                await crew.changed.wait(TICK_S)
+                    await self._writer.set_state("stalled", reason)
+                await view.changed.wait(TICK_S)
 
         await every([end_on_loss(), show_state()])
 
-    def _holdup(self, crew: Crew) -> str | None:
-        late = [node for node in self._cluster.members.in_doubt(now()) if node.id in crew.by_id]
+    def _holdup(self, view: View) -> str | None:
+        late = [node for node in self._cluster.members.in_doubt(now()) if node.id in view.by_id]
         if late:
-            return f"no answer from {_described(crew, late)}"
+            return f"no answer from {_described(view, late)}"
         cuts = self._cluster.members.cuts(CUT_SHOWN_AFTER_S)
-        if cuts := [pair for pair in cuts if all(node.id in crew.by_id for node in pair)]:
+        if cuts := [pair for pair in cuts if all(node.id in view.by_id for node in pair)]:
             callers, callees = (list(dict.fromkeys(ends)) for ends in zip(*cuts, strict=True))
-            return f"{some([node.id for node in callers])} cannot reach {_described(crew, callees)}"
-        return crew.obstacle or (self._fit[2].overdue() if self._fit else None)
+            return f"{some([node.id for node in callers])} cannot reach {_described(view, callees)}"
+        return view.obstacle or (self._fit[2].overdue() if self._fit else None)
 
     async def _explain(self, refusal: Refused) -> str:
         """A node refused: fails the job if that is the input's fault or a bug that keeps coming back."""
@@ -338,24 +339,24 @@ class Coordinator:
     async def _set_back(self) -> None:
         def change(record: JobRecord) -> JobRecord:
             record = replace(record, setbacks=record.setbacks + 1)
-            return self._pen.noted(
+            return self._writer.noted(
                 record, "the fit diverged; going back to the latest version with a smaller step"
             )
 
-        if self._pen.record.setbacks >= MOST_SETBACKS:
+        if self._writer.record.setbacks >= MOST_SETBACKS:
             await self._fail("the fit keeps diverging, even with the smallest step", bad_input=False)
         else:
-            await self._pen.write(change)
+            await self._writer.write(change)
 
     async def _fail(self, reason: str, *, bad_input: bool) -> None:
         def change(record: JobRecord) -> JobRecord:
-            return self._pen.noted(
+            return self._writer.noted(
                 record.given_up("failed", reason, bad_input=bad_input), f"failed: {reason}"
             )
 
-        await self._pen.write(change)
+        await self._writer.write(change)
 
 
-def _described(crew: Crew, nodes: list[Member]) -> str:
-    shards = [shard for shard, owner in enumerate(crew.owners) if owner in nodes]
+def _described(view: View, nodes: list[Member]) -> str:
+    shards = [shard for shard, owner in enumerate(view.owners) if owner in nodes]
     return some([node.id for node in nodes]) + (f" (shard {some(shards)})" if shards else "")

@@ -6,21 +6,20 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.storage import inventory
-from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.nodes import standby
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.core.registry import Book
-from elastic_cp.protocol.jobs.coordinator import Coordinator
-from elastic_cp.protocol.epochs.view import Cluster
-from elastic_cp.protocol.nodes.membership import TICK_S, Membership
+from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
-from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord, Roster, Seat
+from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord, Lease, Roster
+from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Scope, Signal, every, now
 from elastic_cp.protocol.epochs.turns import Turns
+from elastic_cp.protocol.epochs.view import Cluster
+from elastic_cp.protocol.jobs.coordinator import Coordinator
+from elastic_cp.protocol.nodes import standby
+from elastic_cp.protocol.nodes.membership import TICK_S, Membership
+from elastic_cp.protocol.storage import inventory
 
 SUCCESSORS = 4
 RESCAN_EVERY_S = 5.0
@@ -53,11 +52,11 @@ def retention(record: JobRecord) -> m.Retention:
 class Leader:
     REQUESTS = (m.Heartbeat, m.Sweep, m.Nudge, m.ListNodes, m.GetProgress, m.Ready)
 
-    def __init__(self, host: Host, book: Book, peers: Peers, numerics: Numerics, term: int) -> None:
+    def __init__(self, host: Host, registry: Registry, peers: Peers, numerics: Numerics, term: int) -> None:
         self.renewal_due_at = now()
-        """When the ledger should next show that this node has the seat."""
+        """When the ledger should next show that this node has the lease."""
         self._members = Membership(now())
-        self._cluster = Cluster(host, book, peers, self._members, numerics, term, self._learn, Turns())
+        self._cluster = Cluster(host, registry, peers, self._members, numerics, term, self._learn, Turns())
         self._scope = Scope()
         self._records: dict[str, JobRecord] = {}
         self._retentions: dict[str, m.Retention] = {}
@@ -67,17 +66,17 @@ class Leader:
         self._coordinators: dict[str, Coordinator] = {}
         self._jobs_changed = Signal()
         self._successors: set[str] = set()
-        self._heir: Member | None = None
+        self._deputy: Member | None = None
         self._repaired_generation = -1
 
-    def defends_seat(self) -> bool:
-        """If not, the seat is open to the nodes that cannot reach this one: they may be better placed."""
+    def defends_lease(self) -> bool:
+        """If not, the lease is open to the nodes that cannot reach this one: they may be better placed."""
         members, me = self._members, self._cluster.host.me
         return members.hears_most() and not members.is_aside(me) and not self._all_stalled()
 
     async def run(self) -> None:
         try:
-            self._members.adopt(await self._cluster.book.roster())
+            self._members.adopt(await self._cluster.registry.roster())
             duties = (self._watch, self._keep_roster, self._rescan, self._schedule, self._repair, self._scrub)
             await every(duty() for duty in duties)
         finally:
@@ -94,9 +93,9 @@ class Leader:
             case m.Sweep():
                 return {job: self._retentions[job] for job in request.jobs if job in self._retentions}
             case m.Nudge(job=None):
-                return self._members.adopt(await self._cluster.book.roster())
+                return self._members.adopt(await self._cluster.registry.roster())
             case m.Nudge(job=str(job)):
-                if record := await self._cluster.book.job(job):
+                if record := await self._cluster.registry.job(job):
                     self._learn(record)
                 return None
             case m.ListNodes():
@@ -120,7 +119,7 @@ class Leader:
             successor=len(members.nodes) <= 32 or heartbeat.member.id in self._successors,
             fit_to_lead=now() - self.renewal_due_at < members.patience_s and not may_do_better,
             catalog=f"{self._cluster.term}.{self._catalog}",
-            heir=self._heir.address if self._heir else None,
+            deputy=self._deputy.address if self._deputy else None,
             spare_owners=tuple(
                 node.address for each in self._coordinators.values() for node in each.spare_owners()
             ),
@@ -161,12 +160,12 @@ class Leader:
     async def _watch(self) -> None:
         """Gives up on silent nodes, and probes late ones: a process that is gone need not be waited for."""
         probing: set[Member] = set()
-        seat = Seat(self._cluster.host.me, self._cluster.term)
+        lease = Lease(self._cluster.host.me, self._cluster.term)
 
         async def probe(member: Member) -> None:
             try:
                 async with asyncio.timeout(self._members.patience_s):
-                    if await self._cluster.peers.call(member.address, m.Probe(seat)) != member:
+                    if await self._cluster.peers.call(member.address, m.Probe(lease)) != member:
                         self._members.gone(member)
             except Unreachable as error:
                 if error.gone:
@@ -191,8 +190,8 @@ class Leader:
         while True:
             generation, alive = self._members.generation, self._members.alive()
             others = [member for member in alive if member.machine != self._cluster.host.me.machine]
-            self._heir = standby.choose_heir(self._members.usable(), self._cluster.host.me)
-            in_line = sorted(placement.spread(others), key=lambda member: member != self._heir)
+            self._deputy = standby.choose_deputy(self._members.usable(), self._cluster.host.me)
+            in_line = sorted(placement.spread(others), key=lambda member: member != self._deputy)
             self._successors = {member.id for member in in_line[:SUCCESSORS]}
 
             def enrol(roster: Roster, alive: list[Member] = alive) -> Roster:
@@ -200,14 +199,14 @@ class Leader:
                 enrolled = replace(roster, members=members, absent=self._members.absent())
                 return roster if enrolled == roster else enrolled
 
-            self._members.adopt(await self._cluster.book.update_roster(enrol))
+            self._members.adopt(await self._cluster.registry.update_roster(enrol))
             if generation == self._members.generation:
                 await self._members.changed.wait(RESCAN_EVERY_S)
             await asyncio.sleep(len(alive) / 1000)
 
     async def _rescan(self) -> None:
         while True:
-            for record in await self._cluster.book.jobs():
+            for record in await self._cluster.registry.jobs():
                 self._learn(record)
             await asyncio.sleep(RESCAN_EVERY_S)
 
@@ -269,7 +268,7 @@ class Leader:
                 age_s = abs(cluster.host.wall_clock() - (record.scrubbed_at or record.submitted_at))
                 if age_s >= SCRUB_EVERY_S and self._members.settled() and (files := record.files()):
                     await inventory.scrub(cluster.peers, files, self._members.alive())
-                    self._learn(await cluster.book.update_job(job, mark))
+                    self._learn(await cluster.registry.update_job(job, mark))
 
     async def _repair_job(self, record: JobRecord) -> bool:
         members = self._members
@@ -282,5 +281,5 @@ class Leader:
             expired = [hold for hold, since in seen.items() if members.clock - since >= HOLD_S]
             return inventory.with_holders(old, mended).pruned(expired)
 
-        self._learn(await self._cluster.book.update_job(record.id, change))
+        self._learn(await self._cluster.registry.update_job(record.id, change))
         return complete

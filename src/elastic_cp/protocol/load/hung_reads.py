@@ -9,58 +9,58 @@ from collections.abc import Sequence
 
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.epochs.view import Crew, Hindrance, some
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.view import Hindrance, View, some
 from elastic_cp.tensor import files
 from elastic_cp.tensor.source import InputFile
 
 MOST_TRIED_FILES = 8
 
 
-def note_reported(crew: Crew) -> None:
+def note_reported(view: View) -> None:
     """Takes from the answers to `Open` what concerns this job's input."""
-    patterns = [upload.name for upload in crew.pen.record.uploads] or crew.spec.inputs
-    for node, opened in crew.opened.items():
+    patterns = [upload.name for upload in view.writer.record.uploads] or view.spec.inputs
+    for node, opened in view.opened.items():
         if paths := files.matching(patterns, opened.hung_reads):
-            crew.hung.setdefault(node.machine, set()).update(paths)
+            view.hung.setdefault(node.machine, set()).update(paths)
 
 
-def hung_paths(crew: Crew) -> set[str]:
-    return set[str]().union(*crew.hung.values())
+def hung_paths(view: View) -> set[str]:
+    return set[str]().union(*view.hung.values())
 
 
-def able_despite(crew: Crew, able: Sequence[Member], source: Source) -> list[Member]:
+def able_despite(view: View, able: Sequence[Member], source: Source) -> list[Member]:
     """Those of a file's readers on whose machines no read hangs. If there is none, the job stalls."""
-    if sound := [node for node in able if node.machine not in crew.hung]:
+    if sound := [node for node in able if node.machine not in view.hung]:
         return sound
     # A machine's own files may be readable although one of them is not, and then the job needs it.
-    if source.machines and (others := [node for node in able if source.name not in crew.hung[node.machine]]):
+    if source.machines and (others := [node for node in able if source.name not in view.hung[node.machine]]):
         return others
     machines = some(sorted({node.machine for node in able}))
     raise Hindrance(f"no usable node can read {source.file.path}: reads hang on {machines}")
 
 
-async def list_on(crew: Crew, node: Member, patterns: Sequence[str]) -> list[InputFile]:
+async def list_on(view: View, node: Member, patterns: Sequence[str]) -> list[InputFile]:
     """A listing, whose refusal is noted if it hangs."""
     try:
-        return await crew.call(node, m.ListInputs(tuple(patterns)))
+        return await view.call(node, m.ListInputs(tuple(patterns)))
     except Refused as refusal:
         if refusal.code == "hung":
-            crew.hung.setdefault(node.machine, set()).update(patterns)
+            view.hung.setdefault(node.machine, set()).update(patterns)
         raise
 
 
-async def try_elsewhere(crew: Crew, sources: Sequence[Source]) -> None:
+async def try_elsewhere(view: View, sources: Sequence[Source]) -> None:
     """Has all other machines try the files that hang on some. Otherwise each could cost an epoch."""
-    hung = hung_paths(crew)
+    hung = hung_paths(view)
     paths = [source.name for source in sources if source.name in hung and not source.upload]
 
     async def try_on(node: Member) -> None:
         with contextlib.suppress(Refused):
-            await list_on(crew, node, paths[:MOST_TRIED_FILES])
+            await list_on(view, node, paths[:MOST_TRIED_FILES])
 
     if paths:
-        machines = placement.by_machine(crew.members)
-        await every(try_on(node) for node, *_ in machines if node.machine not in crew.hung)
+        machines = placement.by_machine(view.members)
+        await every(try_on(node) for node, *_ in machines if node.machine not in view.hung)

@@ -7,14 +7,14 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.load import hung_reads
-from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.epochs.view import Crew, Hindrance, Stall, some
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.view import Hindrance, Stall, View, some
+from elastic_cp.protocol.load import hung_reads
 from elastic_cp.tensor import files, reading
 from elastic_cp.tensor.source import InputFile, Schema
 
@@ -22,41 +22,41 @@ OUTSIDER_TIMEOUT_S = 30.0
 MOST_FALSE_ALARMS = 3
 
 
-async def fixed_inputs(crew: Crew) -> Inputs:
-    record, book = crew.pen.record, crew.cluster.book
-    if inputs := await book.inputs(record):
+async def fixed_inputs(view: View) -> Inputs:
+    record, registry = view.writer.record, view.cluster.registry
+    if inputs := await registry.inputs(record):
         return inputs
-    hung_reads.note_reported(crew)
-    sources = [Source(upload.file, upload=upload) for upload in record.uploads] or await _list(crew)
+    hung_reads.note_reported(view)
+    sources = [Source(upload.file, upload=upload) for upload in record.uploads] or await _list(view)
     while True:  # Not a new listing, which would leave out a file that has just gone missing.
         try:
-            await _refuse_twins(crew, sources)
-            schema = await _describe(crew, sources)
+            await _refuse_twins(view, sources)
+            schema = await _describe(view, sources)
             break
         except Refused as refusal:
             if refusal.code != "unseen":
                 raise
-            await note_blind(crew, sources, refusal)
+            await note_blind(view, sources, refusal)
     names = tuple(mode.name for mode in schema.modes)
     if record.warm_start and sorted(record.warm_start.modes) != sorted(names):
         raise InputError(
             f"the warm start has the modes {', '.join(record.warm_start.modes)}, "
             f"but the input has {', '.join(names)}"
         )
-    return await book.fix_inputs(record, Inputs(tuple(sources), schema))
+    return await registry.fix_inputs(record, Inputs(tuple(sources), schema))
 
 
-def readers(crew: Crew, source: Source) -> Sequence[Member]:
-    """The crew's nodes that can read a file. If there is none, the job stalls."""
-    able = crew.workers
+def readers(view: View, source: Source) -> Sequence[Member]:
+    """The view's nodes that can read a file. If there is none, the job stalls."""
+    able = view.workers
     if source.upload:
-        able = [node for node in crew.inventory.of(source.upload.name) if node.id in crew.by_id]
+        able = [node for node in view.inventory.of(source.upload.name) if node.id in view.by_id]
     elif source.machines is not None:
-        able = [node for node in crew.members if node.machine in source.machines]
-    if blind := crew.blind.machines.get(source.file.path):
+        able = [node for node in view.members if node.machine in source.machines]
+    if blind := view.blind.machines.get(source.file.path):
         able = [node for node in able if node.machine not in blind]
     if able:
-        return hung_reads.able_despite(crew, able, source) if crew.hung else able
+        return hung_reads.able_despite(view, able, source) if view.hung else able
     trouble = f"no usable node can read {source.file.path}"
     if blind:
         raise Hindrance(f"{trouble}, which is missing on {some(sorted(blind))}")
@@ -64,20 +64,20 @@ def readers(crew: Crew, source: Source) -> Sequence[Member]:
     raise Stall(f"{trouble}, which is on {some(places)}")
 
 
-async def check_readers(crew: Crew, sources: Sequence[Source]) -> None:
+async def check_readers(view: View, sources: Sequence[Source]) -> None:
     """Before a load, if some reads hang: stalls at once, or else logs which machines are passed over."""
-    hung_reads.note_reported(crew)
-    if not crew.hung:
+    hung_reads.note_reported(view)
+    if not view.hung:
         return
-    await hung_reads.try_elsewhere(crew, sources)
-    paths = hung_reads.hung_paths(crew)
+    await hung_reads.try_elsewhere(view, sources)
+    paths = hung_reads.hung_paths(view)
     for source in sorted(sources, key=lambda source: source.name not in paths):
-        readers(crew, source)
-    text = f"reading {some(sorted(paths), 1)} hangs on {some(sorted(crew.hung))}; other machines read instead"
-    await crew.pen.write(lambda record: crew.pen.noted(record, text, failure=True))
+        readers(view, source)
+    text = f"reading {some(sorted(paths), 1)} hangs on {some(sorted(view.hung))}; other machines read instead"
+    await view.writer.write(lambda record: view.writer.noted(record, text, failure=True))
 
 
-async def note_blind(crew: Crew, sources: Sequence[Source], refusal: Refused) -> None:
+async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) -> None:
     """A node did not find a file. Learns which machines lack which files, as when a mount is lost.
 
     Raises InputError if the input itself is at fault: a file has changed, or is gone from wherever it was.
@@ -85,15 +85,15 @@ async def note_blind(crew: Crew, sources: Sequence[Source], refusal: Refused) ->
 
     async def look(node: Member) -> dict[str, InputFile]:
         try:
-            return {file.path: file for file in await crew.call(node, m.ListInputs(crew.spec.inputs))}
+            return {file.path: file for file in await view.call(node, m.ListInputs(view.spec.inputs))}
         except Refused as refusal:
             if refusal.code != "input":
                 raise
             return {}
 
-    asked = [node for node, *_ in placement.by_machine(crew.members) if node.machine not in crew.hung]
+    asked = [node for node, *_ in placement.by_machine(view.members) if node.machine not in view.hung]
     seen = dict(zip((node.machine for node in asked), await every(map(look, asked)), strict=True))
-    blind, learned = crew.blind, False
+    blind, learned = view.blind, False
     for source in sources:
         path, expected = source.file.path, set(source.machines or seen)
         found = {machine: seen[machine].get(path) for machine in expected & seen.keys()}
@@ -109,12 +109,12 @@ async def note_blind(crew: Crew, sources: Sequence[Source], refusal: Refused) ->
         raise InputError(str(refusal))
 
 
-async def _describe(crew: Crew, sources: list[Source]) -> Schema:
+async def _describe(view: View, sources: list[Source]) -> Schema:
     shares = defaultdict(list)
     for index, source in enumerate(sources):
-        able = readers(crew, source)
+        able = readers(view, source)
         shares[able[index % len(able)]].append(source)
-    described = await crew.each(shares, lambda node: m.Describe(tuple(shares[node]), crew.spec.options))
+    described = await view.each(shares, lambda node: m.Describe(tuple(shares[node]), view.spec.options))
     found = [
         (source.file, schema)
         for node, schemas in described.items()
@@ -126,9 +126,9 @@ async def _describe(crew: Crew, sources: list[Source]) -> Schema:
     return reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path))
 
 
-async def _list(crew: Crew) -> list[Source]:
-    members = crew.cluster.members
-    listings, hangs = await _ask_each_machine(crew)
+async def _list(view: View) -> list[Source]:
+    members = view.cluster.members
+    listings, hangs = await _ask_each_machine(view)
     copies: dict[str, dict[str, InputFile]] = defaultdict(dict)
     for node, listing in listings.items():
         for file in listing:
@@ -137,7 +137,7 @@ async def _list(crew: Crew) -> list[Source]:
 
     unmatched = [
         pattern
-        for pattern in crew.spec.inputs
+        for pattern in view.spec.inputs
         if pattern not in copies and not any(files.matches(pattern, path) for path in copies)
     ]
     # Where several machines answer and all see the very same files, they lie on a shared path.
@@ -153,24 +153,24 @@ async def _list(crew: Crew) -> list[Source]:
     return sources
 
 
-async def _ask_each_machine(crew: Crew) -> tuple[dict[Member, list[InputFile]], list[str]]:
+async def _ask_each_machine(view: View) -> tuple[dict[Member, list[InputFile]], list[str]]:
     """The listings of those that answer, and the complaints of those whose listings hang."""
-    patterns, hangs = crew.spec.inputs, []
+    patterns, hangs = view.spec.inputs, []
 
     async def listing(node: Member) -> list[InputFile] | None:
-        if node.id not in crew.by_id:
+        if node.id not in view.by_id:
             # Its loss does not end the epoch, so it cannot be waited for without end.
-            return await ask(crew.cluster.peers, node.address, m.ListInputs(patterns), OUTSIDER_TIMEOUT_S)
+            return await ask(view.cluster.peers, node.address, m.ListInputs(patterns), OUTSIDER_TIMEOUT_S)
         try:
-            return await hung_reads.list_on(crew, node, patterns)
+            return await hung_reads.list_on(view, node, patterns)
         except Refused as refusal:
             if refusal.code != "hung":
                 raise
             hangs.append(str(refusal))
             return None
 
-    machines = placement.by_machine(crew.cluster.members.alive())
-    asked = [max(nodes, key=lambda node: node.id in crew.by_id) for nodes in machines]
+    machines = placement.by_machine(view.cluster.members.alive())
+    asked = [max(nodes, key=lambda node: node.id in view.by_id) for nodes in machines]
     replies = await every(map(listing, asked))
     return {node: reply for node, reply in zip(asked, replies, strict=True) if reply is not None}, hangs
 
@@ -188,13 +188,13 @@ def _source(copies: dict[str, InputFile], machines: int) -> Source:
     return Source(file, {machine: copy.mtime_ns for machine, copy in copies.items()})
 
 
-async def _refuse_twins(crew: Crew, sources: list[Source]) -> None:
+async def _refuse_twins(view: View, sources: list[Source]) -> None:
     by_path = {source.file.path: source for source in sources}
     for suspects in files.suspected_twins([source.file for source in sources]):
         hashes = []
         for file in suspects:
             source = by_path[file.path]
-            hashes.append(await crew.call(readers(crew, source)[0], m.HashInput(source)))
+            hashes.append(await view.call(readers(view, source)[0], m.HashInput(source)))
         for (a, a_hash), (b, b_hash) in itertools.combinations(zip(suspects, hashes, strict=True), 2):
             if a_hash == b_hash:
                 raise files.twins_error(a, b)

@@ -17,11 +17,11 @@ from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
-from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.core.records import Source
-from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.watchdog import OnStep
+from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
+from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor import shuffle
 from elastic_cp.tensor.builder import BlockBuilder, content_hash
 from elastic_cp.tensor.dictionary import Dictionary, Offer, merge_offers

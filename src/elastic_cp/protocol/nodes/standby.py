@@ -26,7 +26,7 @@ def is_needed(members: Sequence[Member]) -> bool:
     return len(members) > MOST_NODES_WITHOUT and not placement.share_a_host(members)
 
 
-def choose_heir(usable: Sequence[Member], leader: Member) -> Member | None:
+def choose_deputy(usable: Sequence[Member], leader: Member) -> Member | None:
     """Who is to lead next: the node that is least likely to be an owner."""
     others = [member for member in usable if member.machine != leader.machine]
     return placement.spread(others)[-1] if others and is_needed(usable) else None
@@ -44,8 +44,8 @@ class Standby:
             await asyncio.sleep(turn * GREET_EVERY * self._pulse().patience_s)
             pulse = self._pulse()
             greetings = [self._send(address, m.Greet()) for address in pulse.spare_owners]
-            if pulse.heir is not None:
-                greetings.append(self._greet_twice(pulse.heir, back=self._me.address))
+            if pulse.deputy is not None:
+                greetings.append(self._greet_twice(pulse.deputy, back=self._me.address))
             await every(greetings)
             await asyncio.sleep((1 - turn) * GREET_EVERY * pulse.patience_s)
 

@@ -95,7 +95,7 @@ class Store:
         return Stored(checksum, len(data), holders)
 
     async def load(self, file: Located, kind: type[T], *, insist: bool = True) -> T:
-        """`insist` is for an epoch's work, which another crew may get round a cut."""
+        """`insist` is for an epoch's work, which another view may get round a cut."""
         data = await self._fetch(file, insist=insist)
         return await self._host.threads.quick(lambda: packing.unpack(data, kind))
 

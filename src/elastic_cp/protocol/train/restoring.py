@@ -6,72 +6,71 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.load import loading
-from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.epochs.view import Crew, Stall, by_node, some
-from elastic_cp.protocol.load.listing import fixed_inputs
+from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Folder, JobRecord, Layout
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
+from elastic_cp.protocol.load import loading
+from elastic_cp.protocol.load.listing import fixed_inputs
 
 COPY_BLOCKS_AFTER_S = 3.0
 """The first exchanges gain most, so they get the links to themselves if the input outlives any machine."""
 COPY_BLOCKS_AGAIN_S = 10.0
 
 
-def require_files(crew: Crew, layout: Layout) -> None:
+def require_files(view: View, layout: Layout) -> None:
     """Stalls the job unless live nodes have all that the center is restored from."""
-    record = crew.pen.record
-    _require(crew, layout.dictionaries, "the labels of shard")
+    record = view.writer.record
+    _require(view, layout.dictionaries, "the labels of shard")
     if record.latest:
-        _require(crew, record.latest.shards, f"version {record.latest.version} of shard")
+        _require(view, record.latest.shards, f"version {record.latest.version} of shard")
     elif record.warm_start:
-        _require(crew, record.warm_start.rows, "the warm start's part")
+        _require(view, record.warm_start.rows, "the warm start's part")
 
 
-async def restore(crew: Crew, layout: Layout) -> None:
+async def restore(view: View, layout: Layout) -> None:
     in_memory = defaultdict(list)
-    for node, opened in crew.opened.items():
+    for node, opened in view.opened.items():
         for block in opened.blocks:
             in_memory[block].append(node)
     count, copies = layout.grid.blocks, layout.blocks
-    on_disk = {block: crew.inventory.of(copies.name(block)) for block in range(count)} if copies else {}
-    crew.blocks = placement.place_blocks(count, crew.workers, in_memory, on_disk)
-    if reason := loading.shortage(crew, layout.problem.shape, layout.problem.totals.nnz, layout.grid):
+    on_disk = {block: view.inventory.of(copies.name(block)) for block in range(count)} if copies else {}
+    view.blocks = placement.place_blocks(count, view.workers, in_memory, on_disk)
+    if reason := loading.shortage(view, layout.problem.shape, layout.problem.totals.nnz, layout.grid):
         raise Stall(f"too few nodes are left for the job: {reason}")
-    crew.place_shards(layout.sharding)
+    view.place_shards(layout.sharding)
 
-    wanted: dict[Member, dict[int, m.Located | None]] = {node: {} for node in crew.members}
+    wanted: dict[Member, dict[int, m.Located | None]] = {node: {} for node in view.members}
     lost = []
-    for block, node in enumerate(crew.blocks):
+    for block, node in enumerate(view.blocks):
         if node in in_memory[block]:
             wanted[node][block] = None
         elif copies and on_disk[block]:
-            wanted[node][block] = crew.inventory.locate(copies, block)
+            wanted[node][block] = view.inventory.locate(copies, block)
         else:
             lost.append(block)
-    changing = [node for node in wanted if wanted[node] != dict.fromkeys(crew.opened[node].blocks)]
-    fetching = crew.each(changing, lambda node: m.FetchBlocks(crew.epoch, wanted[node]))
+    changing = [node for node in wanted if wanted[node] != dict.fromkeys(view.opened[node].blocks)]
+    fetching = view.each(changing, lambda node: m.FetchBlocks(view.epoch, wanted[node]))
     if lost:
         await fetching
-        await loading.rebuild(crew, await fixed_inputs(crew), layout, lost)
-        await serve(crew, layout)
+        await loading.rebuild(view, await fixed_inputs(view), layout, lost)
+        await serve(view, layout)
     else:
-        await every([fetching, serve(crew, layout)])
+        await every([fetching, serve(view, layout)])
 
 
-async def serve(crew: Crew, layout: Layout) -> None:
-    latest, warm = crew.pen.record.latest, crew.pen.record.warm_start
-    warm_rows = crew.inventory.locate(warm.rows, 0) if warm and not latest else None
-    shards = by_node(crew.owners)
+async def serve(view: View, layout: Layout) -> None:
+    latest, warm = view.writer.record.latest, view.writer.record.warm_start
+    warm_rows = view.inventory.locate(warm.rows, 0) if warm and not latest else None
+    shards = by_node(view.owners)
 
     def request(node: Member) -> m.Serve:
         orders = {
             shard: m.ShardOrder(
-                crew.inventory.locate(layout.dictionaries, shard),
-                crew.inventory.locate(latest.shards, shard) if latest else None,
+                view.inventory.locate(layout.dictionaries, shard),
+                view.inventory.locate(latest.shards, shard) if latest else None,
             )
             for shard in shards[node]
         }
@@ -79,7 +78,7 @@ async def serve(crew: Crew, layout: Layout) -> None:
             layout.problem.slice_mode
         )
         return m.Serve(
-            crew.epoch,
+            view.epoch,
             layout.problem,
             layout.schema,
             layout.sharding,
@@ -87,36 +86,36 @@ async def serve(crew: Crew, layout: Layout) -> None:
             warm_rows if needs_warm else None,
         )
 
-    await crew.each(shards, request)
+    await view.each(shards, request)
 
 
-async def copy_blocks(crew: Crew, layout: Layout) -> None:
+async def copy_blocks(view: View, layout: Layout) -> None:
     """Stores the blocks in the background, so that a lost one need not be rebuilt from the input."""
-    if placement.share_a_host(crew.members) or (layout.blocks and not crew.inventory.missing(layout.blocks)):
+    if placement.share_a_host(view.members) or (layout.blocks and not view.inventory.missing(layout.blocks)):
         return
-    if all(source.machines is None for source in (await fixed_inputs(crew)).sources):
-        await asyncio.sleep(COPY_BLOCKS_AFTER_S - crew.pen.record.fit_seconds)
-    path = packing.folder_path(crew.epoch, packing.LAST_STEP, "blocks")
+    if all(source.machines is None for source in (await fixed_inputs(view)).sources):
+        await asyncio.sleep(COPY_BLOCKS_AFTER_S - view.writer.record.fit_seconds)
+    path = packing.folder_path(view.epoch, packing.LAST_STEP, "blocks")
     for attempt in itertools.count():
-        request = m.SaveBlocks(crew.epoch, path, attempt)
+        request = m.SaveBlocks(view.epoch, path, attempt)
         try:
-            replies = await crew.each(crew.blocks, lambda _, request=request: request)  # type: ignore[misc]
+            replies = await view.each(view.blocks, lambda _, request=request: request)  # type: ignore[misc]
             break
         except Refused as refusal:
             if refusal.code != "disk":
                 raise
         await asyncio.sleep(COPY_BLOCKS_AGAIN_S)
-    folder = crew.folder(path, replies.values())
+    folder = view.folder(path, replies.values())
 
     def commit(record: JobRecord) -> JobRecord:
         assert record.layout is not None
         return replace(record, layout=replace(record.layout, blocks=folder))
 
-    await crew.pen.write(commit)
+    await view.writer.write(commit)
 
 
-def _require(crew: Crew, folder: Folder, what: str) -> None:
-    if missing := crew.inventory.missing(folder):
+def _require(view: View, folder: Folder, what: str) -> None:
+    if missing := view.inventory.missing(folder):
         holders = folder.files[missing[0]].holders
         more = f" (nor of {some(missing[1:])})" if len(missing) > 1 else ""
         raise Stall(f"no live node has a copy of {what} {missing[0]}, last held by {some(holders)}{more}")

@@ -10,11 +10,11 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Rule
 from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.train.owner import Owner, Part, Rows, Shard
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Norms
-from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.train.owner import Owner, Part, Rows, Shard
 from elastic_cp.tensor.dictionary import Dictionary
 from elastic_cp.tensor.factor_files import EarlierRows
 

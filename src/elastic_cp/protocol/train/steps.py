@@ -16,10 +16,10 @@ from dataclasses import dataclass
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Decision, Report, Verdict
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.epochs.view import Crew
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import Signal, every, now
+from elastic_cp.protocol.epochs.view import View
 
 
 class Diverged(Exception):
@@ -38,8 +38,8 @@ class Pin:
 
 
 class Steps:
-    def __init__(self, crew: Crew, layout: Layout, controller: Controller) -> None:
-        latest, count = crew.pen.record.latest, layout.grid.blocks
+    def __init__(self, view: View, layout: Layout, controller: Controller) -> None:
+        latest, count = view.writer.record.latest, layout.grid.blocks
         self.sequences = list(latest.sequences) if latest else [0] * count
         """Each block's last exchange that a step has named."""
         self.bytes_exchanged = latest.bytes_exchanged if latest else 0
@@ -49,7 +49,7 @@ class Steps:
         """Steps in this epoch."""
         self.closed = False
         self._step = latest.step if latest else 0
-        self._crew = crew
+        self._view = view
         self._layout = layout
         self._controller = controller
         self._reports: dict[int, Report] = {}
@@ -57,12 +57,12 @@ class Steps:
         self._answers: dict[int, m.Sealed] = {}
         self._arrived = Signal()
         self._sealed = [Signal() for _ in range(count)]
-        self._nodes = list(dict.fromkeys(crew.owners))
+        self._nodes = list(dict.fromkeys(view.owners))
         self._outboxes: list[asyncio.Queue[m.Apply]] = [asyncio.Queue() for _ in self._nodes]
         place = {node.address: index for index, node in enumerate(self._nodes)}
         self._last_steps = [0] * len(self._nodes)
-        self._homes = [place.get(node.address) for node in crew.blocks]
-        self._owners = [crew.owners_of([block]) for block in range(count)]
+        self._homes = [place.get(node.address) for node in view.blocks]
+        self._owners = [view.owners_of([block]) for block in range(count)]
         self._touched = [sorted({place[address] for address in owners.values()}) for owners in self._owners]
 
     def owners_of(self, block: int) -> dict[int, str]:
@@ -70,12 +70,12 @@ class Steps:
 
     async def run(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
         """Starts the workers and seals steps. After the last it goes on delivering, until it is cancelled."""
-        plan, problem, epoch = self._controller.plan, self._layout.problem, self._crew.epoch
+        plan, problem, epoch = self._controller.plan, self._layout.problem, self._view.epoch
         work = [
-            self._crew.call(
+            self._view.call(
                 node, m.Work(epoch, problem, block, self.sequences[block], self._owners[block], plan)
             )
-            for block, node in enumerate(self._crew.blocks)
+            for block, node in enumerate(self._view.blocks)
         ]
         try:
             await every(
@@ -135,7 +135,7 @@ class Steps:
         for node in range(len(self._nodes)) if pin else list(exchanges):
             after, self._last_steps[node] = self._last_steps[node], self._step
             named = tuple(exchanges[node])
-            apply = m.Apply(self._crew.epoch, self._step, after, decision.rule, named, pin, not self.saving)
+            apply = m.Apply(self._view.epoch, self._step, after, decision.rule, named, pin, not self.saving)
             if named and all(self._homes[block] == node for block, _ in named):
                 carried[node] = apply
             else:
@@ -147,4 +147,4 @@ class Steps:
 
     async def _deliver(self, node: Member, outbox: "asyncio.Queue[m.Apply]") -> None:
         while True:
-            await self._crew.call(node, await outbox.get())
+            await self._view.call(node, await outbox.get())

@@ -5,6 +5,7 @@ version that readers can see always has its fit, and a non-finite center is neve
 """
 
 import asyncio
+import functools
 import itertools
 import math
 
@@ -14,11 +15,11 @@ from msgspec.structs import replace
 from elastic_cp.model.exchange import Score, Verdict
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.epochs.view import Crew
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import JobRecord, Layout, Manifest, Norms, State, Version
-from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 
 LONGEST_HISTORY = 2000
 FIRST_SAVE_AFTER_S = 0.5
@@ -40,16 +41,16 @@ FINAL_STATES: dict[Verdict, State] = {Verdict.CONVERGED: "converged", Verdict.ST
 
 
 class Versions:
-    def __init__(self, crew: Crew, layout: Layout, steps: Steps) -> None:
+    def __init__(self, view: View, layout: Layout, steps: Steps) -> None:
         self.saved = Signal()
-        self._crew = crew
+        self._view = view
         self._layout = layout
         self._steps = steps
         self._pin: Pin | None = None
         self._pinned = Signal()
         self._due_at = now() + FIRST_SAVE_AFTER_S
         self._pinned_at = now()
-        recovered = crew.epoch.number > layout.epoch
+        recovered = view.epoch.number > layout.epoch
         self._gap_per_save = GAP_PER_SAVE_AFTER_FAILURE if recovered else GAP_PER_SAVE
 
     def wants_pin(self) -> bool:
@@ -64,7 +65,7 @@ class Versions:
 
     def overdue(self) -> str | None:
         """Why saves seem to have stopped, if they do."""
-        problem, hosts = self._layout.problem, len({node.host for node in self._crew.members})
+        problem, hosts = self._layout.problem, len({node.host for node in self._view.members})
         size_bytes = 4 * problem.settings.rank * sum(problem.shape) / hosts
         if (
             self._pin
@@ -80,11 +81,11 @@ class Versions:
             pin = self._pin
             assert pin is not None
             if pin.verdict in FINAL_STATES:
-                self._crew.pen.enter("save")
+                self._view.writer.enter("save")
             manifest = await self._write_unless_replaced(pin)
             if manifest is None:
                 continue
-            await self._crew.pen.write(lambda record, new=manifest, pin=pin: self._commit(record, new, pin))  # type: ignore[misc]
+            await self._view.writer.write(functools.partial(self._commit, manifest=manifest, pin=pin))
             if pin.verdict in FINAL_STATES:
                 return
             self.saved.notify()
@@ -108,8 +109,8 @@ class Versions:
             return None
 
     async def _write(self, pin: Pin) -> Manifest:
-        crew, layout = self._crew, self._layout
-        path = packing.folder_path(crew.epoch, pin.step, "version")
+        view, layout = self._view, self._layout
+        path = packing.folder_path(view.epoch, pin.step, "version")
         scoring = asyncio.ensure_future(self._score(pin))
         try:
             saved = await self._save_shards(pin, path)
@@ -118,12 +119,12 @@ class Versions:
             abandon(scoring)
         norms = _add_norms(len(layout.problem.shape), saved)
         self._check(score, norms)
-        await crew.confirm()
+        await view.confirm()
         return Manifest(
-            version=(crew.pen.record.version or 0) + 1,
-            epoch=crew.epoch.number,
+            version=(view.writer.record.version or 0) + 1,
+            epoch=view.epoch.number,
             step=pin.step,
-            shards=crew.folder(path, [{shard: each.stored for shard, each in saved.items()}]),
+            shards=view.folder(path, [{shard: each.stored for shard, each in saved.items()}]),
             sequences=pin.sequences,
             score=score,
             norms=norms,
@@ -132,41 +133,41 @@ class Versions:
         )
 
     async def _save_shards(self, pin: Pin, path: str) -> dict[int, m.SavedShard]:
-        crew = self._crew
+        view = self._view
 
         async def save_on(node: Member) -> dict[int, m.SavedShard]:
             for attempt in itertools.count():
                 try:
-                    return await crew.call(node, m.SaveShards(crew.epoch, pin.step, path, attempt))
+                    return await view.call(node, m.SaveShards(view.epoch, pin.step, path, attempt))
                 except Refused as refusal:
                     if refusal.code != "disk":
                         raise
-                    crew.obstacle = f"a version cannot be saved on two machines ({refusal})"
+                    view.obstacle = f"a version cannot be saved on two machines ({refusal})"
                 await asyncio.sleep(SAVE_AGAIN_S)
             raise AssertionError
 
-        replies = await every(map(save_on, dict.fromkeys(crew.owners)))
-        crew.obstacle = None
+        replies = await every(map(save_on, dict.fromkeys(view.owners)))
+        view.obstacle = None
         return {shard: each for reply in replies for shard, each in reply.items()}
 
     async def _score(self, pin: Pin) -> Score:
-        crew, problem = self._crew, self._layout.problem
+        view, problem = self._view, self._layout.problem
         terms = await every(
-            crew.call(node, m.ScoreBlock(crew.epoch, pin.step, block, self._steps.owners_of(block), problem))
-            for block, node in enumerate(crew.blocks)
+            view.call(node, m.ScoreBlock(view.epoch, pin.step, block, self._steps.owners_of(block), problem))
+            for block, node in enumerate(view.blocks)
         )
         return Score(sum(term.loss for term in terms), sum(term.variance for term in terms))
 
     def _check(self, score: Score, norms: tuple[Norms, ...]) -> None:
         if not math.isfinite(score.loss) or not np.isfinite([each.squares for each in norms]).all():
             raise Diverged
-        if latest := self._crew.pen.record.latest:
+        if latest := self._view.writer.record.latest:
             before = self._layout.baseline.fit(latest.score.loss)
             if self._layout.baseline.fit(score.loss) < before - max(0.01, DIVERGED_FIT_DROP * abs(before)):
                 raise Diverged
 
     def _commit(self, record: JobRecord, manifest: Manifest, pin: Pin) -> JobRecord:
-        crew, loss = self._crew, manifest.score.loss
+        view, loss = self._view, manifest.score.loss
         fit = self._layout.baseline.fit(loss)
         line = Version(
             manifest.version, loss, fit, record.fit_seconds, manifest.exchanges, manifest.bytes_exchanged
@@ -178,7 +179,7 @@ class Versions:
             return record.pruned()
         assert record.layout is not None
         record = replace(record, state=final, reason=None, layout=replace(record.layout, blocks=None))
-        return crew.pen.noted(
+        return view.writer.noted(
             record.pruned(), f"{final} at version {manifest.version}, with a fit of {fit:.5f}"
         )
 

@@ -14,11 +14,11 @@ from elastic_cp.model.exchange import Plan, Proposal, Score
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.replica import Replica
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.train.owner import Part, Rows
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Stored
-from elastic_cp.protocol.epochs.session import HeldBlock, Session
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.session import HeldBlock, Session
+from elastic_cp.protocol.train.owner import Part, Rows
 
 
 class Working:
