@@ -61,6 +61,8 @@ class Pulse(msgspec.Struct, frozen=True):
     """The address of the successor that goes first, and keeps its connections with every node open."""
     spare_owners: tuple[str, ...] = ()
     """The addresses of the nodes that would be the next to own shared rows."""
+    neighbours: tuple[str, ...] = ()
+    """The addresses of the node's peers in the mesh. None where all share a host."""
 
 
 class Heartbeat(Request[Pulse], frozen=True):

@@ -67,6 +67,7 @@ class Leader:
         self._jobs_changed = Signal()
         self._successors: set[str] = set()
         self._deputy: Member | None = None
+        self._one_host = True
         self._repaired_generation = -1
 
     def defends_lease(self) -> bool:
@@ -123,6 +124,7 @@ class Leader:
             spare_owners=tuple(
                 node.address for each in self._coordinators.values() for node in each.spare_owners()
             ),
+            neighbours=() if self._one_host else tuple(members.mesh().peers(heartbeat.member.address)),
         )
 
     def _list_nodes(self) -> list[m.NodeStatus]:
@@ -191,6 +193,7 @@ class Leader:
             generation, alive = self._members.generation, self._members.alive()
             others = [member for member in alive if member.machine != self._cluster.host.me.machine]
             self._deputy = standby.choose_deputy(self._members.usable(), self._cluster.host.me)
+            self._one_host = placement.share_a_host(alive)
             in_line = sorted(placement.spread(others), key=lambda member: member != self._deputy)
             self._successors = {member.id for member in in_line[:SUCCESSORS]}
 

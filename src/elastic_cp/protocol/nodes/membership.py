@@ -8,6 +8,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from elastic_cp.protocol.core.mesh import Mesh, arrange
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal
@@ -57,6 +58,7 @@ class Membership:
         self._ticked_at = now
         self._awake_from = -math.inf
         self._set_aside_at = 0.0
+        self._mesh = (-1, arrange((), ()))
 
     @property
     def interval_s(self) -> float:
@@ -157,6 +159,12 @@ class Membership:
         trusted = [member for member in allowed if not self.is_aside(member)]
         enough = len({member.machine for member in trusted}) >= 2 and any(member.works for member in trusted)
         return trusted if enough else allowed
+
+    def mesh(self) -> Mesh:
+        """Of the usable workers."""
+        if self._mesh[0] != self.generation:
+            self._mesh = (self.generation, arrange((p.member for p in self.nodes.values()), self.usable()))
+        return self._mesh[1]
 
     def cuts(self, lasting_s: float) -> list[tuple[Member, Member]]:
         """Pairs of live nodes of which the first has been unable to reach the second for this long."""

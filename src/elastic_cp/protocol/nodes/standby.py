@@ -1,8 +1,9 @@
-"""Connections that are opened before a failure needs them.
+"""Connections that are opened before a job or a failure needs them.
 
 A new leader needs four with every node, and a new owner one. Each costs it milliseconds of TLS, which add up
 to many seconds on a large cluster. So the leader names the nodes that are next in line, and all others greet
-them now and then. Only speed depends on this.
+them now and then. Each node also greets its row and column of the mesh, so that a job's first bytes find
+their connections open, and any tunnel under them awake. Only speed depends on this.
 """
 
 import asyncio
@@ -43,7 +44,8 @@ class Standby:
         while True:
             await asyncio.sleep(turn * GREET_EVERY * self._pulse().patience_s)
             pulse = self._pulse()
-            greetings = [self._send(address, m.Greet()) for address in pulse.spare_owners]
+            peers = dict.fromkeys(pulse.spare_owners + pulse.neighbours)
+            greetings = [self._send(address, m.Greet()) for address in peers]
             if pulse.deputy is not None:
                 greetings.append(self._greet_twice(pulse.deputy, back=self._me.address))
             await every(greetings)

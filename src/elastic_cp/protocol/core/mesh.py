@@ -1,0 +1,87 @@
+"""The workers in rows and columns, so that each needs only about twice the root of their number as peers.
+
+A node that is lost leaves a gap. The others keep their places, and so their connections.
+"""
+
+import math
+import zlib
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from elastic_cp.protocol.core.ports import Member
+
+MOST_IN_ONE_ROW = 48
+"""So many peers has a node among 512, so a smaller cluster needs no second hop."""
+MOST_GAPS = 0.25
+"""The share of the places. Past it, too many pairs have no peer in common, and the gaps are closed."""
+
+
+class Place(NamedTuple):
+    row: int
+    column: int
+
+
+class Mesh(msgspec.Struct, frozen=True):
+    """Nodes are named by their addresses."""
+
+    places: tuple[str | None, ...]
+    """Row by row. None is a gap, and the last row may be short."""
+    width: int
+
+    @property
+    def height(self) -> int:
+        return math.ceil(len(self.places) / self.width)
+
+    def at(self, row: int, column: int) -> str | None:
+        index = row * self.width + column
+        return self.places[index] if index < len(self.places) else None
+
+    def place(self, node: str) -> Place:
+        """A node outside the mesh borrows a place, whose peers it then uses."""
+        index = self.places.index(node) if node in self.places else zlib.crc32(node.encode())
+        return Place(*divmod(index % max(1, len(self.places)), self.width))
+
+    def row(self, row: int) -> list[str]:
+        return [node for node in self.places[row * self.width : (row + 1) * self.width] if node]
+
+    def column(self, column: int) -> list[str]:
+        return [node for node in self.places[column :: self.width] if node]
+
+    def rows(self) -> list[list[str]]:
+        """Those that are not empty."""
+        return [nodes for row in range(self.height) if (nodes := self.row(row))]
+
+    def peers(self, node: str) -> list[str]:
+        """The others of its row and its column."""
+        row, column = self.place(node)
+        return [peer for peer in dict.fromkeys(self.row(row) + self.column(column)) if peer != node]
+
+    def next_hop(self, source: str, destination: str) -> str:
+        """The destination, or a peer of both that passes the message on.
+
+        The way leads along the source's column and then the destination's row. If that corner is a gap it
+        takes the other corner, and if both are, it goes directly.
+        """
+        if destination not in self.places:
+            return destination
+        start, end = self.place(source), self.place(destination)
+        if start.row == end.row or start.column == end.column:
+            return destination
+        return self.at(end.row, start.column) or self.at(start.row, end.column) or destination
+
+
+def arrange(known: Iterable[Member], present: Collection[Member], width: int | None = None) -> Mesh:
+    """The mesh of the workers in `present`. `known` has them too, with those that are down or set aside."""
+    addresses = {member.id: member.address for member in present if member.works}
+    ordered = sorted((member for member in known if member.works), key=lambda each: (each.machine, each.id))
+    places = [addresses.get(member.id) for member in ordered]
+    if places.count(None) > MOST_GAPS * len(places):
+        places = [address for address in places if address]
+    return Mesh(tuple(places), width or _width(len(places)))
+
+
+def _width(count: int) -> int:
+    """A multiple of three, so that the machines of a triple, which keep each other's copies, share a row."""
+    return max(1, count) if count <= MOST_IN_ONE_ROW else 3 * math.ceil(math.sqrt(count) / 3)

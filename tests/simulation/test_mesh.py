@@ -1,0 +1,58 @@
+"""Rows, columns and routes, on seeded random clusters with gaps."""
+
+import asyncio
+import itertools
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core.mesh import arrange
+from elastic_cp.protocol.core.placement import keepers
+from tests.simulation.scenarios import scenario
+from tests.simulation.test_placement import cluster
+from tests.simulation.test_standby import A_ROUND_OF_GREETINGS_S, watch_connections
+
+
+def addressed(machines):
+    return [replace(node, address=node.id) for node in cluster(machines, 1)]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_survivors_keep_their_places_and_reach_each_other_in_two_hops(seed):
+    draw = random.Random(seed)
+    known = addressed(draw.randint(1, 130))
+    left = draw.sample(known, len(known) - draw.randint(0, len(known) // 10))
+    whole, mesh = arrange(known, known), arrange(draw.sample(known, len(known)), left)
+    nodes = [node.address for node in left]
+    assert sorted(itertools.chain(*mesh.rows())) == sorted(nodes)
+    assert [mesh.place(node) for node in nodes] == [whole.place(node) for node in nodes]
+    peers = {node: {node, *mesh.peers(node)} for node in nodes}
+    for source, destination in itertools.product(nodes, nodes):
+        hop = mesh.next_hop(source, destination)
+        assert destination in peers[hop]
+        assert hop in peers[source] or len(peers[source] & peers[destination]) == 0
+
+
+def test_among_512_a_node_has_44_peers_and_its_triple_is_among_them():
+    nodes = addressed(512)
+    mesh, kept_by = arrange(nodes, nodes), keepers(nodes)
+    assert max(len(mesh.peers(node.address)) for node in nodes) == 44
+    for node in nodes:
+        assert {keeper.address for keeper in kept_by[node.id][:2]} <= set(mesh.peers(node.address))
+
+
+def test_gaps_are_closed_when_they_are_many():
+    nodes = addressed(100)
+    assert arrange(nodes, nodes[:60]) == arrange(nodes[:60], nodes[:60])
+
+
+@scenario(machines=50)
+async def test_an_idle_cluster_keeps_using_the_connections_of_its_mesh(world):
+    await asyncio.sleep(A_ROUND_OF_GREETINGS_S)
+    seen = watch_connections(world)
+    await asyncio.sleep(A_ROUND_OF_GREETINGS_S)
+    members = [place.member for place in world.places]
+    mesh = arrange(members, members)
+    used = {(caller.member.address, callee.member.address) for caller, callee, urgent in seen if not urgent}
+    assert {(node, peer) for node in mesh.places for peer in mesh.peers(node)} <= used
