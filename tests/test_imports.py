@@ -9,7 +9,18 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[1] / "src"
-LAYERS = ["errors", "libraries", "resources", "model", "tensor", "protocol", "cluster", "client", "cli"]
+LAYERS = [
+    "version",
+    "errors",
+    "libraries",
+    "resources",
+    "model",
+    "tensor",
+    "protocol",
+    "cluster",
+    "client",
+    "cli",
+]
 MODULES = {
     ".".join(path.relative_to(ROOT).with_suffix("").parts).removesuffix(".__init__"): path
     for path in (ROOT / "elastic_cp").rglob("*.py")
@@ -17,9 +28,7 @@ MODULES = {
 
 
 def imports_in(node):
-    """Also those inside functions, but not those that only a type checker follows."""
-    if isinstance(node, ast.If) and ast.unparse(node.test) == "TYPE_CHECKING":
-        return
+    """Also those inside functions, and those that only a type checker follows."""
     if isinstance(node, ast.Import):
         yield from (alias.name for alias in node.names)
     elif isinstance(node, ast.ImportFrom):
@@ -46,6 +55,18 @@ def test_a_package_imports_only_from_those_before_it():
 
 def test_modules_import_each_other_in_no_circle():
     assert set(graphlib.TopologicalSorter(IMPORTS).static_order()) >= MODULES.keys()
+
+
+@pytest.mark.parametrize("package", ["client", "protocol"])
+def test_a_packages_folders_import_each_other_in_no_circle(package):
+    def folder(module):
+        return module.split(".")[2]
+
+    inside = {module for module in MODULES if module.startswith(f"elastic_cp.{package}.")}
+    uses = {folder(module): set() for module in inside}
+    for module in inside:
+        uses[folder(module)] |= {folder(used) for used in IMPORTS[module] & inside} - {folder(module)}
+    assert len(list(graphlib.TopologicalSorter(uses).static_order())) == len(uses) > 5
 
 
 def test_the_protocol_has_no_sockets_threads_or_database_of_its_own():

@@ -7,21 +7,20 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.version import __version__
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.cluster import Cluster
     from elastic_cp.client.api.fitting import fit
     from elastic_cp.client.api.inspecting import inspect
     from elastic_cp.client.api.job import Job
+    from elastic_cp.client.api.result import Result
     from elastic_cp.client.options import Options
-    from elastic_cp.client.results.result import Result
     from elastic_cp.client.status import JobFailed, Stalled, Status
     from elastic_cp.client.tables import Coordinates
     from elastic_cp.client.verify.verification import Verification, verify
     from elastic_cp.client.verify.verification_in_parts import save_part, verify_parts
     from elastic_cp.tensor.generate import generate
-
-__version__ = "0.1.0"
 
 _HOMES = {
     "Cluster": "client.api.cluster",
@@ -29,7 +28,7 @@ _HOMES = {
     "Job": "client.api.job",
     "JobFailed": "client.status",
     "Options": "client.options",
-    "Result": "client.results.result",
+    "Result": "client.api.result",
     "Stalled": "client.status",
     "Status": "client.status",
     "Verification": "client.verify.verification",
@@ -53,6 +52,7 @@ __all__ = [
     "Stalled",
     "Status",
     "Verification",
+    "__version__",
     "fit",
     "generate",
     "inspect",

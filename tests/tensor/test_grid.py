@@ -112,6 +112,6 @@ def test_sharding_agrees_with_the_grid(counts):
 
 
 def test_the_weekly_job_fits_in_64_gigabytes():
-    needs = estimate_needs(WEEKLY, WEEKLY_ROWS, 32, Grid((32, 1, 1, 1), 0))
+    needs = estimate_needs(WEEKLY, WEEKLY_ROWS, 32, (32, 1, 1, 1), 0)
     assert 21e9 + 2 * 5.1e9 < 32 * needs.memory_bytes_per_block < 48e9
     assert needs.disk_bytes == pytest.approx(5.12e9, rel=0.01)

@@ -6,11 +6,11 @@ import sys
 
 import typer
 
-from elastic_cp import __version__
 from elastic_cp.cli import clusters, data, fitting, jobs, results
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say
 from elastic_cp.client.status import Stalled
 from elastic_cp.errors import ElasticError, InputError, require_utf8
+from elastic_cp.version import __version__
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 

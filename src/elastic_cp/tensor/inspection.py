@@ -236,7 +236,7 @@ class _Census:
         longest = max(range(len(modes)), key=lambda position: modes[position].size)
         modes[longest] = replace(modes[longest], busiest=())
         grid = choose_grid(seen, rows, self._schema, blocks, rank, None, "hash")
-        needs = estimate_needs([mode.size for mode in modes], rows, rank, grid)
+        needs = estimate_needs([mode.size for mode in modes], rows, rank, grid.counts, grid.slice_mode)
         days = self._counts[-1].by_label() if len(self._counts) > len(modes) else {}
         return Inspection(
             modes=tuple(modes),

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
@@ -11,9 +10,6 @@ import pyarrow as pa
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Batch, Schema
-
-if TYPE_CHECKING:
-    from elastic_cp.tensor.grid import Grid
 
 SAMPLE_LABELS = 1024
 HEAVY_LABELS = 16
@@ -114,15 +110,18 @@ def heaviest_shares(survey: Survey, total_rows: int) -> tuple[float, ...]:
     return tuple(shares)
 
 
-def estimate_needs(sizes: Sequence[int], rows: int, rank: int, grid: "Grid") -> Needs:
-    """For a block of average size, with small counts as values."""
-    layers = [math.ceil(size / count) for size, count in zip(sizes, grid.counts, strict=True)]
-    others = layers[: grid.slice_mode] + layers[grid.slice_mode + 1 :]
+def estimate_needs(
+    sizes: Sequence[int], rows: int, rank: int, counts: Sequence[int], slice_mode: int
+) -> Needs:
+    """For a block of average size, with small counts as values. `counts` are the grid's layers."""
+    blocks = math.prod(counts)
+    layers = [math.ceil(size / count) for size, count in zip(sizes, counts, strict=True)]
+    others = layers[:slice_mode] + layers[slice_mode + 1 :]
     entry_bytes = len(others) * (2 if max(others) <= 2**16 else 4) + 1
-    entries = math.ceil(rows / grid.blocks)
+    entries = math.ceil(rows / blocks)
     building = entries * (entry_bytes + 3) + 64 * sum(layers)
     # Private rows exist as a replica and a center; shared rows also as last seen, and as a proposal.
-    copies = [2 if count == grid.blocks else 4 for count in grid.counts]
+    copies = [2 if count == blocks else 4 for count in counts]
     factors = sum(layer * (4 * rank * copy + 24) for layer, copy in zip(layers, copies, strict=True))
     return Needs(max(building, entries * entry_bytes + factors), 4 * rank * sum(sizes))
 

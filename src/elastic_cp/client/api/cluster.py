@@ -12,8 +12,8 @@ import msgspec
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.job import Job, status_of
+from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, Options, checked, paths_in
-from elastic_cp.client.results.result import Result
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.tables import as_paths
 from elastic_cp.cluster import local

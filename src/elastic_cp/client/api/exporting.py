@@ -7,7 +7,6 @@ from pathlib import Path
 
 import msgspec
 
-from elastic_cp import __version__
 from elastic_cp.client.api import warm_start
 from elastic_cp.client.results.staging import FACTORS
 from elastic_cp.client.results.summary import FORMAT, Event, Fingerprint, SavedVersion, Summary
@@ -16,6 +15,7 @@ from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
 from elastic_cp.protocol.core.records import LOAD_PHASES, Inputs, JobRecord
+from elastic_cp.version import __version__
 
 
 async def export_into(

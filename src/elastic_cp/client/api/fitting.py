@@ -17,7 +17,7 @@ from elastic_cp.errors import InputError
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.cluster import Cluster
-    from elastic_cp.client.results.result import Result
+    from elastic_cp.client.api.result import Result
 
 
 def fit(

@@ -4,13 +4,13 @@ import asyncio
 import time
 from collections.abc import Collection, Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
 
 from elastic_cp.client.api.exporting import events_of, export_into, history_of
+from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, several
-from elastic_cp.client.results.result import Result
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.results.summary import Event, SavedVersion
 from elastic_cp.client.status import STALL_TIMEOUT_S, JobFailed, OnStatus, Stalled, Status
@@ -19,9 +19,6 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import JobRecord
-
-if TYPE_CHECKING:
-    from elastic_cp.client.api.cluster import Cluster
 
 T = TypeVar("T")
 
@@ -42,9 +39,10 @@ class _Run(Protocol):
 class Job:
     """From `Cluster.submit` or `Cluster.job`."""
 
-    def __init__(self, id: str, cluster: "Cluster", control: Control, run: _Run) -> None:
+    def __init__(self, id: str, cluster: object, control: Control, run: _Run) -> None:
         self.id = id
-        self.cluster = cluster
+        self._cluster = cluster
+        """A Cluster closes its connections when nothing refers to it any more."""
         self._control = control
         self._run = run
 

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.client.results.result import Result, previous_file
+from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.summary import Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
@@ -24,7 +24,7 @@ _NOTE = "warm_start"
 _FETCH_TIMEOUT_S = 30.0
 
 
-def rows_of(earlier: Result, settings: Settings) -> dict[str, EarlierRows]:
+def rows_of(earlier: ResultFolder, settings: Settings) -> dict[str, EarlierRows]:
     """A mode that is clearly the longest is not sent: its rows are refitted from the others in one pass."""
     if earlier.rank != settings.rank:
         raise InputError(
@@ -52,7 +52,7 @@ def rows_of(earlier: Result, settings: Settings) -> dict[str, EarlierRows]:
     return rows
 
 
-def notes_on(earlier: Result) -> dict[str, str]:
+def notes_on(earlier: ResultFolder) -> dict[str, str]:
     origin = Origin(str(earlier.path), earlier.summary.job, earlier.summary.version, earlier.summary.weights)
     return {_NOTE: msgspec.json.encode(origin).decode()}
 

@@ -1,17 +1,15 @@
 """What each component looks like in one mode, reduced to what a page can show."""
 
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, Literal
+from typing import Any, Literal
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.factor_files import LABEL
-
-if TYPE_CHECKING:
-    from elastic_cp.client.results.result import Result
 
 DAYS = ("Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun")
 HOURS_A_DAY = 24
@@ -38,7 +36,7 @@ class Profile:
     """The labels whose values changed most since the warm start, and by how much."""
 
 
-def kind_of(result: "Result", mode: str) -> Kind:
+def kind_of(result: ResultFolder, mode: str) -> Kind:
     size = result.shape[result.mode_index(mode)]
     if size > MOST_IN_A_SERIES:
         return "top"
@@ -55,7 +53,7 @@ def kind_of(result: "Result", mode: str) -> Kind:
     return "mix" if size <= MOST_IN_A_MIX and result.nonnegative else "top"
 
 
-def private_mode(result: "Result") -> str | None:
+def private_mode(result: ResultFolder) -> str | None:
     """The long mode, whose labels usually stand for people. Hours and dates never do, however many."""
     candidates = [
         (size, mode)
@@ -65,7 +63,7 @@ def private_mode(result: "Result") -> str | None:
     return max(candidates, key=lambda candidate: candidate[0])[1] if candidates else None
 
 
-def profiles(result: "Result", mode: str) -> list[Profile]:
+def profiles(result: ResultFolder, mode: str) -> list[Profile]:
     """One for each component."""
     kind = kind_of(result, mode)
     columns = _largest(result, mode) if kind == "top" else _in_order(result, mode, kind)
@@ -85,7 +83,7 @@ def _text(label: Any, mode: str, kind: Kind) -> str:
     return str(label)
 
 
-def _in_order(result: "Result", mode: str, kind: Kind) -> list[tuple[list[str], list[float]]]:
+def _in_order(result: ResultFolder, mode: str, kind: Kind) -> list[tuple[list[str], list[float]]]:
     labels, matrix = result.labels(mode), result.matrix(mode)
     if kind == "week":
         week = np.zeros((HOURS_A_WEEK, result.rank))
@@ -98,7 +96,7 @@ def _in_order(result: "Result", mode: str, kind: Kind) -> list[tuple[list[str], 
     return [(texts, column.tolist()) for column in matrix.T]
 
 
-def _largest(result: "Result", mode: str) -> list[tuple[list[str], list[float]]]:
+def _largest(result: ResultFolder, mode: str) -> list[tuple[list[str], list[float]]]:
     """Reads the factor a part at a time, since a mode may have more rows than fit in memory."""
     best: list[list[tuple[str, float]]] = [[] for _ in range(result.rank)]
     for labels, matrix in result.parts(mode):
@@ -120,7 +118,7 @@ def _peaks(column: Array, count: int) -> list[int]:
 
 
 def _changes(
-    result: "Result", previous: pa.Table, mode: str, kind: Kind
+    result: ResultFolder, previous: pa.Table, mode: str, kind: Kind
 ) -> list[tuple[float, tuple[tuple[str, float], ...]]]:
     """Rows are matched by label. A label that only one of the results has is zero in the other."""
     labels, old_labels = result.labels(mode), previous[LABEL].combine_chunks()

@@ -2,15 +2,12 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 import numpy as np
 
 from elastic_cp.client.pages.profiles import DAYS, Profile, describe_week, private_mode, profiles
 from elastic_cp.client.pages.rendering import fit_curve, render
-
-if TYPE_CHECKING:
-    from elastic_cp.client.results.result import Result
+from elastic_cp.client.results.folder import ResultFolder
 
 _PANEL_ORDER = ("top", "week", "series", "mix")
 
@@ -36,7 +33,7 @@ class Component:
         return [f"{mode} {label}" if label.isdigit() else label for mode, label in largest.items()]
 
 
-def report_page(result: "Result", show: Sequence[str] = (), hide: Sequence[str] = ()) -> str:
+def report_page(result: ResultFolder, show: Sequence[str] = (), hide: Sequence[str] = ()) -> str:
     for mode in show:
         result.files(mode)
     for mode in hide:

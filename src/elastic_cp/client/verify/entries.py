@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from elastic_cp import resources
 from elastic_cp.client.results.factor import damage_named
+from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
-from elastic_cp.client.results.result import Result
 from elastic_cp.client.verify.buckets import Batches, CellBuckets, Packed
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.losses import loss_named
@@ -34,7 +34,7 @@ Piece = tuple[InputFile, int]
 class Input:
     """All or some of a result's files, read as its job read them."""
 
-    def __init__(self, result: Result, files: list[InputFile], pool: ThreadPoolExecutor) -> None:
+    def __init__(self, result: ResultFolder, files: list[InputFile], pool: ThreadPoolExecutor) -> None:
         self.pool = pool
         self.loss = loss_named(result.summary.loss_name)
         self.pieces = [(file, piece) for file in files for piece in range(file.pieces)]
@@ -59,7 +59,7 @@ def _unjudged(schema: Schema) -> Schema:
     return replace(schema, modes=tuple(replace(mode, unrepeated=None) for mode in schema.modes))
 
 
-def _as_fitted(mode: Mode, result: Result) -> Mode:
+def _as_fitted(mode: Mode, result: ResultFolder) -> Mode:
     """With what the job may have learned from other files."""
     mode = replace(mode, date_order=mode.date_order or result.summary.date_orders.get(mode.name))
     for path in result.files(mode.name)[:1]:

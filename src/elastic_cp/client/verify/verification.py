@@ -8,7 +8,7 @@ import msgspec
 
 from elastic_cp import resources
 from elastic_cp.client.options import Location
-from elastic_cp.client.results.result import Result
+from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.verify.entries import Entries, Input, OnStep
@@ -37,14 +37,18 @@ class Verification(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def verify(
-    result: Result | Location, data: Any, *, memory_bytes: int | None = None, on_step: OnStep | None = None
+    result: ResultFolder | Location,
+    data: Any,
+    *,
+    memory_bytes: int | None = None,
+    on_step: OnStep | None = None,
 ) -> Verification:
     """`data` is what was fitted, in any form that `fit` takes.
 
     Entries take about 8 bytes each. If they need more than `memory_bytes`, by default a quarter of the
     machine's, the input is read several times. The factors are held in memory besides.
     """
-    result = result if isinstance(result, Result) else Result(result)
+    result = result if isinstance(result, ResultFolder) else ResultFolder(result)
     tell = on_step or (lambda step, done: None)
     with as_paths(data) as paths, resources.thread_pool() as pool:
         tell("reading the factors", 0.0)
@@ -58,7 +62,7 @@ def verify(
     return judge(result.summary, score.loss, baseline.null, baseline.saturated, recomputation.nnz)
 
 
-def recomputation_of(result: Result, pool: ThreadPoolExecutor) -> Recomputation:
+def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomputation:
     summary = result.summary
     return Recomputation(
         msgspec.convert(summary.options, Settings),

@@ -16,8 +16,8 @@ import pyarrow.compute as pc
 
 from elastic_cp import resources
 from elastic_cp.client.options import Location, several
+from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
-from elastic_cp.client.results.result import Result
 from elastic_cp.client.results.summary import Fingerprint, Summary
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.verify.entries import Entries, Input, OnStep, Piece, comparable, unknown_label
@@ -32,7 +32,7 @@ from elastic_cp.tensor.source import Mode
 
 
 def save_part(
-    result: Result | Location,
+    result: ResultFolder | Location,
     data: Any,
     out: Location,
     *,
@@ -43,7 +43,7 @@ def save_part(
 
     Only the factors' rows that these files touch are held in memory. `memory_bytes` is as in `verify`.
     """
-    result = result if isinstance(result, Result) else Result(result)
+    result = result if isinstance(result, ResultFolder) else ResultFolder(result)
     tell = on_step or (lambda step, done: None)
     check_replaceable(Path(out))
     with as_paths(data) as paths, resources.thread_pool() as pool:
@@ -56,13 +56,13 @@ def save_part(
 
 
 def verify_parts(
-    result: Result | Location, parts: Iterable[Location] | Location, *, on_step: OnStep | None = None
+    result: ResultFolder | Location, parts: Iterable[Location] | Location, *, on_step: OnStep | None = None
 ) -> Verification:
     """Adds up files from `save_part`. Raises InputError unless they count each input file exactly once.
 
     The factors are held in memory.
     """
-    result = result if isinstance(result, Result) else Result(result)
+    result = result if isinstance(result, ResultFolder) else ResultFolder(result)
     summary, paths = result.summary, list(map(Path, several(parts)))
     tell = on_step or (lambda step, done: None)
     check_coverage(summary, [(path, Part.read(path, summary).files) for path in paths])
@@ -107,7 +107,9 @@ def _cells_are_split(summary: Summary, nnz: int, nonzero_rows: int) -> bool:
     return True
 
 
-def _with_sums(part: Part, result: Result, source: Input, memory_bytes: int | None, tell: OnStep) -> Part:
+def _with_sums(
+    part: Part, result: ResultFolder, source: Input, memory_bytes: int | None, tell: OnStep
+) -> Part:
     labels, nonzero_rows = _distinct_labels(source, tell)
     if not nonzero_rows:
         return part
@@ -150,7 +152,7 @@ def _union(arrays: Sequence[pa.Array]) -> pa.Array:
     return pc.unique(pa.chunked_array(arrays))
 
 
-def _rows_of(result: Result, mode: Mode, labels: pa.Array) -> tuple[Array, Array]:
+def _rows_of(result: ResultFolder, mode: Mode, labels: pa.Array) -> tuple[Array, Array]:
     """Where the labels are in the factor, and their rows."""
     lookup, positions, start = RowLookup(labels), np.full(len(labels), ABSENT), 0
     kept: Array | None = None

@@ -102,7 +102,7 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
 
 def shortage(view: View, sizes: Sequence[int], rows: int, grid: Grid) -> str | None:
     """Why the placed blocks do not fit on their nodes' hosts, if they do not."""
-    needs = estimate_needs(sizes, rows, view.spec.settings.rank, grid)
+    needs = estimate_needs(sizes, rows, view.spec.settings.rank, grid.counts, grid.slice_mode)
     memory = _host_memory(view)
     # A full disk is a fault, and no fault of the job's: copies go elsewhere, or the job stalls for room.
     free = max(opened.free_bytes for opened in view.opened.values())

@@ -1,7 +1,7 @@
 """A result folder, read lazily."""
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -10,10 +10,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from elastic_cp.client.options import several
 from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.prediction import RowsByLabel, predict
-from elastic_cp.client.results.staging import PREVIOUS, REPORT, write_whole
+from elastic_cp.client.results.staging import PREVIOUS
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -26,7 +25,7 @@ if TYPE_CHECKING:
     import tensorly.cp_tensor
 
 
-class Result:
+class ResultFolder:
     """Weights and labelled factors. Opening one reads only `result.json`.
 
     The model at a cell is the sum over r of `weights[r]` times the product of the modes' columns `c<r>`.
@@ -120,20 +119,6 @@ class Result:
 
         factors = [tensorly.tensor(matrix) for matrix in self._sorted_matrices()]
         return tensorly.cp_tensor.CPTensor((tensorly.tensor(self.weights), factors))
-
-    def report(
-        self,
-        path: str | os.PathLike[str] | None = None,
-        *,
-        show: Sequence[str] = (),
-        hide: Sequence[str] = (),
-    ) -> Path:
-        """Writes the HTML report, by default into the result. The long mode is left out unless shown."""
-        from elastic_cp.client.pages.report import report_page
-
-        target = self.path / REPORT if path is None else Path(path)
-        write_whole(target, report_page(self, several(show), several(hide)))
-        return target
 
     def _sorted_matrices(self) -> list[Array]:
         orders = {mode: as_numpy(pc.sort_indices(self.labels(mode))) for mode in self.modes}
