@@ -20,7 +20,7 @@ def test_demo_writes_the_documented_result(tmp_path):
     summary = json.loads((out / "result.json").read_text())
     assert summary["converged"] and summary["copies_on_one_host"] and 0.2 < summary["fit"] < 1
     assert summary["weights"] == sorted(summary["weights"], reverse=True)
-    assert summary["seconds"].keys() == {"load", "fit", "export", "total"}
+    assert summary["seconds"].keys() == {"load", "fit", "export", "wait", "total"}
     assert summary["history"][-1]["loss"] == summary["loss"] < summary["null_loss"]
     assert summary["exchanges"] > 0 and summary["inputs"][0]["fingerprint"]
     for mode, size in zip(summary["modes"], summary["shape"], strict=True):

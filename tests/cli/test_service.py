@@ -1,5 +1,6 @@
 """A standing cluster that several analysts share."""
 
+import json
 import os
 import shutil
 import signal
@@ -35,6 +36,9 @@ def test_a_job_from_submit_to_a_shared_export(at, taps_csv, tmp_path):
     assert (status["state"], status["version"]) == ("converged", versions[-1]["version"])
     assert job in run("jobs", *at).stdout
     assert "converged" in run("logs", job, *at).stdout
+    run("trace", job, *at, "--out", tmp_path / "trace.json")
+    spans = {event["name"] for event in json.loads((tmp_path / "trace.json").read_text())["traceEvents"]}
+    assert {"shuffle", "Shuffle", "train", "exchange", "save"} <= spans
 
     summary = run_json("export", job, *at, "--out", tmp_path / "shared", "--omit-mode", "card")
     assert (summary["fit"], summary["omitted_modes"]) == (versions[-1]["fit"], ["card"])

@@ -23,6 +23,7 @@ for panel, commands in {
         jobs.versions,
         jobs.wait,
         jobs.logs,
+        jobs.trace,
         jobs.cancel,
         jobs.restart,
         jobs.delete,

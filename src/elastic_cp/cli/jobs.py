@@ -8,7 +8,7 @@ from typer import Argument, Option
 
 import elastic_cp
 from elastic_cp.cli import parameters as p
-from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table
+from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table, say
 from elastic_cp.cli.watching import announce, status_line, tensor_lines, watching
 from elastic_cp.client.results.staging import check_destination
 from elastic_cp.client.status import STALL_TIMEOUT_S, Node, Status
@@ -129,6 +129,17 @@ def logs(job: p.JobId, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
         return
     for event in events:
         answer(f"{moment(event.time)}  {event.kind:<7}  {event.text}")
+
+
+def trace(
+    job: p.JobId, cluster: p.ClusterPath, out: Annotated[Path, Option(help="The JSON file to write.")]
+) -> None:
+    """Write what every node spent its time on, as a trace that Perfetto opens."""
+    with elastic_cp.Cluster(cluster) as connected:
+        missing = connected.job(job).trace(out)
+    if missing:
+        say(f"note: the trace lacks the nodes that did not answer: {', '.join(missing)}")
+    answer(f"trace: {out}")
 
 
 def cancel(job: p.JobId, cluster: p.ClusterPath) -> None:

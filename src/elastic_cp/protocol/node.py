@@ -1,6 +1,7 @@
 """One node: answers requests in whatever roles it has been given, and follows or leads the cluster."""
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 from collections.abc import Callable, Coroutine
@@ -14,6 +15,7 @@ from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unrea
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.timeline import Timelines, span
 from elastic_cp.protocol.core.watched_disk import WatchedDisk
 from elastic_cp.protocol.epochs.session import HeldBlock, Session
 from elastic_cp.protocol.jobs.election import Election
@@ -78,8 +80,13 @@ class Roles:
         if kind in self._repeatable:
             return await self.session.scope.run(self._repeatable[kind](request))
         handler, fields = self._once[kind]
-        name = (kind, *(getattr(request, field) for field in fields))
-        return await self.session.scope.once(name, lambda: handler(request))
+        details = {field: getattr(request, field) for field in fields}
+
+        async def timed() -> Any:
+            with span(kind.__name__, epoch=self.session.epoch.number, **details):
+                return await handler(request)
+
+        return await self.session.scope.once((kind, *details.values()), timed)
 
     async def _confirm(self, _: m.Confirm) -> None:
         pass
@@ -89,6 +96,7 @@ class Node:
     def __init__(self, host: Host, numerics: Numerics = GENERALIZED_CP) -> None:
         self._host = host = dataclasses.replace(host, disk=WatchedDisk(host.disk))
         self._numerics = numerics
+        self._timelines = Timelines(host.wall_clock)
         self._registry = Registry(host.ledger)
         self._peers = Peers(host, self.handle)
         self._store = Store(host, self._peers)
@@ -111,8 +119,10 @@ class Node:
             m.ListInputs: self._reader.list_inputs,
             m.Describe: self._reader.describe,
             m.HashInput: self._reader.hash_input,
-            m.Render: Renderer(host, self._store).render,
+            m.Render: self._render,
+            m.GetTimeline: self._timeline,
         }
+        self._renderer = Renderer(host, self._store)
 
     async def run(self) -> None:
         try:
@@ -122,7 +132,9 @@ class Node:
                 roles.session.scope.close()
 
     async def handle(self, request: Request[T]) -> T:
-        reply: T = await self._handler_for(request)(request)
+        handler, epoch = self._handler_for(request), getattr(request, "epoch", None)
+        with self._timelines.recording(epoch.job) if epoch else contextlib.nullcontext():
+            reply: T = await handler(request)
         return reply
 
     def _handler_for(self, request: Request[Any]) -> Handler:
@@ -139,7 +151,15 @@ class Node:
         return roles.handle
 
     def _make_leader(self, lease: Lease) -> Leader:
-        return Leader(self._host, self._registry, self._peers, self._numerics, lease.term)
+        return Leader(self._host, self._registry, self._peers, self._numerics, lease.term, self._timelines)
+
+    async def _render(self, request: m.Render) -> object:
+        job, _, name = request.rows.name.partition("/")
+        with self._timelines.recording(job), span("Render", file=name):
+            return await self._renderer.render(request)
+
+    async def _timeline(self, request: m.GetTimeline) -> m.NodeTimeline:
+        return m.NodeTimeline(self._host.wall_clock(), self._timelines.spans(request.job))
 
     async def _probe(self, request: m.Probe) -> Member:
         self._election.look_again(request.lease)
@@ -162,6 +182,9 @@ class Node:
                 roles.session.scope.close()
                 if roles.session.opened.layout_epoch == request.layout_epoch:
                     blocks = dict(roles.session.blocks)
+            log.info(
+                "job %s: epoch %d opened by %s, with %d blocks", job, number, request.coordinator, len(blocks)
+            )
             session = Session(request, self._host, self._peers, self._store, self._numerics, blocks)
             roles = self._roles[job] = Roles(session, self._reader)
         held, reader = tuple(roles.session.blocks), self._reader
@@ -198,6 +221,8 @@ class Node:
             self._open_from[job] = max(self._open_from.get(job, 0), retention.open_from)
             roles = self._roles.get(job)
             if roles is not None and roles.session.epoch.number < retention.open_from:
+                if not roles.session.scope.closed:
+                    log.info("job %s: epoch %d has ended", job, roles.session.epoch.number)
                 roles.session.scope.close()
                 if retention.idle:
                     del self._roles[job]

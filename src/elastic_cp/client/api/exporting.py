@@ -57,7 +57,13 @@ async def export_into(
         "fit": record.fit_seconds,
         "export": time.monotonic() - export_began,
     }
-    seconds["total"] = sum(seconds.values()) if began is None else time.monotonic() - began
+    worked_s = sum(seconds.values())
+    if began is None:
+        last = record.phases[-1].end if record.phases else record.submitted_at
+        total_s = max(worked_s, last - record.submitted_at + seconds["export"])
+    else:
+        total_s = time.monotonic() - began
+    seconds |= {"wait": max(0.0, total_s - worked_s), "total": total_s}
     _summary(exported, inputs, omit, seconds).write(folder)
 
 

@@ -6,6 +6,7 @@ from collections.abc import Collection, Coroutine
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.api.exporting import events_of, export_into, history_of
@@ -16,6 +17,7 @@ from elastic_cp.client.results.summary import Event, SavedVersion
 from elastic_cp.client.status import STALL_TIMEOUT_S, JobFailed, OnStatus, Stalled, Status
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.access import tracing
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import JobRecord
@@ -58,6 +60,12 @@ class Job:
 
     def logs(self) -> list[Event]:
         return events_of(self._record())
+
+    def trace(self, out: Location) -> list[str]:
+        """Writes the job's timeline as JSON that Perfetto opens. Returns the nodes that did not answer."""
+        trace = self._run(tracing.trace(self._control, self.id))
+        Path(out).write_bytes(msgspec.json.encode(trace))
+        return list(trace["metadata"]["missing_nodes"])
 
     def wait(self, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None) -> Status:
         """Returns when the job has converged, or has stopped without converging.

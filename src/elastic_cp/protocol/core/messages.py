@@ -12,6 +12,7 @@ from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Sc
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import Lease, Norms, Source, Stored
+from elastic_cp.protocol.core.timeline import TimedSpan
 from elastic_cp.tensor.dictionary import Offer
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.shuffle import Chunk
@@ -146,6 +147,16 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class GetProgress(Request[Progress | None], frozen=True):
+    job: str
+
+
+class NodeTimeline(msgspec.Struct, frozen=True):
+    now: float
+    """By the node's wall clock."""
+    spans: list[TimedSpan]
+
+
+class GetTimeline(Request[NodeTimeline], frozen=True):
     job: str
 
 

@@ -1,6 +1,7 @@
 """Calls to other nodes, repeated until they are answered."""
 
 import asyncio
+import logging
 import math
 from collections.abc import Awaitable, Callable
 from typing import Any, Protocol, TypeVar
@@ -13,6 +14,8 @@ T = TypeVar("T")
 
 FIRST_RETRY_S = 0.05
 LONGEST_RETRY_S = 0.5
+
+log = logging.getLogger(__name__)
 
 
 class Caller(Protocol):
@@ -71,9 +74,11 @@ class Peers:
             while True:
                 try:
                     return await self.call(address, request)
-                except Unreachable:
+                except Unreachable as error:
                     if now() > until:
                         raise
+                    if key not in self._failing and address not in self.unreachable():
+                        log.info("repeating %s: %s", type(request).__name__, error)
                     self._failing[key] = (address, now())
                 await asyncio.sleep(delay_s)
                 delay_s = min(2 * delay_s, LONGEST_RETRY_S)

@@ -162,6 +162,14 @@ class Event(msgspec.Struct, frozen=True, array_like=True):
     text: str
 
 
+class Phase(msgspec.Struct, frozen=True, array_like=True):
+    """A stretch of the job's life, by its coordinator's wall clock."""
+
+    name: str
+    start: float
+    end: float
+
+
 class Hold(msgspec.Struct, frozen=True):
     """Keeps a version's files while it is exported."""
 
@@ -201,6 +209,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     events: tuple[Event, ...] = ()
     seconds: dict[str, float] = {}
     """By phase: those of LOAD_PHASES, then `train`, `save` (the final version) and `recover`."""
+    phases: tuple[Phase, ...] = ()
+    """The latest, in order, for the job's trace."""
     one_host: bool = False
     """Whether all copies are on one host."""
     scrubbed_at: float | None = None
@@ -268,6 +278,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def with_event(self, event: Event) -> "JobRecord":
         return msgspec.structs.replace(self, events=(*self.events[-MOST_EVENTS + 1 :], event))
+
+    def with_phase(self, phase: Phase) -> "JobRecord":
+        earlier = self.phases
+        if earlier and (earlier[-1].name, earlier[-1].end) == (phase.name, phase.start):
+            earlier, phase = earlier[:-1], Phase(phase.name, earlier[-1].start, phase.end)
+        return msgspec.structs.replace(self, phases=(*earlier[-MOST_EVENTS + 1 :], phase))
 
 
 LOAD_PHASES = ("list", "survey", "shuffle", "labels", "build")

@@ -1,6 +1,8 @@
 """What the coordinator's parts share during one epoch: its nodes, and its writer for the job's record."""
 
 import asyncio
+import functools
+import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -13,9 +15,10 @@ from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Member, Request
-from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Spec, State, Stored
+from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Phase, Spec, State, Stored
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Signal, every, now
+from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.turns import Turns
 from elastic_cp.protocol.nodes import standby
 from elastic_cp.protocol.nodes.membership import Membership
@@ -26,6 +29,8 @@ T = TypeVar("T")
 
 QUEUE_PHASE = "queue"
 """Time spent in it is not the job's."""
+
+log = logging.getLogger(__name__)
 
 
 class Stall(Exception):
@@ -80,10 +85,13 @@ class JobWriter:
         """A write was cancelled on its way, so the ledger may be ahead of `record`."""
         self._unbooked: dict[str, float] = defaultdict(float)
         self._booked_at = now()
+        self._unwritten: list[Phase] = []
+        self._booked_until = cluster.host.wall_clock()
 
     def enter(self, phase: str) -> None:
-        self._unbooked[self.phase] += now() - self._booked_at
-        self._booked_at = now()
+        self._book()
+        if phase != self.phase:
+            log.info("job %s, epoch %d: %s", self.record.id, self.record.epoch, phase)
         self.phase, self.done = phase, None
 
     def seconds(self) -> float:
@@ -92,22 +100,28 @@ class JobWriter:
 
     async def write(self, change: Callable[[JobRecord], JobRecord]) -> None:
         async with self._writing:
-            mine, seconds = self.record, self._pending()
+            self._book()
+            mine, seconds, phases = self.record, self._pending(), self._unwritten
             self._unbooked.clear()
-            self._booked_at = now()
+            self._unwritten = []
 
             def fenced(record: JobRecord) -> JobRecord:
                 if record.epoch != mine.epoch or record.ended or record.term > self._cluster.term:
                     raise Superseded
+                record = functools.reduce(JobRecord.with_phase, phases, record)
                 return change(self._with_time(record, seconds))
 
             self._undecided = True
-            written = await self._cluster.registry.update_job(mine.id, fenced)
+            with span("write to the ledger"):
+                written = await self._cluster.registry.update_job(mine.id, fenced)
             # A write that landed unanswered is read back later, by when another may have followed it.
             taken_over = (written.term, written.run) != (self._cluster.term, mine.run)
             if written.deleted or (taken_over and written.epoch != mine.epoch):
                 raise Superseded
             self.record, self._undecided = written, False
+        for event in written.events:
+            if event not in mine.events:
+                log.info("job %s, epoch %d: %s", written.id, written.epoch, event.text)
         self._cluster.learn(written)
 
     async def set_state(self, state: State, reason: str | None = None) -> None:
@@ -124,6 +138,12 @@ class JobWriter:
         return record.with_event(
             Event(self._cluster.host.wall_clock(), "failure" if failure else "note", text)
         )
+
+    def _book(self) -> None:
+        self._unbooked[self.phase] += now() - self._booked_at
+        self._booked_at = now()
+        self._unwritten.append(Phase(self.phase, self._booked_until, self._cluster.host.wall_clock()))
+        self._booked_until = self._unwritten[-1].end
 
     def _pending(self) -> dict[str, float]:
         spent = {**self._unbooked, self.phase: self._unbooked.get(self.phase, 0.0) + now() - self._booked_at}
@@ -197,7 +217,9 @@ class View:
         self, members: Iterable[Member], request: Callable[[Member], Request[T]]
     ) -> dict[Member, T]:
         distinct = list(dict.fromkeys(members))
-        replies = await every(self.call(member, request(member)) for member in distinct)
+        requests = list(map(request, distinct))
+        with span(f"call {type(requests[0]).__name__}" if requests else "call", nodes=len(distinct)):
+            replies = await every(map(self.call, distinct, requests))
         return dict(zip(distinct, replies, strict=True))
 
     async def confirm(self) -> None:

@@ -14,6 +14,7 @@ from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unrea
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Scope, Signal, every, now
+from elastic_cp.protocol.core.timeline import Timelines
 from elastic_cp.protocol.epochs.turns import Turns
 from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.jobs.coordinator import Coordinator
@@ -52,7 +53,16 @@ def retention(record: JobRecord) -> m.Retention:
 class Leader:
     REQUESTS = (m.Heartbeat, m.Sweep, m.Nudge, m.ListNodes, m.GetProgress, m.Ready)
 
-    def __init__(self, host: Host, registry: Registry, peers: Peers, numerics: Numerics, term: int) -> None:
+    def __init__(
+        self,
+        host: Host,
+        registry: Registry,
+        peers: Peers,
+        numerics: Numerics,
+        term: int,
+        timelines: Timelines,
+    ) -> None:
+        self._timelines = timelines
         self.renewal_due_at = now()
         """When the ledger should next show that this node has the lease."""
         self._members = Membership(now())
@@ -224,7 +234,8 @@ class Leader:
 
     async def _coordinate(self, job: str, coordinator: Coordinator) -> None:
         try:
-            await coordinator.run()
+            with self._timelines.recording(job):
+                await coordinator.run()
         except Exception:
             log.exception("the coordinator of job %s failed", job)
             await asyncio.sleep(1.0)

@@ -19,6 +19,7 @@ from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import Signal, every, now
+from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.view import View
 
 
@@ -109,7 +110,8 @@ class Steps:
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
                 continue
             reports, self._reports, self._arrivals = self._reports, {}, {}
-            decision = self._controller.step(reports, now())
+            with span("seal", step=self._step + 1, exchanges=len(reports)):
+                decision = self._controller.step(reports, now())
             if decision.verdict is Verdict.DIVERGED:
                 raise Diverged
             final = decision.verdict is not Verdict.CONTINUE

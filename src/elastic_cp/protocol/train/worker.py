@@ -10,13 +10,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.exchange import Plan, Proposal, Score
+from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.replica import Replica
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import HeldBlock, Session
 from elastic_cp.protocol.train.owner import Part, Rows
 
@@ -49,12 +50,14 @@ class Working:
                 held, owners, lambda shard: m.Read(session.epoch, shard, block, sequence)
             )
 
-        async def exchange(
-            plan: Plan, factors: list[Array], sequence: int
-        ) -> tuple[Plan | None, list[Array]]:
-            proposals, report = await session.threads.compute(
+        async def train(plan: Plan, factors: list[Array]) -> tuple[list[Proposal | None], Report]:
+            return await session.threads.compute(
                 lambda: replica.train(plan, factors, lambda: session.scope.closed)
             )
+
+        async def exchange(
+            plan: Plan, proposals: list[Proposal | None], report: Report, sequence: int
+        ) -> tuple[Plan | None, list[Array]]:
             stages = {
                 shard: m.Stage(session.epoch, shard, block, sequence, part)
                 for shard, part in _cut(held, proposals).items()
@@ -80,7 +83,10 @@ class Working:
         factors = await read(sequence)
         while plan is not None:
             sequence += 1
-            plan, factors = await exchange(plan, factors, sequence)
+            with span("train", block=block, sequence=sequence):
+                proposals, report = await train(plan, factors)
+            with span("exchange", block=block, sequence=sequence):
+                plan, factors = await exchange(plan, proposals, report, sequence)
 
     async def score(self, request: m.ScoreBlock) -> Score:
         session = self._session
@@ -110,7 +116,7 @@ class Working:
         peers = self._session.peers
         replies = await every(peers.insist(address, request_for(shard)) for shard, address in owners.items())
         rows = dict(zip(owners, replies, strict=True))
-        layers = [[rows[span.shard][mode] for span in spans] for mode, spans in enumerate(held.spans)]
+        layers = [[rows[each.shard][mode] for each in spans] for mode, spans in enumerate(held.spans)]
         return [pieces[0] if len(pieces) == 1 else np.concatenate(pieces) for pieces in layers]
 
 
@@ -118,10 +124,10 @@ def _cut(held: HeldBlock, proposals: list[Proposal | None]) -> dict[int, Part]:
     """One part for every shard that the block touches, so that all of them count the exchange."""
     parts: dict[int, Part] = {}
     for mode, (spans, proposal) in enumerate(zip(held.spans, proposals, strict=True)):
-        for span in spans:
-            part = parts.setdefault(span.shard, {})
-            if proposal is not None and span.stop > span.start:
-                part[mode] = replace(proposal, rows=proposal.rows[span.start : span.stop])
+        for each in spans:
+            part = parts.setdefault(each.shard, {})
+            if proposal is not None and each.stop > each.start:
+                part[mode] = replace(proposal, rows=proposal.rows[each.start : each.stop])
     return parts
 
 

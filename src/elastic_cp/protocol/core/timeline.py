@@ -1,0 +1,87 @@
+"""What a node spent its time on, by job. It is always on, and a span costs a few microseconds.
+
+    with span("pack", shard=3) as details:
+        details["bytes"] = ...
+
+`span` works in any coroutine that handles one of a job's requests or belongs to its coordinator, and in the
+tasks that these start. Elsewhere, as in a thread, it records nothing.
+"""
+
+import contextlib
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from typing import TypeAlias
+
+import msgspec
+
+KEPT_JOBS = 4
+KEPT_SPANS = 1000
+"""The latest of each name, so that thousands of exchanges do not push the loading out."""
+
+Details: TypeAlias = dict[str, int | float | str]
+
+
+class TimedSpan(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    start: float
+    end: float
+    """By the node's wall clock."""
+    cpu_s: float
+    """Of the whole process meanwhile, which tells waiting from being busy."""
+    details: Details
+
+
+class Timeline:
+    """One node's record of one job."""
+
+    def __init__(self, clock: Callable[[], float]) -> None:
+        self.clock = clock
+        self.by_name: dict[str, deque[TimedSpan]] = defaultdict(lambda: deque(maxlen=KEPT_SPANS))
+
+
+_current: ContextVar[Timeline | None] = ContextVar("timeline", default=None)
+
+
+class Timelines:
+    """A node's records of its latest jobs."""
+
+    def __init__(self, clock: Callable[[], float]) -> None:
+        self._clock = clock
+        self._by_job: dict[str, Timeline] = {}
+
+    @contextlib.contextmanager
+    def recording(self, job: str) -> Iterator[None]:
+        timeline = self._by_job.pop(job) if job in self._by_job else Timeline(self._clock)
+        self._by_job[job] = timeline
+        if len(self._by_job) > KEPT_JOBS:
+            del self._by_job[next(iter(self._by_job))]
+        token = _current.set(timeline)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(ValueError):  # The garbage collector closes coroutines in any context.
+                _current.reset(token)
+
+    def spans(self, job: str) -> list[TimedSpan]:
+        timeline = self._by_job.get(job)
+        return [each for spans in timeline.by_name.values() for each in spans] if timeline else []
+
+
+@contextlib.contextmanager
+def span(name: str, **details: int | float | str) -> Iterator[Details]:
+    """Work that fails or is cancelled is recorded too, with the error's type."""
+    timeline = _current.get()
+    if timeline is None:
+        yield details
+        return
+    start, cpu_s = timeline.clock(), time.process_time()
+    try:
+        yield details
+    except BaseException as error:
+        details["ended_by"] = type(error).__name__
+        raise
+    finally:
+        timed = TimedSpan(name, start, timeline.clock(), time.process_time() - cpu_s, details)
+        timeline.by_name[name].append(timed)
