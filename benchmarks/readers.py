@@ -13,8 +13,8 @@ import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 
-from elastic_cp.tensor.files import list_files
-from elastic_cp.tensor.reading import merge_schemas, read_piece, read_schema
+from elastic_cp.tensor.input.files import list_files
+from elastic_cp.tensor.input.reading import merge_schemas, read_piece, read_schema
 from elastic_cp.tensor.source import InputOptions
 
 TAPS = InputOptions(modes=("card", "station", "time:hour-of-week", "fare"), timezone="America/New_York")

@@ -8,8 +8,8 @@ import time
 
 import numpy as np
 
-from elastic_cp.tensor.files import list_files
-from elastic_cp.tensor.formats.lines import LARGEST_PIECE_BYTES
+from elastic_cp.tensor.input.files import list_files
+from elastic_cp.tensor.input.formats.lines import LARGEST_PIECE_BYTES
 
 
 def piece_starts(path: str) -> list[int]:

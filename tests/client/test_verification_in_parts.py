@@ -12,7 +12,7 @@ from elastic_cp import ElasticError, InputError, save_part, verify_parts
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.verify.part_files import Part
 from elastic_cp.model.scoring import baseline
-from elastic_cp.tensor.files import local_files
+from elastic_cp.tensor.input.files import local_files
 from tests.client.handmade import random_matrices, write_result
 
 LABELS = {"card": [f"card {number}" for number in range(400)], "stop": [9, -4, 2**40, 7], "hour": [3, 1, 2]}

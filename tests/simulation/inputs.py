@@ -16,7 +16,7 @@ import xxhash
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import files, reading
+from elastic_cp.tensor.input import files, reading
 
 MODES = ("rider", "station", "fare")
 FILE_COUNT = 4

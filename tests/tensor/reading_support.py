@@ -6,9 +6,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from elastic_cp.model.losses import loss_named
-from elastic_cp.tensor.files import list_files
-from elastic_cp.tensor.formats import delimited, lines
-from elastic_cp.tensor.reading import merge_schemas, read_piece, read_schema
+from elastic_cp.tensor.input.files import list_files
+from elastic_cp.tensor.input.formats import delimited, lines
+from elastic_cp.tensor.input.reading import merge_schemas, read_piece, read_schema
 from elastic_cp.tensor.source import InputOptions, Schema
 
 

@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.files import full_hash, list_files, matches, suspected_twins, twins_error
-from elastic_cp.tensor.reading import read_piece, read_schema
+from elastic_cp.tensor.input.files import full_hash, list_files, matches, suspected_twins, twins_error
+from elastic_cp.tensor.input.reading import read_piece, read_schema
 from elastic_cp.tensor.source import InputOptions
 from tests.tensor.reading_support import read, write
 

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.inspection import inspect
+from elastic_cp.tensor.input.inspection import inspect
 from elastic_cp.tensor.source import InputOptions
 from tests.tensor.reading_support import write
 

@@ -147,7 +147,7 @@ def test_reading_does_not_import_pandas(tmp_path):
     write(tmp_path / "a.parquet", {"a": ["x", "y", None], "t": times, "count": [1.0, 2.0, 3.0]})
     write(tmp_path / "b.csv", 'a;t;count\n"x";1/13/2024 8:15 PM UTC;1,5\n;;\n')
     script = (
-        "import sys; from elastic_cp.tensor.inspection import inspect, InputOptions;"
+        "import sys; from elastic_cp.tensor.input.inspection import inspect, InputOptions;"
         "inspect(sys.argv[1:], InputOptions(modes=('a', 't:hour'), timezone='UTC', drop_incomplete=True));"
         "print('pandas' in sys.modules)"
     )

@@ -24,7 +24,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.tasks import every
-from elastic_cp.tensor.files import local_files
+from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 _JOIN_TIMEOUT_S = 120.0

@@ -6,8 +6,8 @@ import msgspec
 
 from elastic_cp.client.options import Options, checked
 from elastic_cp.client.tables import as_paths
-from elastic_cp.tensor import inspection
-from elastic_cp.tensor.inspection import Inspection
+from elastic_cp.tensor.input import inspection
+from elastic_cp.tensor.input.inspection import Inspection
 from elastic_cp.tensor.source import InputOptions
 
 

@@ -21,7 +21,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.recompute import EntrySums
 from elastic_cp.tensor.arrays import is_text
 from elastic_cp.tensor.factor_files import LABEL
-from elastic_cp.tensor.reading import merge_schemas, read_piece, read_schema
+from elastic_cp.tensor.input.reading import merge_schemas, read_piece, read_schema
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
 
 _SHARE_OF_MEMORY = 0.25

@@ -16,7 +16,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.recompute import Recomputation
-from elastic_cp.tensor.files import local_files
+from elastic_cp.tensor.input.files import local_files
 
 TOLERANCE = 1e-6
 

@@ -27,7 +27,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.recompute import EntrySums
-from elastic_cp.tensor.files import local_files
+from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.source import Mode
 
 

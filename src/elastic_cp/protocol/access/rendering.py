@@ -13,8 +13,9 @@ from elastic_cp.protocol.core.ports import Host
 from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, Overdue, Watchdog
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.owner import Shard
-from elastic_cp.tensor import factor_files, files
+from elastic_cp.tensor import factor_files
 from elastic_cp.tensor.dictionary import Dictionary
+from elastic_cp.tensor.input import files
 
 UNFINISHED = "unfinished"
 RESULT = "result"

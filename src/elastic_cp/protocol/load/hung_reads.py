@@ -13,7 +13,7 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, View, some
-from elastic_cp.tensor import files
+from elastic_cp.tensor.input import files
 from elastic_cp.tensor.source import InputFile
 
 MOST_TRIED_FILES = 8

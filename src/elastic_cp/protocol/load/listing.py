@@ -15,7 +15,7 @@ from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, Stall, View, some
 from elastic_cp.protocol.load import hung_reads
-from elastic_cp.tensor import files, reading
+from elastic_cp.tensor.input import files, reading
 from elastic_cp.tensor.source import InputFile, Schema
 
 OUTSIDER_TIMEOUT_S = 30.0

@@ -14,7 +14,7 @@ from elastic_cp.protocol.core.ports import Host, Refused
 from elastic_cp.protocol.core.records import Source, Stored
 from elastic_cp.protocol.core.watchdog import OnStep, Overdue, Watchdog
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.tensor import files, reading
+from elastic_cp.tensor.input import files, reading
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
 
 T = TypeVar("T")

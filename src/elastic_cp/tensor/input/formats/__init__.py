@@ -3,11 +3,11 @@
 import os
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.formats.coordinates import CoordinateTable, has_sptensor_header
-from elastic_cp.tensor.formats.delimited import DelimitedTable
-from elastic_cp.tensor.formats.lines import codec_of
-from elastic_cp.tensor.formats.parquet import ParquetTable
-from elastic_cp.tensor.formats.table import Table
+from elastic_cp.tensor.input.formats.coordinates import CoordinateTable, has_sptensor_header
+from elastic_cp.tensor.input.formats.delimited import DelimitedTable
+from elastic_cp.tensor.input.formats.lines import codec_of
+from elastic_cp.tensor.input.formats.parquet import ParquetTable
+from elastic_cp.tensor.input.formats.table import Table
 
 _FORMATS: dict[str, type[ParquetTable | DelimitedTable | CoordinateTable]] = {
     ".parquet": ParquetTable,

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_text
-from elastic_cp.tensor.formats.table import BATCH_ROWS, Chunk, Table, count_pieces
+from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table, count_pieces
 from elastic_cp.tensor.source import RANGES_KEY
 
 _SMALL_BATCH_ROWS = 1 << 16

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text
-from elastic_cp.tensor.cells import BadCell, bad_cell, refuse
+from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse
 from elastic_cp.tensor.source import DateOrder
 
 TIME_PARTS = {"hour-of-week": 168, "hour": 24, "weekday": 7, "date": None}

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.csv as arrow_csv
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.formats.table import count_pieces
+from elastic_cp.tensor.input.formats.table import count_pieces
 
 HEAD_BYTES = 1 << 18
 LONGEST_RECORD_BYTES = 1 << 17

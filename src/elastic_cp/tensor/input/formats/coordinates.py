@@ -12,8 +12,8 @@ import pyarrow.csv as arrow_csv
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_numpy
-from elastic_cp.tensor.formats.lines import TextFile, parse_block
-from elastic_cp.tensor.formats.table import Chunk, Table
+from elastic_cp.tensor.input.formats.lines import TextFile, parse_block
+from elastic_cp.tensor.input.formats.table import Chunk, Table
 
 _COMMENT = re.compile(r"(?:#|//)[^\r\n]*")
 _COMMENT_BYTES = re.compile(_COMMENT.pattern.encode())

@@ -9,17 +9,17 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import decoded, is_text, text_array
-from elastic_cp.tensor.cells import empty_cells
-from elastic_cp.tensor.formats.delimited import UNNAMED
-from elastic_cp.tensor.formats.table import Table
-from elastic_cp.tensor.source import DateOrder, InputOptions, Mode, Schema, Unrepeated
-from elastic_cp.tensor.timestamps import (
+from elastic_cp.tensor.input.columns.cells import empty_cells
+from elastic_cp.tensor.input.columns.timestamps import (
     TIME_PARTS,
     holds_dates,
     holds_timestamps,
     shown_date_order,
     zone_named,
 )
+from elastic_cp.tensor.input.formats.delimited import UNNAMED
+from elastic_cp.tensor.input.formats.table import Table
+from elastic_cp.tensor.source import DateOrder, InputOptions, Mode, Schema, Unrepeated
 
 MODE_COUNTS = range(2, 9)
 _VALUE_NAMES = ("value", "count")

@@ -16,8 +16,8 @@ import pyarrow.csv as arrow_csv
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
-from elastic_cp.tensor.formats.lines import LONGEST_RECORD_BYTES, TextFile, parse_block
-from elastic_cp.tensor.formats.table import Chunk, Table
+from elastic_cp.tensor.input.formats.lines import LONGEST_RECORD_BYTES, TextFile, parse_block
+from elastic_cp.tensor.input.formats.table import Chunk, Table
 
 UNNAMED = "(unnamed {})"
 _DELIMITERS = "\t;,|"

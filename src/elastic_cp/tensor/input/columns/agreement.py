@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import islice
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.columns import REPEAT_SHARE
+from elastic_cp.tensor.input.columns.choice import REPEAT_SHARE
 from elastic_cp.tensor.source import InputFile, Mode, Schema
 
 _ROWS_TO_JUDGE = 100

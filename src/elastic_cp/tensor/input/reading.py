@@ -8,15 +8,15 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import cells
-from elastic_cp.tensor.agreement import merge_schemas
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.columns import choose_schema
-from elastic_cp.tensor.files import unchanged
-from elastic_cp.tensor.formats import open_table
-from elastic_cp.tensor.formats.table import BATCH_ROWS, Chunk, Table
+from elastic_cp.tensor.input.columns import cells
+from elastic_cp.tensor.input.columns.agreement import merge_schemas
+from elastic_cp.tensor.input.columns.choice import choose_schema
+from elastic_cp.tensor.input.columns.timestamps import time_labels
+from elastic_cp.tensor.input.files import unchanged
+from elastic_cp.tensor.input.formats import open_table
+from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
-from elastic_cp.tensor.timestamps import time_labels
 
 __all__ = ["FirstBad", "merge_schemas", "read_piece", "read_schema", "read_schemas"]
 

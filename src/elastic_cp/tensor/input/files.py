@@ -12,8 +12,8 @@ from itertools import repeat
 import xxhash
 
 from elastic_cp.errors import InputError, require_utf8
-from elastic_cp.tensor.formats import is_table, open_table
-from elastic_cp.tensor.formats.lines import BLOCK_BYTES, codec_of, open_bytes
+from elastic_cp.tensor.input.formats import is_table, open_table
+from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, codec_of, open_bytes
 from elastic_cp.tensor.source import InputFile
 
 _SAMPLES = 8

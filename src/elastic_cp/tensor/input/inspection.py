@@ -15,10 +15,10 @@ from msgspec.structs import replace
 from elastic_cp import resources
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
-from elastic_cp.tensor import files as input_files
 from elastic_cp.tensor.grid import choose_grid
+from elastic_cp.tensor.input import files as input_files
+from elastic_cp.tensor.input.reading import FirstBad, read_piece, read_schemas
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.reading import FirstBad, read_piece, read_schemas
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.survey import (
     Survey,

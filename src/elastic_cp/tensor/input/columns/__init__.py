@@ -1,0 +1,1 @@
+"""What a table's columns mean, and how their cells become labels and values."""
