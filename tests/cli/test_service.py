@@ -47,7 +47,7 @@ def test_a_job_from_submit_to_a_shared_export(at, taps_csv, tmp_path):
     assert "without the mode" in run("verify", tmp_path / "shared", taps_csv, status=2).stderr
     for mistake in (("--omit-mode", "rider"), ("--version", 99)):
         run("export", job, *at, "--out", tmp_path / "never", *mistake, status=2)
-    assert os.listdir(tmp_path) == ["shared"]
+    assert sorted(os.listdir(tmp_path)) == ["shared", "trace.json"]
     assert "no job" in run("status", "unknown", *at, status=2).stderr
 
 
