@@ -1,5 +1,8 @@
 """Errors that users are meant to read."""
 
+import os
+import re
+
 
 class ElasticError(Exception):
     """A failure whose message is complete without a traceback."""
@@ -7,6 +10,12 @@ class ElasticError(Exception):
 
 class InputError(ElasticError):
     """Bad input or usage. The message names the file, the place and the cause, where there is one."""
+
+
+def require_local(path: str | os.PathLike[str]) -> None:
+    """`Path` turns `s3://bucket` into `s3:/bucket`, which would become a local folder named `s3:`."""
+    if url := re.match(r"([A-Za-z][A-Za-z0-9+.-]*):/+(.*)", os.fspath(path)):
+        raise InputError(f"{url[1]}://{url[2]} is a URL; name a file or folder of this machine")
 
 
 def require_utf8(name: str) -> None:

@@ -1,6 +1,5 @@
 """Clients that are killed outright, or forked."""
 
-import re
 import signal
 import subprocess
 import sys
@@ -8,7 +7,9 @@ import sys
 import pytest
 
 from elastic_cp import Result, verify
-from tests.cli.running import TAP_MODES
+from elastic_cp.cluster import local
+from tests.cli.running import COMMAND, MODES, TAP_MODES
+from tests.cluster.waiting import eventually
 
 KILLED_EXPORT = """
 import pathlib, signal, sys
@@ -66,28 +67,30 @@ def run_script(script, *arguments):
 
 
 @pytest.mark.parametrize(
-    ("overwrites", "renames", "results"),
-    [
-        (False, 0, {}),
-        (True, 0, {"out": "old"}),
-        (True, 1, {".out.replaced": "old"}),
-        (True, 2, {".out.replaced": "old", "out": "new"}),
-    ],
+    ("overwrites", "renames", "left"),
+    [(False, 0, None), (True, 0, "old"), (True, 1, "old"), (True, 2, "new")],
 )
-def test_a_killed_export_leaves_whole_results_and_a_partial_folder(
-    cluster, jobs, taps_csv, tmp_path, overwrites, renames, results
+def test_a_killed_export_leaves_a_whole_result_in_place_and_nothing_else(
+    cluster, jobs, taps_csv, tmp_path, overwrites, renames, left
 ):
     out = tmp_path / "out"
     if overwrites:
         jobs["old"].export(out)
     assert run_script(KILLED_EXPORT, cluster.config.path, jobs["new"].id, out, renames) == -signal.SIGKILL
 
-    left = {re.sub(r"\.[0-9a-f]{16}", "", path.name): path for path in tmp_path.iterdir()}
-    assert left.keys() == {".out.partial", *results}
-    for name, job in results.items():
-        result = Result(left[name])
-        assert result.summary.job == jobs[job].id and verify(result, taps_csv).agrees
+    eventually(lambda: list(tmp_path.iterdir()) == ([out] if left else []))
+    if left:
+        assert Result(out).summary.job == jobs[left].id and verify(out, taps_csv).agrees
     assert jobs["new"].export(out, overwrite=True).converged
+
+
+def test_a_client_with_few_open_files_exports_from_more_nodes_than_that(taps_csv, tmp_path):
+    with local.temporary(48, tmp_path) as folder:
+        arguments = ["fit", taps_csv, *MODES, "--rank", 2, "--cluster", folder, "--out", tmp_path / "out"]
+        subprocess.run(
+            ["sh", "-c", 'ulimit -n 64; exec "$@"', "sh", *COMMAND, *map(str, arguments)], check=True
+        )
+    assert verify(tmp_path / "out", taps_csv).agrees
 
 
 def test_a_forked_process_opens_its_own_cluster_and_leaves_its_parents_working(cluster, jobs, tmp_path):

@@ -12,6 +12,8 @@ from subprocess import PIPE, Popen
 import pytest
 
 from elastic_cp import Cluster, InputError, Result, verify
+from elastic_cp.client.monitor.dashboard import take_snapshot
+from elastic_cp.client.pages.rendering import render
 from tests.cli.running import COMMAND, ENDLESS, MODES, TAP_MODES, read_until, run, run_json, start, taps
 from tests.cluster.waiting import eventually
 
@@ -176,6 +178,17 @@ def test_the_dashboard_answers_only_holders_of_its_token(cluster, at, taps_csv):
                     get(url)
         finally:
             server.terminate()
+
+
+def test_the_dashboard_quotes_no_input(cluster, tmp_path):
+    (tmp_path / "bad.csv").write_text(
+        "card,station,count\n" + "a,b,1\nc,d,2\n" * 50 + "e,f,ann@example.org\n"
+    )
+    job = cluster.submit(tmp_path / "bad.csv", 1)
+    with pytest.raises(InputError, match="ann@example"):
+        job.wait()
+    page = render("dashboard.html", now=take_snapshot(cluster), refresh_s=1)
+    assert "bad input" in page and "ann@example" not in page
 
 
 def test_a_file_too_large_to_send_is_refused_unread_and_leaves_no_job(cluster, tmp_path):

@@ -1,7 +1,9 @@
 from html.parser import HTMLParser
 
 import pyarrow.parquet as pq
+import pytest
 
+from elastic_cp import InputError
 from elastic_cp.client.results.summary import Event, Origin
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
 from tests.client.handmade import random_matrices, write_result
@@ -57,4 +59,45 @@ def test_report_works_for_signed_factors_without_any_hours(tmp_path):
     labels = {"a": list(range(900)), "b": list(range(800)), "c": ["x"]}
     signed = random_matrices(labels, 2)
     signed[1][799, 0] = -0.9
-    assert "799-0.900" in Page(write_result(tmp_path, labels, signed, WEIGHTS, loss="gaussian").report()).text
+    result = write_result(tmp_path, labels, signed, WEIGHTS, loss="gaussian")
+    assert "799-0.900" in Page(result.report(show=["b"])).text
+
+
+def test_a_report_replaces_only_a_report(result, tmp_path):
+    before = {path: path.read_bytes() for path in result.path.rglob("*") if path.is_file()}
+    for path in (*before, result.path / "factors/rider/part-9.parquet"):
+        with pytest.raises(InputError, match=r"not an earlier report|among a result's factors"):
+            result.report(path)
+    assert before == {path: path.read_bytes() for path in result.path.rglob("*") if path.is_file()}
+    assert result.report(tmp_path / "page") == result.report(tmp_path / "page")
+
+
+def numbered(pattern, count):
+    return [pattern.format(number) for number in range(count)]
+
+
+@pytest.mark.parametrize(
+    ("people", "others"),
+    [
+        ({"card": numbered("P{}", 45)}, {"stop": numbered("S{}", 120)}),
+        ({}, {"station": numbered("S{}", 60), "fare": ["adult", "child"]}),
+        ({"card": numbered("P{}", 99), "driver": numbered("D{}", 4)}, {"cardType": ["adult", "child"]}),
+        ({"from": numbered("P{}", 5), "destination": numbered("p{}@example.org", 9)}, {}),
+        (
+            {"Fahrgast": numbered("P{}", 9), "station_agent": numbered("A{}", 9)},
+            {"END STATION ID": ["S1", "S2"]},
+        ),
+        ({"hourly_worker": list(range(90, 99)), "origin": numbered("+44 20 7946 000{}", 9)}, {}),
+    ],
+)
+def test_no_persons_label_is_shown_whatever_the_sizes(tmp_path, people, others):
+    labels = {**people, **others, "hour-of-week": list(range(168))}
+    result = write_result(tmp_path, labels, random_matrices(labels, 2), WEIGHTS)
+    assert list(result.hidden_modes()) == list(people)
+    text = Page(result.report()).text
+    for mode, names in people.items():
+        assert f"no labels of {mode}" in text and not any(
+            name in text for name in names if isinstance(name, str)
+        )
+    for names in others.values():
+        assert any(name in text for name in names)

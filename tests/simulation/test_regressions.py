@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import packing, records
 from elastic_cp.protocol.core.messages import Epoch
 from elastic_cp.protocol.jobs import coordinator, leader
@@ -368,3 +369,35 @@ def test_a_cancelled_job_lets_go_of_a_version_when_its_export_ends(client_return
         assert [each.version for each in world.records[job].manifests] == [3, 4]
 
     play(story, World(0, 4, 1))
+
+
+@pytest.mark.parametrize("client_lives", [True, False])
+def test_an_upload_is_deleted_if_its_client_has_died_and_not_for_being_slow(client_lives, monkeypatch):
+    async def story(world):
+        sent, go_on, send = asyncio.Event(), asyncio.Event(), Uploader.send_input
+
+        async def send_slowly(*arguments):
+            upload = await send(*arguments)
+            sent.set()
+            await go_on.wait()
+            return upload
+
+        async def nothing(*_):
+            await go_on.wait()
+
+        monkeypatch.setattr(Uploader, "send_input", send_slowly)
+        if not client_lives:
+            monkeypatch.setattr(world.control, "_show_life", nothing)
+        submitting = asyncio.create_task(users.submit(world, upload=True))
+        await sent.wait()
+        assert rest.litter(world)
+        await asyncio.sleep(records.HOLD_S + 30)
+        (record,) = world.records.values()
+        assert (record.deleted, rest.litter(world) is None) == (not client_lives, not client_lives)
+        go_on.set()
+        if client_lives:
+            await finished(world, await submitting)
+        else:
+            await asyncio.gather(submitting, return_exceptions=True)
+
+    play(story, World(0, 3, 1))

@@ -9,7 +9,7 @@ import typer
 from elastic_cp.cli import clusters, data, fitting, jobs, results
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say
 from elastic_cp.client.status import Stalled
-from elastic_cp.errors import ElasticError, InputError, require_utf8
+from elastic_cp.errors import ElasticError, InputError, require_local, require_utf8
 from elastic_cp.version import __version__
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -58,6 +58,7 @@ def main() -> None:
     try:
         for argument in sys.argv[1:]:
             require_utf8(argument)
+            require_local(argument.partition("=")[2] if argument.startswith("--") else argument)
         app(prog_name="elastic-cp")
     except (ElasticError, OSError) as error:
         say(f"error: {error}")

@@ -1,5 +1,6 @@
 """Commands that write, check and present results."""
 
+import shlex
 from pathlib import Path
 from typing import Annotated
 
@@ -7,7 +8,7 @@ from typer import Option
 
 import elastic_cp
 from elastic_cp.cli import parameters as p
-from elastic_cp.cli.output import answer, answer_json, progress_line
+from elastic_cp.cli.output import answer, answer_json, progress_line, say
 from elastic_cp.cli.watching import announce, status_line
 from elastic_cp.errors import ElasticError, InputError
 
@@ -89,9 +90,14 @@ def report(
     out: Annotated[Path | None, Option(help="Default: report.html in the result.")] = None,
     show_mode: Annotated[
         list[str] | None,
-        Option(metavar="MODE", help="Show the labels of this mode even if it is the long one."),
+        Option(metavar="MODE", help="Show the labels of this mode, which are not people."),
     ] = None,
     hide_mode: Annotated[list[str] | None, Option(metavar="MODE", help="Leave this mode out too.")] = None,
 ) -> None:
     """Write one self-contained HTML page that shows each component."""
-    answer(str(elastic_cp.Result(result_dir).report(out, show=show_mode or (), hide=hide_mode or ())))
+    result, show, hide = elastic_cp.Result(result_dir), show_mode or (), hide_mode or ()
+    page = result.report(out, show=show, hide=hide)
+    for mode, reason in result.hidden_modes(show, hide).items():
+        if mode in result.exported_modes and mode not in hide:
+            say(f"hid the labels of {mode}: {reason} (--show-mode {shlex.quote(mode)} shows them)")
+    answer(str(page))

@@ -26,6 +26,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """queued, loading, running, stalled, converged, stopped, failed or cancelled."""
     ended: bool
     reason: str | None
+    bad_input: bool = False
+    """Whether the job failed for its input. The reason may then quote it."""
     version: int | None
     """The latest saved."""
     loss: float | None

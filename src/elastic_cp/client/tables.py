@@ -16,6 +16,7 @@ import pyarrow.parquet as pq
 from numpy.typing import ArrayLike
 
 from elastic_cp.client.options import paths_in
+from elastic_cp.client.scratch import working_folder
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.source import RANGES_KEY
 
@@ -64,11 +65,8 @@ def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
     table = _as_table(data)
     if not table.num_rows:
         raise InputError("the input has no entries")
-    try:
-        scratch = tempfile.TemporaryDirectory(prefix=".elastic-cp-", dir=parent)
-    except OSError as error:
-        raise InputError(f"cannot make a folder in {parent}: {error.strerror}") from error
-    with scratch as folder:
+    with working_folder(parent or Path(tempfile.gettempdir())) as scratch:
+        (folder := scratch / "input").mkdir()
         for number, start in enumerate(range(0, table.num_rows, _ROWS_A_FILE)):
             part = table.slice(start, _ROWS_A_FILE)
             pq.write_table(part, Path(folder, f"table-{number}.parquet"), row_group_size=_ROWS_A_GROUP)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import resource
 import socket
 import ssl
 from collections.abc import Callable
@@ -19,6 +20,8 @@ T = TypeVar("T")
 
 IDLE_S = 120.0
 SWEEP_S = 2.0
+SPARE_FILES = 256
+"""Of the limit on open files, connections leave this many, or half. 1,024 is too few for two to 512 nodes."""
 
 
 class TcpNetwork:
@@ -30,9 +33,13 @@ class TcpNetwork:
         self._tls = tls
         self._lines: dict[tuple[str, bool], _Line] = {}
         self._next_sweep: asyncio.TimerHandle | None = None
+        most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._most_lines = max(most_files - SPARE_FILES, most_files // 2)
 
     async def call(self, address: str, request: Request[T]) -> T:
         body = codec.buffers(request)
+        while (address, request.urgent) not in self._lines and 0 < self._most_lines <= len(self._lines):
+            await self._make_room()
         line = self._lines.get((address, request.urgent)) or self._open(address, request.urgent)
         if self._tls is not None:
             line.watch(self.silence_s)
@@ -55,6 +62,11 @@ class TcpNetwork:
         for line in lines:
             line.close(ConnectionError("the network was closed"))
         await asyncio.gather(*(line.connecting for line in lines), asyncio.sleep(0), return_exceptions=True)
+
+    async def _make_room(self) -> None:
+        if idle := [line for line in self._lines.values() if not line.waiting]:
+            min(idle, key=lambda line: line.last_used).close(ConnectionError("too many connections"))
+        await asyncio.sleep(0 if idle else 0.01)  # The loop closes a socket in its next turn.
 
     def _open(self, address: str, urgent: bool) -> "_Line":
         try:

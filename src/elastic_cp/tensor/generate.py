@@ -18,7 +18,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from elastic_cp import resources
-from elastic_cp.errors import InputError
+from elastic_cp.errors import InputError, require_local
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.standin import COLUMNS, DAYS, FARES, HOURS_A_DAY, StandIn
 
@@ -113,6 +113,7 @@ def _check_range(name: str, value: int, lowest: int, highest: int) -> None:
 
 def _claim(folder: Path, meta: dict[str, object]) -> None:
     """Mark the folder as this tensor's, or refuse it. Several parts may do so at once."""
+    require_local(folder)
     folder.mkdir(parents=True, exist_ok=True)
     path = folder / "meta.json"
     text = json.dumps(meta) + "\n"

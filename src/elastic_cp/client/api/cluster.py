@@ -18,7 +18,7 @@ from elastic_cp.client.status import Node, Status
 from elastic_cp.client.tables import as_paths
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
-from elastic_cp.errors import InputError
+from elastic_cp.errors import InputError, require_local
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.control import Control
@@ -47,6 +47,7 @@ class Cluster:
     @classmethod
     def up(cls, folder: Location, nodes: int | None = None) -> Self:
         """Starts a local cluster, or those of its nodes that are dead. It runs until `down`."""
+        require_local(folder)
         local.up(Path(folder), nodes)
         cluster = cls(folder)
         cluster.wait_for_nodes()

@@ -8,8 +8,15 @@ from pathlib import Path
 import msgspec
 
 from elastic_cp.client.api import warm_start
-from elastic_cp.client.results.staging import FACTORS
-from elastic_cp.client.results.summary import FORMAT, Event, Fingerprint, SavedVersion, Summary
+from elastic_cp.client.results.layout import FACTORS
+from elastic_cp.client.results.summary import (
+    FORMAT,
+    Event,
+    Fingerprint,
+    SavedVersion,
+    Summary,
+    without_quotes,
+)
 from elastic_cp.client.status import Stalled
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
@@ -121,7 +128,7 @@ def _summary(
         slice_mode=layout.grid.slice_mode,
         layer_sizes=[list(sizes) for sizes in layout.layer_sizes],
         history=[saved for saved in history_of(record) if saved.version <= manifest.version],
-        events=events_of(record),
+        events=[without_quotes(event) if omit else event for event in events_of(record)],
         inputs=msgspec.convert(files, list[Fingerprint], from_attributes=True),
         date_orders={mode.name: mode.date_order for mode in layout.schema.modes if mode.date_order},
     )

@@ -1,8 +1,6 @@
 """The whole job in one call: submit, wait and export, on a cluster of its own if none is given."""
 
 import contextlib
-import shutil
-import tempfile
 import time
 import weakref
 from pathlib import Path
@@ -11,6 +9,7 @@ from typing import TYPE_CHECKING, Any, Unpack
 from elastic_cp.client.api import sizing
 from elastic_cp.client.options import Location, Options, checked, paths_in
 from elastic_cp.client.results.staging import check_destination, nearest_folder
+from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.status import STALL_TIMEOUT_S, OnStatus
 from elastic_cp.cluster import local
 from elastic_cp.errors import InputError
@@ -49,14 +48,15 @@ def fit(
         )
 
     with contextlib.ExitStack() as stack, contextlib.ExitStack() as unless_returned:
-        folder = Path(out if out is not None else tempfile.mkdtemp("", "elastic-cp-", sizing.work_folder()))
         if out is None:
-            unless_returned.callback(shutil.rmtree, folder, ignore_errors=True)
+            out = unless_returned.enter_context(working_folder(sizing.work_folder())) / "result"
+        folder = Path(out)
         check_destination(folder, overwrite)
 
         starting = None
         if cluster is None:
             work = Path(work_dir) if work_dir is not None else sizing.work_folder(nearest_folder(folder))
+            work = stack.enter_context(working_folder(work))
             if (paths := paths_in(data)) is None:
                 from elastic_cp.client.tables import as_paths
 

@@ -84,7 +84,7 @@ class Job:
                 if on_status:
                     on_status(status)
                 if status.ended:
-                    return _outcome(status, record.bad_input)
+                    return _outcome(status)
                 stall = status.reason if status.state == "stalled" or status.reason == _NO_NODES else None
             now = time.monotonic()
             if stall is None:
@@ -141,12 +141,14 @@ class Job:
         return self._run(status_of(self._control, record))
 
 
-def _outcome(status: Status, bad_input: bool) -> Status:
+def _outcome(status: Status) -> Status:
     if status.state == "cancelled":
         raise JobFailed(f"job {status.job} was cancelled")
     if status.state == "failed":
         raise (
-            InputError(status.reason) if bad_input else JobFailed(f"job {status.job} failed: {status.reason}")
+            InputError(status.reason)
+            if status.bad_input
+            else JobFailed(f"job {status.job} failed: {status.reason}")
         )
     return status
 
@@ -160,6 +162,7 @@ async def status_of(control: Control, record: JobRecord, *, patient: bool = Fals
         state=record.state,
         ended=record.ended,
         reason=record.reason,
+        bad_input=record.bad_input,
         version=record.version,
         loss=saved.loss if saved else None,
         fit=saved.fit if saved else None,

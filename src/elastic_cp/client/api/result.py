@@ -5,18 +5,24 @@ from pathlib import Path
 
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.staging import REPORT, write_whole
+from elastic_cp.client.results.layout import REPORT, is_report
+from elastic_cp.client.results.privacy import hidden_modes
+from elastic_cp.client.results.staging import write_whole
 
 
 class Result(ResultFolder):
     """Weights and labelled factors: see `ResultFolder`. Opening one reads only `result.json`."""
 
+    def hidden_modes(self, show: Sequence[str] = (), hide: Sequence[str] = ()) -> dict[str, str]:
+        """The modes whose labels a report leaves out, each with the reason."""
+        return hidden_modes(self, several(show), several(hide))
+
     def report(
         self, path: Location | None = None, *, show: Sequence[str] = (), hide: Sequence[str] = ()
     ) -> Path:
-        """Writes the HTML report, by default into the result. The long mode is left out unless shown."""
+        """Writes the HTML report, by default into the result. Modes that may be people are left out."""
         from elastic_cp.client.pages.report import report_page
 
         target = self.path / REPORT if path is None else Path(path)
-        write_whole(target, report_page(self, several(show), several(hide)))
+        write_whole(target, report_page(self, self.hidden_modes(show, hide)), is_report, "report")
         return target

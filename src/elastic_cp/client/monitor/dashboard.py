@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.monitor.metrics import exposition
@@ -25,6 +26,8 @@ ANSWER_WITHIN_S = 9.0
 """Prometheus gives a scrape up after 10 s, long before a client gives up the ledger."""
 _ENDED_JOBS_SHOWN = 3
 _FAILURES_SHOWN = 8
+_BAD_INPUT = "bad input; `elastic-cp status JOB` says where"
+"""The real reason may quote a person's label, and the token must not give access to data."""
 _HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": f"{CONTENT_POLICY}; frame-ancestors 'none'",
@@ -59,7 +62,7 @@ def take_snapshot(cluster: Cluster) -> Snapshot:
     jobs: list[Status] = []
     details, nodes, trouble = [], [], None
     try:
-        jobs = cluster.jobs()
+        jobs = [replace(job, reason=_BAD_INPUT) if job.bad_input else job for job in cluster.jobs()]
         ended = [status for status in jobs if status.ended][-_ENDED_JOBS_SHOWN:]
         active = [status for status in jobs if not status.ended and status.state != "queued"]
         for status in [*active, *reversed(ended)]:

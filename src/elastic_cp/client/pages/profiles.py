@@ -53,16 +53,6 @@ def kind_of(result: ResultFolder, mode: str) -> Kind:
     return "mix" if size <= MOST_IN_A_MIX and result.nonnegative else "top"
 
 
-def private_mode(result: ResultFolder) -> str | None:
-    """The long mode, whose labels usually stand for people. Hours and dates never do, however many."""
-    candidates = [
-        (size, mode)
-        for mode, size in zip(result.modes, result.shape, strict=True)
-        if mode not in result.exported_modes or kind_of(result, mode) not in ("week", "series")
-    ]
-    return max(candidates, key=lambda candidate: candidate[0])[1] if candidates else None
-
-
 def profiles(result: ResultFolder, mode: str) -> list[Profile]:
     """One for each component."""
     kind = kind_of(result, mode)

@@ -1,11 +1,10 @@
 """The report: one self-contained HTML page that shows what each component is."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.client.pages.profiles import DAYS, Profile, describe_week, private_mode, profiles
+from elastic_cp.client.pages.profiles import DAYS, Profile, describe_week, profiles
 from elastic_cp.client.pages.rendering import fit_curve, render
 from elastic_cp.client.results.folder import ResultFolder
 
@@ -33,12 +32,7 @@ class Component:
         return [f"{mode} {label}" if label.isdigit() else label for mode, label in largest.items()]
 
 
-def report_page(result: ResultFolder, show: Sequence[str] = (), hide: Sequence[str] = ()) -> str:
-    for mode in show:
-        result.files(mode)
-    for mode in hide:
-        result.mode_index(mode)
-    hidden = {private_mode(result), *result.summary.omitted_modes}.difference(show).union(hide)
+def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
     by_mode = [profiles(result, mode) for mode in result.modes if mode not in hidden]
     by_mode.sort(key=lambda columns: _PANEL_ORDER.index(columns[0].kind))
 
@@ -62,7 +56,7 @@ def report_page(result: ResultFolder, show: Sequence[str] = (), hide: Sequence[s
         components=sorted(components, key=lambda component: -component.share),
         shares=result.nonnegative,
         share_of="the total" if summary.loss_name == "poisson" else "the weights",
-        hidden=[mode for mode in result.modes if mode in hidden],
+        hidden=hidden,
         curve=fit_curve(scored),
         failures=[event for event in summary.events if event.kind == "failure"],
         days=DAYS,

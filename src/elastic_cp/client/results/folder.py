@@ -11,10 +11,10 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from elastic_cp.client.results.factor import Factor, damage_named
+from elastic_cp.client.results.layout import PARTS, PREVIOUS
 from elastic_cp.client.results.prediction import RowsByLabel, predict
-from elastic_cp.client.results.staging import PREVIOUS
 from elastic_cp.client.results.summary import Summary
-from elastic_cp.errors import InputError
+from elastic_cp.errors import InputError, require_local
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_numpy
@@ -33,6 +33,7 @@ class ResultFolder:
     """
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
+        require_local(path)
         self.path = Path(path).absolute()
         self.summary = Summary.read(self.path)
         """Everything in `result.json`."""
@@ -71,7 +72,7 @@ class ResultFolder:
         self.mode_index(mode)
         if mode not in self.exported_modes:
             raise InputError(f"{self.path} was exported without the mode {mode!r}")
-        return sorted((self.path / mode_folder(mode)).glob("*.parquet"))
+        return sorted((self.path / mode_folder(mode)).glob(PARTS))
 
     def factor(self, mode: str) -> pa.Table:
         """The columns `label` and `c0`, `c1`, ... Use `.to_pandas()` or `polars.from_arrow` to convert it."""

@@ -2,26 +2,22 @@
 
 import errno
 import os
-import secrets
-import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
+from elastic_cp.client.results import layout
+from elastic_cp.client.scratch import scratch, set_aside
 from elastic_cp.cluster import files
-from elastic_cp.errors import ElasticError, InputError, require_utf8
-
-SUMMARY = "result.json"
-FACTORS = "factors"
-PREVIOUS = "previous"
-REPORT = "report.html"
+from elastic_cp.errors import ElasticError, InputError, require_local, require_utf8
 
 _SYNC_THREADS = 16
 
 
 def check_destination(folder: Path, overwrite: bool) -> None:
     """Refuses a folder that a result could not be put in, so that nobody waits for a fit to learn it."""
+    require_local(folder)
     require_utf8(os.path.realpath(folder))
     try:
         if folder.exists():
@@ -45,15 +41,15 @@ def _check_replaceable(folder: Path, overwrite: bool) -> None:
         raise InputError(f"{folder} is a file; choose another place for the result")
     if folder.is_mount() or folder.samefile(Path.cwd()):
         raise InputError(f"{folder} cannot be replaced as a whole; name a new folder inside it")
-    names = {entry.name for entry in folder.iterdir()}
-    if not names:
+    if not any(folder.iterdir()):
         return
-    if not {SUMMARY, FACTORS} <= names:
+    if (modes := layout.modes_in(folder)) is None:
         raise InputError(f"{folder} is not empty and is not a result; choose a new or empty folder")
     if not overwrite:
         raise InputError(f"{folder} already holds a result; choose another folder, or pass --overwrite")
-    if strangers := sorted(names - {SUMMARY, FACTORS, PREVIOUS, REPORT}):
-        raise InputError(f"{folder} also holds {strangers[0]}, which overwriting would delete; move it first")
+    if stranger := next(layout.strangers(folder, modes), None):
+        name = stranger.relative_to(folder)
+        raise InputError(f"{folder} also holds {name}, which overwriting would delete; move it first")
 
 
 @contextmanager
@@ -61,59 +57,48 @@ def staged(folder: Path, overwrite: bool) -> Iterator[Path]:
     """Yields a hidden folder whose `result` becomes `folder` if the block ends without an error."""
     check_destination(folder, overwrite)
     folder = folder.resolve()
-    staging = _hidden_beside(folder, "partial")
-    draft = staging / "result"
     existing = nearest_folder(folder)
     new_folders = [parent for parent in folder.parents if existing in parent.parents]
     try:
-        draft.mkdir(parents=True)
-        yield staging
-        with ThreadPoolExecutor(_SYNC_THREADS) as pool:
-            list(pool.map(_sync, [*draft.rglob("*"), draft, *(new.parent for new in new_folders)]))
-        check_destination(folder, overwrite)
-        _publish(draft, folder, overwrite)
+        folder.parent.mkdir(parents=True, exist_ok=True)
+        with scratch(folder.parent, mode=0o777) as staging:  # Nodes that see it may be of another user.
+            draft = staging / "result"
+            draft.mkdir()
+            yield staging
+            with ThreadPoolExecutor(_SYNC_THREADS) as pool:
+                list(pool.map(_sync, [*draft.rglob("*"), draft, *(new.parent for new in new_folders)]))
+            check_destination(folder, overwrite)
+            if overwrite and folder.exists():
+                set_aside(folder, staging)
+            draft.rename(folder)  # It replaces only an empty folder, so of two racing exports one fails.
+            _sync(folder.parent)
     except OSError as error:
         raise ElasticError(f"{folder}: cannot write the result: {error.strerror or error}") from error
-    finally:
-        shutil.rmtree(staging, ignore_errors=True)
 
 
-def _publish(draft: Path, folder: Path, overwrite: bool) -> None:
-    # A rename replaces only an empty folder, so of two racing exports one fails here.
-    if not (overwrite and folder.exists()):
-        draft.rename(folder)
-        _sync(folder.parent)
-        return
-    old = folder.rename(_hidden_beside(folder, "replaced"))
-    try:
-        draft.rename(folder)
-    except BaseException:
-        if not folder.exists():
-            old.rename(folder)
-        raise
-    _sync(folder.parent)
-    shutil.rmtree(old, ignore_errors=True)
-
-
-def write_whole(path: Path, content: str | bytes) -> None:
-    """Replaces one file in a single step."""
-    if path.exists() and not path.is_file():
-        raise InputError(f"{path} is a folder or a device; name a file to write")
+def write_whole(path: Path, content: str | bytes, replaces: Callable[[Path], bool], kind: str) -> None:
+    """Writes one file in a single step. One that is there already must be empty, or of the same `kind`."""
+    check_file(path, replaces, kind)
     target = Path(os.path.realpath(path))
-    draft = _hidden_beside(target, "partial")
     try:
-        draft.write_bytes(content.encode() if isinstance(content, str) else content)
-        _sync(draft)
-        draft.replace(target)
+        with scratch(target.parent) as folder:
+            draft = folder / "draft"
+            draft.write_bytes(content.encode() if isinstance(content, str) else content)
+            _sync(draft)
+            draft.replace(target)
     except OSError as error:
         raise InputError(f"{path}: cannot write: {error.strerror}") from error
-    finally:
-        with suppress(OSError):
-            draft.unlink()
 
 
-def _hidden_beside(path: Path, suffix: str) -> Path:
-    return path.with_name(f".{path.name}.{secrets.token_hex(8)}.{suffix}")
+def check_file(path: Path, replaces: Callable[[Path], bool], kind: str) -> None:
+    require_local(path)
+    if path.exists() and not path.is_file():
+        raise InputError(f"{path} is a folder or a device; name a file to write")
+    if path.exists() and path.stat().st_size and not replaces(path):
+        raise InputError(f"{path} exists and is not an earlier {kind}; name a new file for the {kind}")
+    for folder in Path(os.path.realpath(path)).parents:
+        if folder.name in (layout.FACTORS, layout.PREVIOUS) and layout.modes_in(folder.parent) is not None:
+            raise InputError(f"{path} is among a result's factors; name another place for the {kind}")
 
 
 def _sync(path: Path) -> None:

@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from elastic_cp.client.results.staging import SUMMARY
+from elastic_cp.client.results.layout import SUMMARY
 from elastic_cp.cluster import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.source import DateOrder
@@ -35,6 +35,11 @@ class Event(msgspec.Struct, frozen=True):
     kind: str
     """`note` or `failure`."""
     text: str
+
+
+def without_quotes(event: Event) -> Event:
+    """For a result that is to be shared. Why an earlier run failed may quote a label of the input."""
+    return msgspec.structs.replace(event, text="failed") if event.text.startswith("failed: ") else event
 
 
 class Origin(msgspec.Struct, frozen=True):

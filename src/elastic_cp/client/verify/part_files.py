@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.client.results.staging import write_whole
+from elastic_cp.client.results.staging import check_file, write_whole
 from elastic_cp.client.results.summary import Fingerprint, Summary
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.scoring.recompute import Terms
@@ -41,7 +41,7 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """By mode, unless the files have no entry."""
 
     def write(self, path: Path) -> None:
-        write_whole(path, packing.pack(self).tobytes())
+        write_whole(path, packing.pack(self).tobytes(), _is_part, "part")
 
     @staticmethod
     def read(path: Path, summary: Summary) -> "Part":
@@ -67,10 +67,12 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
 
 def check_replaceable(path: Path) -> None:
     """With its name forgotten, as in `--save-part *.csv`, a part would land on the first input file."""
-    if path.is_file():
-        with path.open("rb") as file:
-            if file.read(len(packing.MAGIC)) not in (b"", packing.MAGIC):
-                raise InputError(f"{path} exists and is not an earlier part; name a new file for the part")
+    check_file(path, _is_part, "part")
+
+
+def _is_part(path: Path) -> bool:
+    with path.open("rb") as file:
+        return file.read(len(packing.MAGIC)) == packing.MAGIC
 
 
 def check_coverage(summary: Summary, parts: Sequence[tuple[Path, list[Fingerprint]]]) -> None:

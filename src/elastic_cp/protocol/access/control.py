@@ -1,6 +1,7 @@
 """What a client does to a cluster. State comes from the ledger and goes to it; the leader is only nudged."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -13,8 +14,9 @@ from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.ports import Ledger, Member, Network, Request
+from elastic_cp.protocol.core.ports import Ledger, LedgerUnavailable, Member, Network, Request
 from elastic_cp.protocol.core.records import (
+    RENEW_HOLD_S,
     SUCCEEDED,
     Event,
     Inputs,
@@ -23,7 +25,7 @@ from elastic_cp.protocol.core.records import (
     Spec,
 )
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import every, now
+from elastic_cp.protocol.core.tasks import every, first, now
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
 
@@ -67,7 +69,7 @@ class Control:
         await self.registry.create_job(self._noted(record, "submitted"))
         if sending:
             try:
-                await self._send_files(job, uploads, warm_start)
+                await first(self._send_files(job, uploads, warm_start), self._show_life(job))
             except (ElasticError, OSError, asyncio.CancelledError):
                 await self.delete(job)
                 raise
@@ -109,18 +111,7 @@ class Control:
 
     async def delete(self, job: str) -> None:
         """Every node removes the job's files when it next hears from the leader, however late that is."""
-
-        def change(record: JobRecord) -> JobRecord:
-            return JobRecord(
-                id=job,
-                submitted_at=record.submitted_at,
-                spec=None,
-                state="cancelled",
-                run=record.run,
-                epoch=record.epoch,
-            )
-
-        await self.registry.erase_inputs(await self.update(job, change))
+        await self.registry.erase_inputs(await self.update(job, JobRecord.erased))
 
     async def update(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
         record = await self.registry.update_job(job, lambda record: change(_existing(job, record)))
@@ -212,6 +203,13 @@ class Control:
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
         await self.update(job, lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm))
+
+    async def _show_life(self, job: str) -> None:
+        """The leader deletes an upload whose record stands still for HOLD_S."""
+        while True:
+            await asyncio.sleep(RENEW_HOLD_S)
+            with contextlib.suppress(LedgerUnavailable):
+                await self.update(job, lambda record: replace(record))
 
     async def _ask_leader(self, request: Request[T]) -> T | None:
         lease, _ = await self.registry.lease()

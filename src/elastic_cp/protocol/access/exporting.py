@@ -16,14 +16,13 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Refused, Unreachable
-from elastic_cp.protocol.core.records import SUCCEEDED, Hold, JobRecord, Layout, Manifest
+from elastic_cp.protocol.core.records import RENEW_HOLD_S, SUCCEEDED, Hold, JobRecord, Layout, Manifest
 from elastic_cp.protocol.core.tasks import every, first, now
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor.factor_files import mode_folder
 
-RENEW_HOLD_S = 60.0
 SHARDS_AT_ONCE = 64
 INVENTORY_TIMEOUT_S = 5.0
 

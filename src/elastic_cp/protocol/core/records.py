@@ -15,7 +15,8 @@ State = Literal["queued", "loading", "running", "stalled", "converged", "stopped
 ACTIVE: tuple[State, ...] = ("loading", "running", "stalled")
 SUCCEEDED: tuple[State, ...] = ("converged", "stopped")
 HOLD_S = 600.0
-"""A hold ends when one leader has seen it go unrenewed for this long, by its own clock."""
+"""A hold or an upload ends when one leader has seen it go unrenewed for this long, by its own clock."""
+RENEW_HOLD_S = 60.0
 KEPT_VERSIONS = 2
 """A job that has succeeded keeps only its last."""
 
@@ -266,6 +267,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
         return msgspec.structs.replace(self, state=state, reason=reason, bad_input=bad_input, layout=layout)
+
+    def erased(self) -> "JobRecord":
+        """What is left of a deleted job."""
+        kept = {name: getattr(self, name) for name in ("id", "submitted_at", "run", "epoch")}
+        return JobRecord(spec=None, state="cancelled", **kept)
 
     def pruned(self, expired: Collection[tuple[str, Hold]] = ()) -> "JobRecord":
         """Without the expired holds, and the old versions that no other hold names."""

@@ -69,6 +69,7 @@ class Leader:
         self._cluster = Cluster(host, registry, peers, self._members, numerics, term, self._learn, Turns())
         self._scope = Scope()
         self._records: dict[str, JobRecord] = {}
+        self._written_at: dict[str, float] = {}
         self._retentions: dict[str, m.Retention] = {}
         self._holds_seen: dict[str, dict[tuple[str, Hold], float]] = {}
         """For each job, since when its holds have been as they are."""
@@ -158,6 +159,7 @@ class Leader:
         if known is not None and known.serial >= record.serial:
             return
         self._records[record.id] = record
+        self._written_at[record.id] = self._members.clock
         seen = self._holds_seen.get(record.id, {})
         self._holds_seen[record.id] = {
             hold: seen.get(hold, self._members.clock) for hold in record.holds.items()
@@ -221,7 +223,18 @@ class Leader:
         while True:
             for record in await self._cluster.registry.jobs():
                 self._learn(record)
+                if record.uploading and self._members.clock - self._written_at[record.id] >= HOLD_S:
+                    await self._delete_abandoned(record)
             await asyncio.sleep(RESCAN_EVERY_S)
+
+    async def _delete_abandoned(self, upload: JobRecord) -> None:
+        """Nobody may ever learn the id of a job whose client died while it sent the files."""
+        log.info("job %s is deleted, since its upload has stopped", upload.id)
+        self._learn(
+            await self._cluster.registry.update_job(
+                upload.id, lambda record: record.erased() if record.serial == upload.serial else record
+            )
+        )
 
     async def _schedule(self) -> None:
         """Every job that is not over has a coordinator."""

@@ -1,0 +1,57 @@
+"""The names in a result folder, and which of a folder's files are the result's own. Imports nothing heavy."""
+
+import re
+from collections.abc import Iterator
+from pathlib import Path
+from urllib.parse import unquote
+
+import msgspec
+
+SUMMARY = "result.json"
+FACTORS = "factors"
+PREVIOUS = "previous"
+REPORT = "report.html"
+PARTS = "part-*.parquet"
+
+_PART = re.compile(r"part-\d{6}\.parquet")
+_REPORT_ENDING = re.compile(rb"Made by elastic-cp [^<]*</p>\s*</main></body>\s*</html>\s*")
+
+
+class _Stamp(msgspec.Struct):
+    software_version: str
+    job: str
+    modes: list[str]
+
+
+def modes_in(folder: Path) -> list[str] | None:
+    """None unless the folder is a result."""
+    try:
+        return msgspec.json.decode((folder / SUMMARY).read_bytes(), type=_Stamp).modes
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
+def is_report(path: Path) -> bool:
+    with path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - 256))
+        return _REPORT_ENDING.search(file.read()) is not None
+
+
+def strangers(result: Path, modes: list[str], within: Path | None = None) -> Iterator[Path]:
+    """Whatever the folder holds, at any depth, that neither an export nor `report` put there."""
+    for path in sorted((within or result).iterdir()):
+        if path.is_symlink() or not _is_own(path, path.relative_to(result).parts, modes):
+            yield path
+        elif path.is_dir():
+            yield from strangers(result, modes, path)
+
+
+def _is_own(path: Path, names: tuple[str, ...], modes: list[str]) -> bool:
+    top, *inner = names
+    if path.is_dir():
+        return names in ((FACTORS,), (PREVIOUS,)) or (top == FACTORS and unquote("/".join(inner)) in modes)
+    if not inner:
+        return top == SUMMARY or (top == REPORT and path.is_file() and is_report(path))
+    if top == PREVIOUS:
+        return path.suffix == ".parquet" and unquote(path.stem) in modes
+    return len(inner) == 2 and _PART.fullmatch(path.name) is not None

@@ -1,0 +1,137 @@
+"""Hidden working folders. They hold personal data, so they go however their process ends.
+
+A small process waits beside each one, and removes it if its owner is killed. If that is killed too, as in
+a power cut, the folder's lock shows that it is abandoned, and whoever next works in that place removes it.
+"""
+
+import contextlib
+import os
+import re
+import secrets
+import shutil
+import socket
+import subprocess
+import sys
+import time
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+
+from elastic_cp.cluster import files
+from elastic_cp.errors import InputError
+
+FOREIGN_AGE_S = 24 * 3600.0
+"""A shared drive may not pass locks between hosts, so another host's folder must also be this old."""
+_NAME = re.compile(r"\.elastic-cp-(?P<host>[0-9a-f]{8})-[0-9a-f]{16}\.partial")
+_LOCK = "lock"
+_ASIDE = "aside"
+
+
+@contextlib.contextmanager
+def scratch(parent: Path, mode: int = 0o700) -> Iterator[Path]:
+    """A new folder in `parent`, with a name that nobody can guess. May raise OSError."""
+    parent = parent.absolute()
+    _sweep(parent)
+    with contextlib.ExitStack() as cleanup:
+        while True:
+            folder = parent / _new_name()
+            cleanup.enter_context(_removed_at_death(folder))
+            folder.mkdir(mode)
+            cleanup.callback(_remove, folder)
+            with contextlib.suppress(FileNotFoundError):
+                lock = files.open_lock(folder / _LOCK)
+                cleanup.callback(os.close, lock)
+                if _take(lock) is not False and folder.exists():
+                    break  # Otherwise a sweep came between the folder and its lock.
+        yield folder
+
+
+@contextlib.contextmanager
+def working_folder(parent: Path) -> Iterator[Path]:
+    """A private `scratch` folder in a place that the user may have named."""
+    with contextlib.ExitStack() as stack:
+        try:
+            folder = stack.enter_context(scratch(parent))
+        except OSError as error:
+            raise InputError(f"cannot make a folder in {parent}: {error.strerror}") from error
+        yield folder
+
+
+def set_aside(path: Path, folder: Path) -> None:
+    """Moves `path` into the scratch `folder` beside it. At the end it returns, unless its place is taken."""
+    (folder / _ASIDE).mkdir()
+    path.rename(folder / _ASIDE / path.name)
+
+
+@contextlib.contextmanager
+def _removed_at_death(folder: Path) -> Iterator[None]:
+    """The shell costs a millisecond. It starts Python only if its input ends without a line."""
+    command = [
+        "/bin/sh",
+        "-c",
+        'read _ || exec "$@"',
+        "sh",
+        sys.executable,
+        "-P",
+        "-m",
+        __name__,
+        str(folder),
+    ]
+    nowhere = subprocess.DEVNULL
+    janitor = subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=nowhere, stderr=nowhere, start_new_session=True
+    )
+    try:
+        yield
+    finally:
+        janitor.communicate(b"\n")
+
+
+def _sweep(parent: Path) -> None:
+    with contextlib.suppress(OSError):
+        for name in filter(None, map(_NAME.fullmatch, os.listdir(parent))):
+            with contextlib.suppress(OSError):
+                _remove_if_abandoned(parent / name[0], is_foreign=name["host"] != _host())
+
+
+def _remove_if_abandoned(folder: Path, is_foreign: bool) -> None:
+    found = folder.lstat()
+    if found.st_uid != os.getuid() or folder.is_symlink():
+        return
+    if is_foreign and time.time() - found.st_mtime < FOREIGN_AGE_S:
+        return
+    lock = files.open_lock(folder / _LOCK)
+    try:
+        if _take(lock):
+            _remove(folder)
+    finally:
+        os.close(lock)
+
+
+def _take(lock: int) -> bool | None:
+    """None where the file system has no locks."""
+    try:
+        return files.try_lock(lock)
+    except OSError:
+        return None
+
+
+def _remove(folder: Path) -> None:
+    with contextlib.suppress(OSError):
+        for aside in folder.glob(f"{_ASIDE}/*"):
+            if not os.path.lexists(place := folder.with_name(aside.name)):
+                aside.rename(place)
+        # Under another name first, so that nobody can still write to it, or publish what is left of it.
+        shutil.rmtree(folder.rename(folder.with_name(_new_name())), ignore_errors=True)
+
+
+def _new_name() -> str:
+    return f".elastic-cp-{_host()}-{secrets.token_hex(8)}.partial"
+
+
+def _host() -> str:
+    return f"{zlib.crc32(os.fsencode(socket.gethostname())):08x}"
+
+
+if __name__ == "__main__":
+    _remove(Path(sys.argv[1]))
