@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 
 from elastic_cp.client.api.job import status_of
+from elastic_cp.protocol.access.exporting import keep_connected
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, role, scenario, training, written
 
@@ -99,3 +100,22 @@ async def test_status_shows_a_stall_that_the_coordinator_has_yet_to_write(world)
     assert (status.state, paused.id in status.reason) == ("stalled", True)
     world.ledger.stranded.clear()
     resume()
+
+
+@scenario(machines=MACHINES)
+async def test_a_waiting_client_connects_to_every_node_and_hears_of_the_end_at_once(world):
+    job, greeted = await training(world, exchanges=20, grid=(BLOCKS, 1, 1)), set()
+
+    def note(happening):
+        if happening.what == "request" and happening.detail.caller.place is world.client:
+            greeted.add(happening.place)
+
+    world.watchers.append(note)
+    connecting = asyncio.create_task(keep_connected(world.control))
+    ending = asyncio.ensure_future(world.when(written(lambda record: record.ended)))
+    ending.add_done_callback(lambda _: ended_at.append(world.now))
+    ended_at = []
+    while not (record := await world.control.job(job)).ended:
+        await world.control.await_change(record, 60)
+    connecting.cancel()
+    assert len(greeted) == MACHINES and world.now - ended_at[0] < 1

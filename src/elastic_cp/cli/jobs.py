@@ -10,7 +10,6 @@ import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table, say
 from elastic_cp.cli.watching import announce, status_line, tensor_lines, watching
-from elastic_cp.client.results.staging import check_destination
 from elastic_cp.client.status import STALL_TIMEOUT_S, Node, Status
 from elastic_cp.client.wording import duration, moment
 
@@ -104,19 +103,19 @@ def wait(
     as_json: p.Json = False,
 ) -> None:
     """Follow a job until it ends. The exit status is that of `fit`."""
-    if out:
-        check_destination(out, overwrite)
-    with elastic_cp.Cluster(cluster) as connected:
-        with watching(cluster) as on_status:
-            final = connected.job(job).wait(stall_timeout=stall_timeout, on_status=on_status)
+    with elastic_cp.Cluster(cluster) as connected, watching(cluster) as on_status:
+        waited = connected.job(job)
         if out:
-            result = connected.job(job).export(out, overwrite=overwrite, stall_timeout=stall_timeout)
-            announce(result.summary, out, as_json)
-        elif as_json:
-            answer_json(final)
+            result = waited.finish(out, overwrite=overwrite, stall_timeout=stall_timeout, on_status=on_status)
         else:
-            answer(status_line(final))
-    if final.state != "converged":
+            final = waited.wait(stall_timeout=stall_timeout, on_status=on_status)
+    if out:
+        announce(result.summary, out, as_json)
+    elif as_json:
+        answer_json(final)
+    else:
+        answer(status_line(final))
+    if not (result.converged if out else final.state == "converged"):
         raise typer.Exit(NOT_CONVERGED)
 
 

@@ -34,21 +34,34 @@ def mode_folder(name: str) -> str:
     return f"factors/{escaped.replace('.', '%2E') if escaped in ('.', '..') else escaped}"
 
 
-def render(labels: Labels, label_type: str, rows: Array, scales: Array, order: tuple[int, ...]) -> bytes:
-    """A Parquet file whose column `c<i>` is component `order[i]` of the rows, times its scale."""
+def render(
+    labels: Labels, label_type: str, rows: Array, scales: Array, order: tuple[int, ...], regroup: bool = False
+) -> bytes:
+    """A Parquet file whose column `c<i>` is component `order[i]` of the rows, times its scale.
+
+    `regroup` puts rows with the same zeros together, which makes a sparse factor's file smaller.
+    """
     names = [f"c{i}" for i in range(len(order))]
     schema = pa.schema(
         [pa.field(LABEL, pa.type_for_alias(label_type), nullable=False)]
         + [pa.field(name, pa.float32(), nullable=False) for name in names]
     )
+    ascends = regroup and labels.text is None and pa.types.is_integer(schema.field(LABEL).type)
     sink = pa.BufferOutputStream()
     with pq.ParquetWriter(
-        sink, schema, compression="zstd", use_dictionary=False, write_statistics=False
+        sink,
+        schema,
+        compression="zstd",
+        use_dictionary=False,
+        write_statistics=False,
+        column_encoding={LABEL: "DELTA_BINARY_PACKED"} if ascends else None,
     ) as out:
         for start in range(0, len(rows), GROUP_ROWS):
             stop = min(start + GROUP_ROWS, len(rows))
-            columns = _scaled_columns(rows[start:stop], scales)
-            arrays = [labels.slice(start, stop).to_arrow().cast(schema.field(LABEL).type)]
+            own_labels, own_rows = labels.slice(start, stop), rows[start:stop]
+            places = _by_zeros(own_labels, own_rows) if regroup else np.arange(stop - start)
+            columns = _scaled_columns(own_rows, places, scales)
+            arrays = [own_labels.take(places).to_arrow().cast(schema.field(LABEL).type)]
             for component in order:
                 buffer = pa.py_buffer(columns[component])
                 arrays.append(pa.Array.from_buffers(pa.float32(), stop - start, [None, buffer]))
@@ -56,8 +69,16 @@ def render(labels: Labels, label_type: str, rows: Array, scales: Array, order: t
     return bytes(sink.getvalue())
 
 
-def _scaled_columns(rows: Array, scales: Array) -> Array:
+def _by_zeros(labels: Labels, rows: Array) -> Array:
+    """An order in which each column's zeros come in long runs, and integer labels rise within a run."""
+    start = np.argsort(labels.values) if labels.text is None else np.arange(len(rows))
+    patterns = np.packbits(rows != 0, axis=1)[start]
+    return start[np.lexsort(patterns.T[::-1])]
+
+
+def _scaled_columns(rows: Array, places: Array, scales: Array) -> Array:
     columns = np.empty(rows.shape[::-1], np.float32)
     for start in range(0, len(rows), TILE_ROWS):
-        columns[:, start : start + TILE_ROWS] = (rows[start : start + TILE_ROWS] * scales).T
+        tile = rows.take(places[start : start + TILE_ROWS], axis=0)
+        columns[:, start : start + TILE_ROWS] = (tile * scales).T
     return columns

@@ -2,8 +2,9 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import threading
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from typing import Any, TypeVar
 
 import uvloop
@@ -42,6 +43,15 @@ class Bridge:
         finally:
             if future.cancel():
                 ended.wait(_CLEANUP_PATIENCE_S)
+
+    @contextlib.contextmanager
+    def meanwhile(self, work: Coroutine[Any, Any, None]) -> Iterator[None]:
+        """Runs `work` until the block ends. Nothing may depend on its outcome."""
+        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            yield
+        finally:
+            future.cancel()
 
     def close(self) -> None:
         self._loop.call_soon_threadsafe(self._loop.stop)

@@ -41,7 +41,7 @@ class Cluster:
             network, ledger = bridge.run(connection.enter_async_context(connect(self.config)))
             cleanup.callback(lambda: bridge.run(connection.aclose()))
             self._close = weakref.finalize(self, cleanup.pop_all().close)
-        self._run = bridge.run
+        self._bridge, self._run = bridge, bridge.run
         self._control = Control(network, ledger)
 
     @classmethod
@@ -138,7 +138,7 @@ class Cluster:
         self._run(self._control.forget(name))
 
     def _job(self, id: str) -> Job:
-        return Job(id, self, self._control, self._run)
+        return Job(id, self, self._control, self._bridge)
 
     def _uploads(self, paths: list[str], upload: bool | None) -> list[InputFile]:
         if upload is not None:

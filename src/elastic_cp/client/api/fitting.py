@@ -74,8 +74,7 @@ def fit(
             starting.wait()
             cluster.wait_for_nodes()
         job = cluster.submit(data, rank, warm_start=warm_start, upload=upload, **options)
-        job.wait(stall_timeout=stall_timeout, on_status=on_status)
-        result = job.export(
+        result = job.finish(
             folder, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
         )
         weakref.finalize(result, unless_returned.pop_all().close)

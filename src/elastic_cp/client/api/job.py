@@ -2,51 +2,46 @@
 
 import asyncio
 import time
-from collections.abc import Collection, Coroutine
+from collections.abc import Collection
 from pathlib import Path
-from typing import Any, Protocol, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
+from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.exporting import events_of, export_into, history_of
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, several
-from elastic_cp.client.results.staging import staged
+from elastic_cp.client.results.staging import check_destination, staged
 from elastic_cp.client.results.summary import Event, SavedVersion
 from elastic_cp.client.status import STALL_TIMEOUT_S, JobFailed, OnStatus, Stalled, Status
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access import tracing
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.exporting import keep_connected
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import JobRecord
 
-T = TypeVar("T")
-
-_SHORTEST_POLL_S = 0.02
+_SHORTEST_POLL_S = 0.1
 _LONGEST_POLL_S = 0.5
 _POLL_SHARE = 0.01
-"""The pause between polls as a share of the time waited, which bounds the delay that polling adds."""
+"""The pause between polls as a share of the time waited. A write to the record cuts it short."""
 _NO_NODES = "no node of the cluster is running"
 _NO_COORDINATOR = "no answer from the coordinator"
 _ROLL_CALL_S = 0.5
 """Dead nodes refuse at once. Waiting for silent ones would delay the news of the stall."""
 
 
-class _Run(Protocol):
-    def __call__(self, work: Coroutine[Any, Any, T]) -> T: ...
-
-
 class Job:
     """From `Cluster.submit` or `Cluster.job`."""
 
-    def __init__(self, id: str, cluster: object, control: Control, run: _Run) -> None:
+    def __init__(self, id: str, cluster: object, control: Control, bridge: Bridge) -> None:
         self.id = id
         self._cluster = cluster
         """A Cluster closes its connections when nothing refers to it any more."""
         self._control = control
-        self._run = run
+        self._bridge, self._run = bridge, bridge.run
 
     def __repr__(self) -> str:
         return f"<Job {self.id}>"
@@ -71,10 +66,11 @@ class Job:
         """Returns when the job has converged, or has stopped without converging.
 
         Raises InputError or JobFailed if it ends otherwise, and Stalled after `stall_timeout` seconds of one
-        stall. `on_status` is called many times a second.
+        stall. `on_status` is called several times a second.
         """
         began = moving_at = time.monotonic()
         while True:
+            record = None
             try:
                 record = self._record()
                 status = self._run(status_of(self._control, record, patient=True))
@@ -91,7 +87,25 @@ class Job:
                 moving_at = now
             elif now - moving_at > stall_timeout:
                 raise Stalled(f"job {self.id} has been stalled for {duration(now - moving_at)}: {stall}")
-            time.sleep(min(max(_POLL_SHARE * (now - began), _SHORTEST_POLL_S), _LONGEST_POLL_S))
+            pause_s = min(max(_POLL_SHARE * (now - began), _SHORTEST_POLL_S), _LONGEST_POLL_S)
+            self._run(self._control.await_change(record, pause_s) if record else asyncio.sleep(pause_s))
+
+    def finish(
+        self,
+        out: Location,
+        *,
+        overwrite: bool = False,
+        stall_timeout: float = STALL_TIMEOUT_S,
+        began: float | None = None,
+        on_status: OnStatus | None = None,
+    ) -> Result:
+        """`wait`, then `export`. On a large cluster this is sooner, since it connects while it waits."""
+        check_destination(Path(out), overwrite)
+        with self._bridge.meanwhile(keep_connected(self._control)):
+            self.wait(stall_timeout=stall_timeout, on_status=on_status)
+        return self.export(
+            out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
+        )
 
     def export(
         self,

@@ -121,6 +121,13 @@ class Control:
     async def progress(self, job: str) -> m.Progress | None:
         return await self._ask_leader(m.GetProgress(job))
 
+    async def await_change(self, record: JobRecord, at_most_s: float) -> None:
+        """A pause that ends early when the job's record is written again."""
+        with contextlib.suppress(TimeoutError, LedgerUnavailable):
+            async with asyncio.timeout(at_most_s):
+                if not await self._ask_leader(m.AwaitChange(record.id, record.serial, at_most_s)):
+                    await asyncio.sleep(at_most_s)
+
     async def nodes(self) -> list[m.NodeStatus]:
         """As the leader sees them. While there is none, each node of the roster is asked itself."""
         if (listed := await self._ask_leader(m.ListNodes())) is not None:

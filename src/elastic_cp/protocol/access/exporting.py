@@ -15,16 +15,21 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import RENEW_HOLD_S, SUCCEEDED, Hold, JobRecord, Layout, Manifest
 from elastic_cp.protocol.core.tasks import every, first, now
 from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.nodes import standby
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor.factor_files import mode_folder
 
 SHARDS_AT_ONCE = 64
 INVENTORY_TIMEOUT_S = 5.0
+GREETINGS_AT_ONCE = 16
+GREET_EVERY_S = 45.0
+"""Well within the time after which an idle connection is closed."""
 
 
 class ExportStalled(ElasticError):
@@ -97,6 +102,21 @@ async def export(
     return Exported(
         record, layout, manifest, weights, record.state == "converged" and manifest is record.latest
     )
+
+
+async def keep_connected(control: Control) -> None:
+    """Opens a connection to every node for an export to come, since hundreds of handshakes take seconds."""
+    turns = asyncio.Semaphore(GREETINGS_AT_ONCE)
+
+    async def greet(member: Member) -> None:
+        async with turns:
+            await ask(control.network, member.address, m.Greet(), INVENTORY_TIMEOUT_S)
+
+    while True:
+        with contextlib.suppress(LedgerUnavailable):
+            if standby.is_needed(alive := await control.alive()):
+                await every(map(greet, alive))
+        await asyncio.sleep(GREET_EVERY_S)
 
 
 def _manifest(record: JobRecord, version: int | None) -> Manifest:
@@ -194,6 +214,8 @@ class _Rendering:
                 f"{self._folders[mode]}/part-{shard:06d}.parquet",
                 layout.schema.modes[mode].label_type,
                 self._scales[mode],
+                # Most other losses are scored on a sample of cells, which `verify` finds by the rows' order.
+                regroup=layout.problem.settings.loss == "poisson",
             )
             for mode in layout.sharding.modes_of(shard)
             if mode in self._folders

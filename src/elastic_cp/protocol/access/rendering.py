@@ -38,7 +38,15 @@ class Renderer:
             if not len(labels):
                 continue
             data = await self._host.threads.compute(
-                partial(factor_files.render, labels, column.label_type, rows, column.scales, request.order)
+                partial(
+                    factor_files.render,
+                    labels,
+                    column.label_type,
+                    rows,
+                    column.scales,
+                    request.order,
+                    column.regroup,
+                )
             )
             if not await self._write_shared(request.staging, column.path, data):
                 unwritten[column.path] = as_array(data)

@@ -146,6 +146,14 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     """What holds the job up. The record that the client has read may not show it yet."""
 
 
+class AwaitChange(Request[bool], frozen=True):
+    """Answered as soon as the leader knows of a later write to the job's record. False if none came."""
+
+    job: str
+    serial: int
+    at_most_s: float
+
+
 class GetProgress(Request[Progress | None], frozen=True):
     job: str
 
@@ -217,6 +225,8 @@ class Column(msgspec.Struct, frozen=True):
     label_type: str
     scales: np.ndarray
     """By component, in the center's order."""
+    regroup: bool = False
+    """Whether the rows may leave the shard's order."""
 
 
 class Render(Request[dict[str, np.ndarray]], frozen=True):

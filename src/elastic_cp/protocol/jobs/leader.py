@@ -13,7 +13,7 @@ from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import Scope, Signal, every, now
+from elastic_cp.protocol.core.tasks import Scope, Signal, every, first, now
 from elastic_cp.protocol.core.timeline import Timelines
 from elastic_cp.protocol.epochs.turns import Turns
 from elastic_cp.protocol.epochs.view import Cluster
@@ -51,7 +51,7 @@ def retention(record: JobRecord) -> m.Retention:
 
 
 class Leader:
-    REQUESTS = (m.Heartbeat, m.Sweep, m.Nudge, m.ListNodes, m.GetProgress, m.Ready)
+    REQUESTS = (m.Heartbeat, m.Sweep, m.Nudge, m.ListNodes, m.GetProgress, m.AwaitChange, m.Ready)
 
     def __init__(
         self,
@@ -112,9 +112,18 @@ class Leader:
                 return None
             case m.ListNodes():
                 return self._list_nodes()
+            case m.AwaitChange():
+                return await self._await_change(request)
             case m.GetProgress():
                 coordinator = self._coordinators.get(request.job)
                 return coordinator.progress() if coordinator else None
+
+    async def _await_change(self, request: m.AwaitChange) -> bool:
+        def has_changed() -> bool:
+            return request.job in self._records and self._records[request.job].serial > request.serial
+
+        await first(self._jobs_changed.until(has_changed), asyncio.sleep(request.at_most_s))
+        return has_changed()
 
     def _all_stalled(self) -> bool:
         return bool(self._coordinators) and self._cluster.turns.is_empty()
