@@ -44,6 +44,17 @@ def planted(name, shape, rank, seed=0, mean=2.0):
     return factors, draw[loss.name]().astype(np.float64)
 
 
+def events(shape, counts, seed=0, spread=0.1):
+    """Distinct cells and their counts, of which `counts[r]` are drawn from component r."""
+    random = np.random.default_rng(seed)
+    drawn = [
+        np.column_stack([random.choice(size, count, p=random.dirichlet([spread] * size)) for size in shape])
+        for count in counts
+    ]
+    cells, values = np.unique(np.concatenate(drawn), axis=0, return_counts=True)
+    return cells, values.astype(float)
+
+
 def boxes(strengths):
     """Components that share no row, so that a random start keeps whichever it happens to meet."""
     random = np.random.default_rng(0)

@@ -8,8 +8,8 @@ from elastic_cp.model.general import steps
 from elastic_cp.model.losses import NAMES, loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.stages import Stage
-from tests.model.inprocess import Job
-from tests.model.planted import boxes, congruence, fitted, full, partitioned, planted, total_loss
+from tests.model.inprocess import Job, Partitioned
+from tests.model.planted import boxes, congruence, events, fitted, full, partitioned, planted, total_loss
 
 GENERAL = [name for name in NAMES if name != "poisson"]
 SHAPE = (60, 24, 16)
@@ -42,6 +42,15 @@ def test_sampled_zeros_lead_where_listed_ones_do(name, monkeypatch):
     sampled = fitted(data, (1, 1, 1), rank=4, loss=name, most_exchanges=60).fit()
     # A log link takes short steps on a sample, and is still behind after so few exchanges.
     assert sampled > (0.75 if name == "poisson-log" else 0.9) * listed > 0
+
+
+@pytest.mark.parametrize("beta", [0.2, 0.5, 1.5, 2])
+@pytest.mark.parametrize(("shape", "rank"), [((130, 90, 100), 2), ((100, 10, 40, 80), 12)])
+def test_beta_is_stable_where_slices_have_few_entries(beta, shape, rank):
+    cells, values = events(shape, [200, 200])
+    tensor = Partitioned(cells, values, shape, (2, *[1] * (len(shape) - 1)))
+    job = Job(tensor, Settings(rank=rank, loss=f"beta:{beta}"), entry_s=1e-7).run()
+    assert job.verdict is Verdict.CONVERGED and job.setbacks == 0 and job.fit() > 0.01
 
 
 @pytest.mark.parametrize("name", ["gaussian", "bernoulli-odds"])

@@ -84,6 +84,8 @@ def drop_nonzeros(drawn: Cells, stands_for: Array, nonzeros: Cells) -> None:
 def _chances(guide: Array, axis: int) -> Array:
     chances: Array = np.add(guide, 1e-30, dtype=np.float32, order="C")
     totals = np.einsum("ij->i", chances)[:, None] if axis else chances.sum(axis=0, dtype=np.float64)
+    if not np.isfinite(totals).all():
+        raise FloatingPointError("the model has overflowed")
     chances *= ((1 - EVEN_SHARE) / totals).astype(np.float32)
     chances += EVEN_SHARE / guide.shape[axis]
     return chances

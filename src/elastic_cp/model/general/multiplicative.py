@@ -2,7 +2,8 @@
 
 The gradient of an entry is its rise less its fall, and a step multiplies the entry by fall / rise. The fall
 comes from the nonzeros alone. The rise is a sum over all cells. Where an absent cell costs about its model,
-the rise is Poisson's closed form times a discount, and only the discount is sampled.
+the rise is Poisson's closed form times a discount, and only the discount is sampled. Under a beta above 1
+it is likewise what the component would have alone, times a sampled surcharge for the others.
 """
 
 from collections.abc import Sequence
@@ -31,6 +32,11 @@ SLICE_PRIOR, OTHERS_PRIOR = 0.02, 0.005
 """The weight of "no discount" against the sample, which decides where no drawn cell touches an entry."""
 LEAST_ABSENT = 1e-3
 """Of an entry's cells. Taking the nonzeros from a closed form in float32 cannot resolve much less."""
+MOST_GROWTH = 2.0
+"""Of an entry in a step, under the beta loss. Its ratio has no bound where the model is far below a value,
+and all modes take their steps at once."""
+MODES_AT_ONCE = 1.5
+"""Under the beta loss, the steps of the modes together correct a cell's error at most this many times."""
 LEAST_RISE = 0.2
 """A sampled rise is not believed below this part of what the component would have alone."""
 
@@ -55,6 +61,10 @@ class MultiplicativeSteps(Steps):
         self._damping = 1 / (1 / loss.damping + bool(ridge))
         self._power = loss.degree or 1.0
         self._discounted = loss.near_zero is not None and not self.listed
+        self._anchored = self._discounted or (self._power > 1 and not self.listed)
+        """Whether only the rise's ratio to a closed form is sampled."""
+        if self._power != 1:
+            self.pace = min(1.0, MODES_AT_ONCE / len(block.sizes))
         self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0
         self._draws_per_entry = 0.5 if self._discounted else 1.0
         self._mean_rises: list[Array | None] = [None] * (len(block.sizes) - 1)
@@ -64,7 +74,8 @@ class MultiplicativeSteps(Steps):
         super().begin(others)
         self._falls: list[Array] = []
         self._rises: list[Array] = []
-        self._sums = [column_sums(self._guide(other)) for other in others]
+        self._other_guides = self._guides()
+        self._sums = [column_sums(guide) for guide in self._other_guides]
         self._squares = [column_sums(other * other) for other in others] if self._ridge else []
         self._many_draws = self._draws_per_entry > MANY_DRAWS_PER_ENTRY and not self.listed
         # Large odds sit at the nonzeros. With their rise moved over to their fall, the rest varies little.
@@ -75,10 +86,10 @@ class MultiplicativeSteps(Steps):
         fall = chunk.nonzeros.sum_into_slices(self._fall_weights, self.others)
         rise = self._drawn.sum_into_slices(self._rise_weights, self.others)
         product = np.prod(self._sums, axis=0)
-        if self._discounted:
-            seen = self._drawn.sum_into_slices(self._stands_for, self.others)
+        if self._anchored:
+            seen = self._drawn.sum_into_slices(self._stands_for, self._other_guides)
             present = chunk.nonzeros.sum_into_slices(chunk.x, self.others) if self._absent_only else None
-            rise = self._discount(rise, seen, product, present, SLICE_PRIOR)
+            rise = self._discount(rise, seen, rows, product, present, SLICE_PRIOR)
         elif not self.listed:
             fall, rise = self._steadied(fall, rise, rows, product)
         if self._ridge:
@@ -88,21 +99,23 @@ class MultiplicativeSteps(Steps):
         ratio = 1 + self._damping * (fall / rise - 1) if self._replicated else self._damped(fall / rise)
         if self._many_draws:
             ratio = 1 + max(step, LEAST_SLICE_STEP) * (ratio - 1)
-        return _revived(rows * ratio, rise)
+        return self._revived(rows * self._limited(ratio), rise, product)
 
     def add(self, chunk: Chunk, rows: Array) -> None:
         # The refit's weights serve again, with the rows that they were computed from.
         rows = self._weighed_rows
         falls = chunk.nonzeros.sum_into_others(self._fall_weights, rows, self.others)
         rises = self._drawn.sum_into_others(self._rise_weights, rows, self.others)
-        products = all_but_each([column_sums(self._guide(rows)), *self._sums])[1:]
-        if self._discounted:
-            seen = self._drawn.sum_into_others(self._stands_for, rows, self.others)
+        products = self._products = all_but_each([column_sums(self._guide(rows)), *self._sums])[1:]
+        if self._anchored:
+            seen = self._drawn.sum_into_others(self._stands_for, self._guide(rows), self._other_guides)
             present: Sequence[Array | None] = [None] * len(seen)
             if self._absent_only:
                 present = chunk.nonzeros.sum_into_others(chunk.x, rows, self.others)
             for mode, product in enumerate(products):
-                rises[mode] = self._discount(rises[mode], seen[mode], product, present[mode], OTHERS_PRIOR)
+                rises[mode] = self._discount(
+                    rises[mode], seen[mode], self.others[mode], product, present[mode], OTHERS_PRIOR
+                )
         elif not self.listed:
             for mode, other in enumerate(self.others):
                 falls[mode], rises[mode] = self._steadied(falls[mode], rises[mode], other, products[mode])
@@ -123,7 +136,13 @@ class MultiplicativeSteps(Steps):
             fall *= _narrow(scale_error ** (scale_shares[mode] - 1))
             mean_rise = self._mean_rises[mode] = blend(self._mean_rises[mode], rise / fraction + TINY, rate)
             ratio = np.maximum(1 + (rate / fraction) * (fall - rise) / mean_rise, 0)
-            moves.append((_revived(other * self._damped(ratio), mean_rise) - other) / rate)
+            moves.append(
+                (
+                    self._revived(other * self._limited(self._damped(ratio)), mean_rise, self._products[mode])
+                    - other
+                )
+                / rate
+            )
         return moves
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
@@ -143,6 +162,17 @@ class MultiplicativeSteps(Steps):
 
     def _damped(self, ratio: Array) -> Array:
         return ratio if self._damping == 1 else ratio**self._damping
+
+    def _limited(self, ratio: Array) -> Array:
+        return ratio if self._power == 1 else np.minimum(ratio, np.float32(MOST_GROWTH))
+
+    def _revived(self, rows: Array, rise: Array, product: Array) -> Array:
+        if self._power > 1:
+            # The rise vanishes with the entry, so it is no measure of what a revived entry would cost.
+            rise = np.broadcast_to(_narrow(product ** (1 / self._power)) + TINY, rows.shape)
+        totals = row_dots(rows, rise)[:, None]
+        # A component that is all but absent from this block must not be inflated to fill its share.
+        return np.asarray(np.maximum(rows, LEAST_SHARE * totals / (rise + 1e-6 * rise.max())))
 
     def _model(self, cells: Cells, rows: Array) -> Array:
         m = cells.predict(rows, self.others)
@@ -166,18 +196,24 @@ class MultiplicativeSteps(Steps):
             self._draws_per_entry += 0.2 * (wanted - self._draws_per_entry)
 
     def _discount(
-        self, sampled: Array, seen: Array, product: Array, present: Array | None, prior_share: float
+        self,
+        sampled: Array,
+        seen: Array,
+        rows: Array,
+        product: Array,
+        present: Array | None,
+        prior_share: float,
     ) -> Array:
         """The closed form times the sample's mean slope. Unlike a difference, this cannot fall below zero.
 
-        `seen` is what `sampled` would be if every slope were 1, and `present` the same sum over the nonzeros,
-        where the sample leaves them out.
+        `seen` is what `sampled` would be if every slope were 1, or the other modes' part of the component's
+        own. `present` is the same sum over the nonzeros, where the sample leaves them out.
         """
         mass = _narrow(product)
         if present is not None:
             mass = np.maximum(mass - present, LEAST_ABSENT * mass)
         prior = prior_share * mass + TINY
-        sampled += prior * self._slope_at_zero
+        sampled += prior * (self._slope_at_zero if self._discounted else rows ** (self._power - 1))
         seen += prior
         sampled /= seen
         sampled *= mass
@@ -188,12 +224,6 @@ class MultiplicativeSteps(Steps):
         alone = _narrow(product) * np.maximum(rows, LEAST_MODEL) ** (self._power - 1)
         lift = np.maximum(LEAST_RISE * alone - rise, 0)
         return fall + lift, rise + lift
-
-
-def _revived(rows: Array, rise: Array) -> Array:
-    totals = row_dots(rows, rise)[:, None]
-    # A component that is all but absent from this block must not be inflated to fill its share.
-    return np.asarray(np.maximum(rows, LEAST_SHARE * totals / (rise + 1e-6 * rise.max())))
 
 
 def _narrow(numbers: Array) -> Array:
