@@ -152,10 +152,11 @@ def test_labels_that_the_terminal_cannot_show_are_escaped(tmp_path, monkeypatch)
 
 
 def test_the_null_loss_is_by_the_same_formula_as_the_loss(cluster):
-    """With 1e24 cells the null model is far below the formula's 1e-10, which then sets its loss."""
+    """With 1e24 cells the null model is far below 1e-10, so epsilon must be smaller still."""
     diagonal = np.tile(np.arange(1000)[:, None], 8)
     result = fit((diagonal, np.ones(1000)), 1, cluster=cluster)
-    assert result.summary.null_loss == pytest.approx(1000 * (1 - np.log(1e-10)))
+    assert result.summary.null_loss == pytest.approx(1000 * (1 - np.log(1e-21)))
+    assert result.summary.epsilon == 1e-29
     assert result.fit == pytest.approx(0, abs=1e-6) and verify(result, (diagonal, np.ones(1000))).agrees
 
 

@@ -4,8 +4,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp import ElasticError, InputError, verify
+from elastic_cp.client.verify.verification import judge
+from elastic_cp.model.exchange import Baseline
 from tests.client.handmade import random_matrices, write_result
 
 LABELS = {
@@ -59,3 +62,20 @@ def test_other_input_is_caught(tmp_path):
         verify(result, {"card": ["0007"], "stop": [5], "hour": [1]})
     with pytest.raises(InputError, match="no such file"):
         verify(result, [tmp_path / "in", tmp_path / "absent"])
+
+
+@pytest.mark.parametrize(("null", "saturated"), [(-3e16, -3e16 - 1e7), (None, -3e16 - 1e7), (-3e16, None)])
+def test_a_wrong_fit_is_caught_however_large_the_losses_are(tmp_path, null, saturated):
+    reported = Baseline(-3e16, -3e16 - 1e7)
+    loss, wrong = reported.null - 5e6, reported.null + 6e7
+    summary = replace(case(tmp_path).summary, null_loss=reported.null, saturated_loss=reported.saturated)
+    assert judge(replace(summary, loss=loss, fit=0.5), loss, null, saturated, None).agrees
+    assert not judge(replace(summary, loss=wrong, fit=-6.0), loss, null, saturated, None).agrees
+
+
+def test_an_earlier_result_whose_epsilon_made_its_fit_impossible_is_caught(tmp_path):
+    labels, dense = {"card": [0, 1], "stop": [0, 1]}, np.array([[2e-13, 1e-13], [1e-13, 2e-13]])
+    result = write_result(tmp_path, labels, [np.full((2, 1), 0.5, np.float32)] * 2, [1e-15], dense)
+    found = verify(result, {"card": [0, 0, 1, 1], "stop": [0, 1, 0, 1], "count": dense.ravel()})
+    assert result.summary.epsilon == 1e-10 and result.fit > 1
+    assert ["no share of deviance" in text for text in found.disagreements] == [True]

@@ -167,6 +167,7 @@ def summary_of(job):
         "epoch": job.latest.epoch,
         "step": job.latest.step,
         "sequences": job.latest.sequences,
+        "repeats": job.latest.repeats,
         "loss": job.latest.score.loss,
         "files": files(job.latest.shards),
     }
@@ -176,6 +177,7 @@ def summary_of(job):
         "epoch": job.epoch,
         "reason": job.reason,
         "latest": latest,
+        "outdone": any("came to rest below" in event.text for event in job.events),
         "labels": labels,
     }
 

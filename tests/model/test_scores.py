@@ -12,6 +12,7 @@ from elastic_cp.model.replica import make_replica
 from elastic_cp.model.scoring import baseline as baselines
 from elastic_cp.model.scoring import zeros
 from elastic_cp.model.scoring.baseline import baseline
+from elastic_cp.model.scoring.objective import objective
 from elastic_cp.model.scoring.recompute import Recomputation
 from tests.model.planted import partitioned, planted, total_loss
 
@@ -125,3 +126,10 @@ def test_the_closed_form_makes_sparse_odds_all_but_exact(monkeypatch):
         partitioned(data, (1, 1, 1)), Settings(rank=3, loss="bernoulli-odds"), factors
     )
     assert 0 < np.sqrt(variance) < 1e-4 * loss
+
+
+@pytest.mark.parametrize(("name", "penalty"), [("poisson", 5 * 7**2), ("gaussian", 5 * 25)])
+def test_the_objective_adds_the_documented_penalty(name, penalty):
+    columns = np.array([[[1.0], [2.0]], [[3.0], [4.0]]])
+    problem = partitioned(np.ones((2, 2)), (1, 1)).problem(Settings(rank=1, loss=name, ridge=0.5))
+    assert objective(problem, 10.0, columns.sum(axis=1), (columns**2).sum(axis=1)) == 10 + 0.5 * penalty

@@ -7,6 +7,7 @@ added once. As in the real model, an exchange may leave the private rows alone, 
 
 The settings steer it: `seed` tells jobs apart, `period` is the exchanges that each block must make, `batch`
 is the milliseconds of a period, `pull` is how often the fit diverges, and `sync` puts a barrier everywhere.
+The objective falls with each exchange, unless `ridge` is the rate at which it rises, or is ERRATIC.
 """
 
 import math
@@ -23,6 +24,7 @@ FIRST_SERIAL = 1
 NULL_LOSS = 2.0**50
 GATHER_S = 0.02
 BARRIER_EVERY = 5
+ERRATIC = -1.0
 
 
 def marks(hashes):
@@ -43,7 +45,13 @@ def numerics(witness, spend):
         initial_rows=initial_rows,
         merge=merge,
         make_controller=Controller,
+        objective=objective,
     )
+
+
+def objective(problem, loss, sums, squares):
+    ridge = problem.settings.ridge
+    return loss if ridge == ERRATIC else (ridge or -1.0) * float(np.sum(sums))
 
 
 def initial_rows(problem, mode, margins, hashes, earlier):
@@ -124,6 +132,9 @@ class Controller:
 
     def stop(self):
         self._stopping = True
+
+    def finish(self):
+        self.plan = Plan(barrier=True, refit=True, final=True)
 
     def memory(self):
         return msgspec.json.encode(Memory(self._exchanges, self._refitted))

@@ -21,7 +21,16 @@ EXPORT_STALL_S = 10.0
 
 
 async def submit(
-    world, *, exchanges=10, period_ms=300, method="elastic", divergences=0, upload=False, warm=False, **spec
+    world,
+    *,
+    exchanges=10,
+    period_ms=300,
+    method="elastic",
+    divergences=0,
+    ridge=0.0,
+    upload=False,
+    warm=False,
+    **spec,
 ):
     world.counts["jobs"] += 1
     settings = Settings(
@@ -30,6 +39,7 @@ async def submit(
         period=exchanges,
         batch=period_ms,
         pull=divergences,
+        ridge=ridge,
         seed=world.counts["jobs"],
     )
     spec = Spec(

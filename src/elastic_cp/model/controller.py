@@ -101,6 +101,11 @@ class Controller:
         """The time is up: refit the private rows, and give STOPPED."""
         self._stopping = True
 
+    def finish(self) -> None:
+        """Before the first step: only refit the private rows, and give STOPPED."""
+        self._state.stage, self._state.unconverged = Stage.FINISH, True
+        self.plan = self._usual_plan()
+
     def memory(self) -> bytes:
         self._state.losses = self._progress.losses
         return msgspec.msgpack.encode(self._state)

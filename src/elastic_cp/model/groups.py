@@ -14,7 +14,7 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Report
 from elastic_cp.model.general.cells import padded
 from elastic_cp.model.general.scoring import predictions
-from elastic_cp.model.losses import loss_named
+from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 
 GROUPS = 512
@@ -30,7 +30,7 @@ class Groups:
 
     def __init__(self, problem: Problem, index: int, block: Block, margins: Sequence[Array]) -> None:
         self._problem, self._block, self._margins = problem, block, margins
-        self._loss = loss_named(problem.settings.loss)
+        self._loss = loss_of(problem)
         mode = block.slice_mode
         self._slices = block.sizes[mode]
         most = GROUPS if self._loss.quadratic else problem.shape[mode] // LEAST_NOISY_SLICES

@@ -11,11 +11,14 @@ import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.model.problem import Totals
+from elastic_cp.model.problem import EPSILON, Problem, Totals
 
-EPSILON = 1e-10
-"""Added to the model under a logarithm, for counts and binary data. The derivatives leave it out, since with
-it a model that starts below it would never be pulled up."""
+HARMLESS_EPSILON = 1e-4
+"""Of the mean cell. That is also about what it changes the null loss by, for each count."""
+SMALL_EPSILON = 1e-8
+"""Of the mean cell, where the usual one is not harmless."""
+MOST_DOMINANT = 1e3
+"""The largest cell over all the others together. Beyond it, float32 steps no longer see them."""
 LARGEST_VALUE = 1e60
 """Spread over two modes, such a value still fits float32 factors."""
 LARGEST_COUNT = 1e20
@@ -55,6 +58,12 @@ class Loss:
     near_zero: NearZero | None = None
     null_near_zero: NearZero | None = None
     """As `near_zero`, in terms of the null model's mean."""
+    epsilon = EPSILON
+    """The derivatives leave it out, since with it a model that starts below it would never be pulled up."""
+
+    def epsilon_for(self, shape: tuple[int, ...], totals: Totals) -> float:
+        """An epsilon that does not distort this tensor's fit."""
+        return EPSILON
 
     def value(self, x: Array, m: Array) -> Array:
         raise NotImplementedError
@@ -104,6 +113,13 @@ class Loss:
                 f"of {cells:,} cells are absent, and absent cells are zeros; "
                 "for sparse data use poisson, negative-binomial or beta"
             )
+
+    def is_swamped(self, totals: Totals) -> bool:
+        """Whether one cell hides the rest. The margins fit such a cell, so all that is to explain is lost."""
+        rest = totals.absolute - totals.largest
+        return (
+            not self.signed and self.degree != 0 and totals.nnz > 1 and totals.largest > MOST_DOMINANT * rest
+        )
 
     @property
     def _largest(self) -> float:
@@ -166,7 +182,13 @@ class Poisson(NonnegativeLoss):
     near_zero = null_near_zero = NearZero(1.0, 1, math.inf)
 
     def value(self, x: Array, m: Array) -> Array:
-        return np.asarray(m - x * np.log(m + EPSILON))
+        return np.asarray(m - x * np.log(m + self.epsilon))
+
+    def epsilon_for(self, shape: tuple[int, ...], totals: Totals) -> float:
+        mean = float(self.model_for(np.array(totals.total / math.prod(shape))))
+        if HARMLESS_EPSILON * mean >= EPSILON:
+            return EPSILON
+        return float(f"1e{math.floor(math.log10(SMALL_EPSILON * mean))}")
 
     def rise(self, m: Array) -> Array:
         return np.ones_like(m)
@@ -181,7 +203,7 @@ class BernoulliOdds(Poisson):
     near_zero = null_near_zero = NearZero(1.0, 1, 1.0)
 
     def value(self, x: Array, m: Array) -> Array:
-        return np.asarray(np.log1p(m) - x * np.log(m + EPSILON))
+        return np.asarray(np.log1p(m) - x * np.log(m + self.epsilon))
 
     def rise(self, m: Array) -> Array:
         return np.asarray(1 / (1 + m))
@@ -201,7 +223,7 @@ class NegativeBinomial(Poisson):
         self.null_near_zero = NearZero(1.0, 1, failures)
 
     def value(self, x: Array, m: Array) -> Array:
-        return np.asarray((self.parameter + x) * np.log1p(m) - x * np.log(m + EPSILON))
+        return np.asarray((self.parameter + x) * np.log1p(m) - x * np.log(m + self.epsilon))
 
     def rise(self, m: Array) -> Array:
         return np.asarray(self.parameter / (1 + m))
@@ -378,8 +400,21 @@ _WITH_PARAMETER = (NegativeBinomial, Beta, Huber)
 NAMES = tuple(kind.name for kind in (*_PLAIN, *_WITH_PARAMETER))
 
 
-def loss_named(name: str) -> Loss:
-    """The loss that `--loss` names. A parameter follows a colon, as in `huber:0.5`."""
+def loss_of(problem: Problem) -> Loss:
+    return loss_named(problem.settings.loss, problem.epsilon)
+
+
+def loss_named(name: str, epsilon: float = EPSILON) -> Loss:
+    """The loss that `--loss` names. A parameter follows a colon, as in `huber:0.5`.
+
+    Whoever computes its value passes the job's `epsilon`.
+    """
+    loss = _parsed(name)
+    loss.epsilon = epsilon
+    return loss
+
+
+def _parsed(name: str) -> Loss:
     base, colon, text = name.partition(":")
     for plain in _PLAIN:
         if plain.name == base:

@@ -14,8 +14,8 @@ from elastic_cp.model import matching, reseed, twins
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.budget import Budget
 from elastic_cp.model.exchange import Merge, Plan, Proposal, Report, Score, Split
+from elastic_cp.model.general.scoring import poisson_score
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
-from elastic_cp.model.losses import EPSILON
 from elastic_cp.model.momentum import extrapolated
 from elastic_cp.model.probing import Prober
 from elastic_cp.model.problem import Method, Problem
@@ -95,12 +95,7 @@ class PoissonReplica:
         """For `tied`: the replica's columns, which outlive an exchange."""
 
     def score(self, factors: list[Array]) -> Score:
-        mass = float(np.prod([column_sums(rows) for rows in factors], axis=0).sum())
-        if self._total == 0:
-            return Score(mass)
-        own, shared = self._split(factors)
-        kernel = Kernel(self._block, self._settings.rank)
-        return Score(mass - kernel.log_likelihood(own, shared, EPSILON))
+        return poisson_score(self._problem, self._block, factors)
 
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]

@@ -6,6 +6,8 @@ from typing import Literal
 import msgspec
 
 Method = Literal["elastic", "tied", "average", "sync"]
+EPSILON = 1e-10
+"""Added to the model under a logarithm, for counts and binary data, unless the tensor needs a smaller one."""
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -52,6 +54,7 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     totals: Totals
     warm: bool = False
     """Whether the first center holds an earlier result's rows, in every mode but the slice mode."""
+    epsilon: float = EPSILON
 
     @property
     def blocks(self) -> int:

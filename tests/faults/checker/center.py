@@ -22,9 +22,13 @@ def check(record, ledger, findings):
     for kind in KINDS:
         for event in record[kind]:
             epochs[event["job"], event["epoch"]][kind].append(event)
-    manifests = defaultdict(dict)
+    manifests, repeats = defaultdict(dict), defaultdict(list)
     for (job, _), commit in ledger.commits.items():
-        manifests[job, commit["latest"]["epoch"]][commit["latest"]["step"]] = commit["latest"]
+        manifest = commit["latest"]
+        if manifest["repeats"] is None:
+            manifests[job, manifest["epoch"]][manifest["step"]] = manifest
+        else:
+            repeats[job, manifest["epoch"]].append(manifest)
     stored = {(event["name"], event["checksum"]): event for event in record["stored"]}
 
     centers = {}
@@ -39,6 +43,11 @@ def check(record, ledger, findings):
                 replay.check_saved(manifest, stored)
                 centers[job, manifest["version"]] = dict(replay.rows)
         replay.check_nothing_left()
+        for manifest in repeats[job, epoch]:
+            earlier = ledger.commits[job, manifest["repeats"]]["latest"]
+            same = all(manifest[field] == earlier[field] for field in ("files", "sequences", "loss"))
+            findings.require(same, "P2 a version is the center as of one step", f"job {job}: {manifest}")
+            centers[job, manifest["version"]] = centers.get((job, earlier["version"]))
     for (job, _), left in manifests.items():
         for manifest in left.values():
             findings.require(False, "P2 a version is the center as of one step", f"job {job}: {manifest}")

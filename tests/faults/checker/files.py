@@ -24,7 +24,7 @@ def check(record, ledger, findings, clock_error_s):
 
 def surplus_versions(last, disks):
     """An ended job's version folders, if there are more than it may keep. An export's hold excuses them."""
-    kept = {"converged": 1, "stopped": 1, "cancelled": 2, "failed": 2}.get(last["state"])
+    kept = {"converged": 1, "stopped": 1, "cancelled": 3, "failed": 3}.get(last["state"])
     names = (
         name for files in disks for name in files if name.startswith(last["job"]) and "-version/" in name
     )

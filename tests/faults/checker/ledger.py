@@ -50,7 +50,7 @@ def _check_order(history, findings):
             findings.require(
                 new["epoch"] >= before["epoch"], "P5 an ended epoch saves nothing", _named(after)
             )
-            if after["state"] == "converged":
+            if after["state"] == "converged" and new["repeats"] is None:
                 findings.require(
                     all(now > then for now, then in zip(new["sequences"], old["sequences"], strict=True)),
                     "P4 every block exchanges afresh before convergence",

@@ -28,7 +28,7 @@ def check(record, ledger, findings):
         if history[-1]["state"] != "converged" or not _must_settle(options):
             continue
         # The last step refits the private rows.
-        *passes, _ = _kept_exchanges(job, history)
+        *passes, _ = _exchanges_until_rest(job, history, steps)
         found = [momenta.get(name) for name in passes]
         expected = [False]
         if _is_default_fit(options):
@@ -63,6 +63,21 @@ def _is_default_fit(options):
 def _saved_at(revision):
     latest = revision["latest"]
     return (latest["epoch"], latest["sequences"][0]) if latest else (0, 0)
+
+
+def _exchanges_until_rest(job, history, steps):
+    """Those in the last version, or else in the first final center that gave way to a better version."""
+    run = [revision for revision in history if revision["run"] == history[-1]["run"]]
+    before = list(itertools.takewhile(lambda e: not (e["outdone"] or _repeats(e)), run))
+    kept = _kept_exchanges(job, before)
+    if len(before) < len(run):
+        while (following := (job, run[len(before)]["epoch"], len(kept) + 1)) in steps:
+            kept.append(following)
+    return kept
+
+
+def _repeats(revision):
+    return revision["latest"] and revision["latest"]["repeats"]
 
 
 def _kept_exchanges(job, history):

@@ -71,6 +71,11 @@ class CenterChecker:
             increments[private] = serial - last.private_serial
         return increments
 
+    def furthest(self, problem, block):
+        """The most exchanges that the block has made in any line of descent."""
+        owner = (problem.settings.seed, block)
+        return max(each.sequence for each in self._exchanges.values() if each.owner == owner)
+
     def applied(self, problem, pieces, what):
         """Each block's last exchange, on which all the pieces of (mode, layer, rows) must agree."""
         layers, private, last = _layers(problem.grid), _private_mode(problem), {}

@@ -50,6 +50,8 @@ class RecordChecker:
         """By job and run: each block's, in the latest version."""
         self._versions = {}
         """By job and version: each mode's rows by label."""
+        self._objectives = defaultdict(dict)
+        """By job and run, then by version."""
 
     def wrote(self, record):
         old, self._records[record.id] = self._records.get(record.id), record
@@ -158,6 +160,7 @@ class RecordChecker:
         self._versions[record.id, manifest.version] = center = [dict(rows) for rows in center]
         self._check_exchanges(record, manifest, self._center.applied(layout.problem, pieces, what))
         self._check_fit(record, manifest, center)
+        self._check_objective(record, manifest, center)
 
     def _check_exchanges(self, record, manifest, last):
         sequences = [exchange.sequence for _, exchange in sorted(last.items())]
@@ -165,7 +168,9 @@ class RecordChecker:
         if not sequences == list(manifest.sequences) == remembered:
             self._complain(f"P2: the center holds {sequences} exchanges; steps named {manifest.sequences}")
         before = self._last_exchanges.get((record.id, record.run), {})
-        if not all(exchange.follows(before.get(block, ORIGIN)) for block, exchange in last.items()):
+        if manifest.repeats is None and not all(
+            exchange.follows(before.get(block, ORIGIN)) for block, exchange in last.items()
+        ):
             self._complain(f"P1: version {manifest.version} does not descend from the one before")
         self._last_exchanges[record.id, record.run] = last
 
@@ -179,10 +184,25 @@ class RecordChecker:
         if abs(line.fit - (1 - loss / counting.NULL_LOSS)) > 1e-14:
             self._complain(f"P3: version {line.version} reports a fit that its loss does not give")
 
+    def _check_objective(self, record, manifest, center):
+        sums = [np.sum(list(rows.values()), axis=0, dtype=np.float64) for rows in center]
+        found = counting.objective(record.layout.problem, manifest.score.loss, sums, None)
+        seen = self._objectives[record.id, record.run]
+        best = min(seen.values(), default=math.inf)
+        if manifest.repeats is not None and not seen.get(manifest.repeats) == found == best:
+            self._complain(f"P1: version {manifest.version} goes back, but not to the best version")
+        if record.state in FINISHED and found > best:
+            self._complain(f"P3: the job ends on version {manifest.version}, and readers have seen a better")
+        seen[manifest.version] = found
+
     def _check_finish(self, record):
-        memory = msgspec.json.decode(record.manifests[-1].controller, type=counting.Memory)
-        enough = min(memory.exchanges) >= record.spec.settings.period
-        if not memory.refitted or (record.state == "converged" and not enough):
+        last, problem = record.manifests[-1], record.layout.problem
+        memory = msgspec.json.decode(last.controller, type=counting.Memory)
+        refitted, exchanges = memory.refitted, memory.exchanges
+        if problem.settings.ridge:  # The final center may have given way to a better version.
+            refitted |= last.repeats is not None
+            exchanges = [self._center.furthest(problem, block) for block in range(problem.blocks)]
+        if not refitted or (record.state == "converged" and min(exchanges) < problem.settings.period):
             self._complain(f"P4: the job is {record.state}, but its last version is not the final center")
 
     def _copies(self, name, stored):

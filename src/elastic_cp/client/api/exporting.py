@@ -96,6 +96,7 @@ def _summary(
         version=manifest.version,
         converged=exported.converged,
         loss_name=spec.settings.loss,
+        epsilon=layout.problem.epsilon,
         loss=manifest.score.loss,
         standard_error=manifest.score.variance**0.5,
         null_loss=layout.baseline.null,

@@ -8,6 +8,7 @@ import msgspec
 from elastic_cp.client.results.layout import SUMMARY
 from elastic_cp.cluster import json_files
 from elastic_cp.errors import InputError
+from elastic_cp.model.problem import EPSILON
 from elastic_cp.tensor.source import DateOrder
 
 FORMAT = 1
@@ -60,6 +61,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     converged: bool
     loss_name: str
+    epsilon: float = EPSILON
     loss: float
     standard_error: float
     null_loss: float

@@ -36,7 +36,7 @@ class Input:
 
     def __init__(self, result: ResultFolder, files: list[InputFile], pool: ThreadPoolExecutor) -> None:
         self.pool = pool
-        self.loss = loss_named(result.summary.loss_name)
+        self.loss = loss_named(result.summary.loss_name, result.summary.epsilon)
         self.pieces = [(file, piece) for file in files for piece in range(file.pieces)]
         self.rows = sum(file.rows for file in files)
         self._options = msgspec.convert(result.summary.options, InputOptions)

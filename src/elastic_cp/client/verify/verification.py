@@ -19,6 +19,8 @@ from elastic_cp.model.scoring.recompute import Recomputation
 from elastic_cp.tensor.input.files import local_files
 
 TOLERANCE = 1e-6
+FIT_TOLERANCE = 1e-5
+"""Of the fit itself, since the losses may be far larger than the deviance that it is a share of."""
 
 
 class Verification(msgspec.Struct, frozen=True, kw_only=True):
@@ -72,6 +74,7 @@ def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomput
         summary.slice_mode,
         summary.layer_sizes,
         summary.nnz,
+        summary.epsilon,
     )
 
 
@@ -86,24 +89,32 @@ def judge(
         "loss": (summary.loss, loss, TOLERANCE * scale),
         "null loss": (summary.null_loss, null, TOLERANCE * null_size),
     }
-    fit, allowed = None, TOLERANCE * (null_size + scale)
-    if null is None or saturated is None:
-        checks["saturated loss"] = (summary.saturated_loss, saturated, allowed)
-    else:
-        fit = Baseline(null, saturated).fit(loss)
-        checks["fit"] = (summary.fit, fit, allowed / (abs(null - saturated) or 1.0))
+    if null is None:
+        checks["saturated loss"] = (summary.saturated_loss, saturated, TOLERANCE * (null_size + scale))
+    # What could not be recomputed is taken as reported, so that the fit still has to follow from the rest.
+    baseline = Baseline(
+        summary.null_loss if null is None else null,
+        summary.saturated_loss if saturated is None else saturated,
+    )
+    fit = baseline.fit(loss)
+    checks["fit"] = (summary.fit, fit, FIT_TOLERANCE * max(1.0, abs(fit)))
     checks["number of nonzeros"] = (summary.nnz, nnz, 0)
     disagreements = [
         f"the {name} is reported as {reported:.12g}, but recomputes to {found:.12g}"
         for name, (reported, found, allowed) in checks.items()
         if found is not None and not abs(reported - found) <= allowed
     ]
+    if baseline.fit(loss + 4 * summary.standard_error) > 1 + FIT_TOLERANCE:
+        disagreements.append(
+            f"a fit of {fit:.6g} is no share of deviance: an epsilon of {summary.epsilon:g} is too large "
+            "for these values"
+        )
     return Verification(
         agrees=not disagreements,
         disagreements=disagreements,
         loss=loss,
         relative_error=abs(summary.loss - loss) / scale,
         null_loss=null,
-        fit=fit,
+        fit=None if null is None or saturated is None else fit,
         nnz=nnz,
     )

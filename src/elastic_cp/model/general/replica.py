@@ -17,7 +17,7 @@ from elastic_cp.model.general.chunks import Chunker, other_sizes
 from elastic_cp.model.general.merging import pack_share
 from elastic_cp.model.general.momentum import Momentum
 from elastic_cp.model.general.units import scaled, unit_of
-from elastic_cp.model.losses import loss_named
+from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import AllCells
 
@@ -43,7 +43,7 @@ class GeneralReplica:
         self._index = index
         self._block = block
         self._margins = margins
-        self._loss = loss_named(problem.settings.loss)
+        self._loss = loss_of(problem)
         self._all_cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
         self._modes = [block.slice_mode, *(n for n in range(len(block.sizes)) if n != block.slice_mode)]
         self._private = problem.is_private(block.slice_mode)
@@ -105,7 +105,7 @@ class GeneralReplica:
                         proposals = self._proposals(self._period(plan, center, budget), center)
                         if plan.sample < 1:
                             proposals[self._block.slice_mode] = None
-                except np.linalg.LinAlgError:
+                except (np.linalg.LinAlgError, FloatingPointError):
                     finite = False
         finite &= all(np.isfinite(part).all() for p in proposals if p for part in (p.rows, p.share))
         report = Report(

@@ -9,7 +9,8 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Probe, Score
 from elastic_cp.model.general.cells import Cells, padded
 from elastic_cp.model.general.chunks import slices_holding
-from elastic_cp.model.losses import Loss
+from elastic_cp.model.kernel import Kernel, column_sums
+from elastic_cp.model.losses import Loss, loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import null_loss
 from elastic_cp.model.scoring.zeros import LEAST_BLOCK_SAMPLE, AllCells, beyond_absent
@@ -20,6 +21,7 @@ LEAST_PROBE_ENTRIES = 1 << 20
 """Over all the blocks together."""
 LEAST_PROBE_DRAWS = 1 << 11
 """In a block."""
+LEAST_KERNEL_EPSILON = 1e-30
 
 
 def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array]) -> Score:
@@ -38,6 +40,23 @@ def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array
     absent = Score(0.0) if dense else all_cells.cost(loss, factors, np.ones(rows.shape[1]), model)
     terms = [beyond_absent(loss, x, m, dense) for _, _, x, m in predictions(block, factors)]
     return Score(sum(terms, absent.loss), absent.variance)
+
+
+def poisson_score(problem: Problem, block: Block, factors: Sequence[Array]) -> Score:
+    """By the float32 kernel where that is exact enough, which is for small, sparse counts.
+
+    It errs by about 1e-7 of each value, and only there is the deviance sure to be of the values' own size.
+    """
+    mass = float(np.prod([column_sums(rows) for rows in factors], axis=0).sum())
+    if not len(block.values):
+        return Score(mass)
+    sparse = 2 * problem.totals.nnz < math.prod(problem.shape)
+    if sparse and block.values.dtype == np.uint8 and problem.epsilon >= LEAST_KERNEL_EPSILON:
+        shared = [rows for mode, rows in enumerate(factors) if mode != block.slice_mode]
+        kernel = Kernel(block, factors[0].shape[1])
+        return Score(mass - kernel.log_likelihood(factors[block.slice_mode], shared, problem.epsilon))
+    loss, factors = loss_of(problem), [padded(rows) for rows in factors]
+    return Score(mass + math.fsum(beyond_absent(loss, x, m) for _, _, x, m in predictions(block, factors)))
 
 
 def predictions(block: Block, factors: Sequence[Array]) -> Iterator[tuple[slice, Cells, Array, Array]]:

@@ -7,7 +7,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Baseline
-from elastic_cp.model.losses import EPSILON, Loss, loss_named
+from elastic_cp.model.losses import Loss, loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import ZERO, AllCells, beyond_absent, in_float64
 
@@ -18,17 +18,17 @@ NEGLIGIBLE_AN_ENTRY = 1e-4
 
 
 def null_needs_only_margins(loss: Loss, shape: Sequence[int], nnz: int) -> bool:
-    """Whether the null loss may be had without visiting the entries, which leaves out EPSILON.
+    """Whether the null loss may be had without visiting the entries, which leaves out epsilon.
 
-    That adds about EPSILON for each cell of the tensor: nothing, unless it is extremely sparse.
+    That adds about epsilon for each cell of the tensor: nothing, unless it is extremely sparse.
     """
-    negligible = EPSILON * math.prod(shape) < NEGLIGIBLE_AN_ENTRY * nnz
+    negligible = loss.epsilon * math.prod(shape) < NEGLIGIBLE_AN_ENTRY * nnz
     return loss.log_linear and negligible and nnz > ALWAYS_VISITED_ENTRIES
 
 
 def baseline(problem: Problem, index: int, block: Block, margins: Sequence[Array]) -> Baseline:
     """One block's terms. They add up over the blocks."""
-    loss = loss_named(problem.settings.loss)
+    loss = loss_of(problem)
     total = problem.totals.absolute
     all_cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
     saturated = 0.0 if loss.binary or loss.signed else _saturated(loss, block.values)

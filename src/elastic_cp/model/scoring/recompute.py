@@ -15,7 +15,7 @@ from elastic_cp import libraries
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.losses import Loss, loss_named
-from elastic_cp.model.problem import Settings
+from elastic_cp.model.problem import EPSILON, Settings
 from elastic_cp.model.scoring.baseline import null_needs_only_margins
 from elastic_cp.model.scoring.zeros import ZERO, AllCells, Cells, beyond_absent
 
@@ -94,8 +94,9 @@ class Recomputation(EntrySums):
         slice_mode: int,
         layer_sizes: Sequence[Sequence[int]],
         expected_nnz: int = 0,
+        epsilon: float = EPSILON,
     ) -> None:
-        super().__init__(loss_named(settings.loss), factors, weights)
+        super().__init__(loss_named(settings.loss, epsilon), factors, weights)
         self.knows_null = True
         """If not, the null loss in `result` means nothing."""
         self._seed = settings.seed

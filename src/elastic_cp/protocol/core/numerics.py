@@ -8,7 +8,7 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Baseline, Proposal, Rule
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.scoring import baseline
+from elastic_cp.model.scoring import baseline, objective
 
 
 @dataclass(frozen=True)
@@ -18,8 +18,14 @@ class Numerics:
     initial_rows: Callable[[Problem, int, Array, Array, Array | None], Array]
     merge: Callable[[Problem, Rule, int, Array, Sequence[Proposal]], Array]
     make_controller: Callable[[Problem, bytes | None, int], Controller]
+    objective: Callable[[Problem, float, Sequence[Array], Sequence[Array]], float]
 
 
 GENERALIZED_CP = Numerics(
-    replica.make_replica, baseline.baseline, center.initial_rows, center.merge, Controller
+    replica.make_replica,
+    baseline.baseline,
+    center.initial_rows,
+    center.merge,
+    Controller,
+    objective.objective,
 )

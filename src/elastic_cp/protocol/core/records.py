@@ -18,7 +18,7 @@ HOLD_S = 600.0
 """A hold or an upload ends when one leader has seen it go unrenewed for this long, by its own clock."""
 RENEW_HOLD_S = 60.0
 KEPT_VERSIONS = 2
-"""A job that has succeeded keeps only its last."""
+"""The latest, beside the best. A job that has succeeded keeps only its last."""
 
 
 class Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -138,11 +138,21 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     """By mode."""
     controller: bytes
     bytes_exchanged: int
+    objective: float | None = None
+    """The loss with the ridge penalty. None in a record from before it was kept."""
+    repeats: int | None = None
+    """The earlier version whose rows this one has, if the fit has gone back to it."""
+    undone_exchanges: float = 0.0
+    """Made before the fit went back, as a mean per worker."""
+
+    @property
+    def rank(self) -> int:
+        return len(self.norms[0].sums)
 
     @property
     def exchanges(self) -> float:
         """The mean per worker."""
-        return sum(self.sequences) / len(self.sequences)
+        return sum(self.sequences) / len(self.sequences) + self.undone_exchanges
 
 
 class Version(msgspec.Struct, frozen=True, array_like=True):
@@ -238,6 +248,16 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.manifests[-1] if self.manifests else None
 
     @property
+    def best(self) -> Manifest | None:
+        """Of the versions with the latest one's rank, the last with the lowest objective."""
+        rivals = [
+            (each.objective, -each.version, each)
+            for each in self.manifests
+            if each.objective is not None and each.rank == self.manifests[-1].rank
+        ]
+        return min(rivals)[-1] if rivals else None
+
+    @property
     def fruitless_epochs(self) -> int:
         return self.epoch - max(self.waited_in, self.latest.epoch if self.latest else 0)
 
@@ -278,6 +298,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         holds = {key: hold for key, hold in self.holds.items() if (key, hold) not in expired}
         newest = self.manifests[-1 if self.state in SUCCEEDED else -KEPT_VERSIONS :]
         wanted = {each.version for each in newest} | {hold.version for hold in holds.values()}
+        if best := self.best:
+            wanted.add(best.version)
         manifests = tuple(each for each in self.manifests if each.version in wanted)
         unchanged = (len(holds), len(manifests)) == (len(self.holds), len(self.manifests))
         return self if unchanged else msgspec.structs.replace(self, holds=holds, manifests=manifests)

@@ -15,7 +15,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.controller import Controller
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import JobRecord, Layout
+from elastic_cp.protocol.core.records import JobRecord, Layout, State
 from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.epochs.stalls import Stalls
 from elastic_cp.protocol.epochs.view import (
@@ -34,7 +34,7 @@ from elastic_cp.protocol.load import listing, loading
 from elastic_cp.protocol.nodes.membership import TICK_S
 from elastic_cp.protocol.train import restoring
 from elastic_cp.protocol.train.steps import Diverged, Steps
-from elastic_cp.protocol.train.versions import Versions
+from elastic_cp.protocol.train.versions import Outdone, Versions
 
 MOST_SETBACKS = 8
 MOST_INTERNAL_ERRORS = 3
@@ -58,6 +58,8 @@ class Coordinator:
         self._fit: tuple[Controller, Steps, Versions] | None = None
         self._failure = None if record.state == "queued" else "the coordinator was lost"
         """Why the last epoch ended, unless that was planned."""
+        self._earned: State | None = None
+        """The state that the fit has earned, once all that is left is to refit a better version's rows."""
         self._errors = 0
         self._stalled_in: int | None = None
         self._stalls = Stalls()
@@ -141,6 +143,10 @@ class Coordinator:
             except Diverged:
                 reason = None
                 await self._set_back()
+            except Outdone as outdone:
+                reason, self._earned = None, outdone.earned
+                if outdone.earned is None:
+                    await self._set_back()
             except InputError as error:
                 await self._fail(str(error), bad_input=True)
             except Refused as refusal:
@@ -243,8 +249,10 @@ class Coordinator:
         record = self._writer.record
         memory = record.latest.controller if record.latest else None
         controller = self._cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
+        if self._earned:
+            controller.finish()
         steps = Steps(view, layout, controller)
-        versions = Versions(view, layout, steps)
+        versions = Versions(view, layout, steps, self._earned)
         self._fit = (controller, steps, versions)
 
         async def keep_time() -> None:

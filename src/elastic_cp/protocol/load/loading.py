@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
-from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
@@ -18,6 +17,7 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Folder, Inputs, JobRecord, Layout, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, View, by_node, some
+from elastic_cp.protocol.load.admission import admitted
 from elastic_cp.protocol.load.listing import check_readers, readers
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards
 from elastic_cp.tensor.source import Schema
@@ -66,7 +66,7 @@ async def load(view: View, inputs: Inputs) -> None:
     )
     if problem.totals.nnz == 0:
         raise _no_entries(inputs)
-    loss_named(spec.settings.loss).check_tensor(problem.shape, problem.totals)
+    problem = await admitted(view, problem, inputs.schema, dictionaries)
     measured = await view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem))
     terms = list(itertools.chain(*measured.values()))
     layout = Layout(

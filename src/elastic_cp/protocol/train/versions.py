@@ -2,10 +2,15 @@
 
 A version is written to two machines and scored from its own rows. Only then is its manifest committed, so a
 version that readers can see always has its fit, and a non-finite center is never saved.
+
+A job never ends on a version whose objective is above an earlier one's:
+- Every version is committed, better or worse, since it holds the fit's progress. The best one is kept.
+- A final center that is worse than the best is not committed. The best is committed again as the latest, and
+  the next epoch refits its private rows. If even that is worse, the best as it stands is the final version.
+- A center that is clearly worse is no evidence that the best has converged, so the fit trains on from there.
 """
 
 import asyncio
-import functools
 import itertools
 import math
 
@@ -34,15 +39,29 @@ LONGEST_GAP_S = 120.0
 SAVE_AGAIN_S = 1.0
 SLOWEST_SAVE_BYTES_PER_S = 10e6
 SLOWEST_SAVE_BASE_S = 20.0
-DIVERGED_FIT_DROP = 0.1
-"""A version that loses this share of the previous one's fit, and at least 0.01, has diverged."""
+SAME_REST = 0.005
+"""Objectives within this part of the gain on the null model belong to one optimum. "Converged" allows 1%."""
+NOISE_IN_STANDARD_ERRORS = 2.0
+MOST_SECOND_TRIES = 2
+"""Counted with the setbacks. After so many, a fit that rests clearly below its best is stopped."""
+CLEARLY_BELOW_NULL = 0.01
+"""Of the fit. Without a ridge, a result that is so much worse than the null model has not converged."""
 
 FINAL_STATES: dict[Verdict, State] = {Verdict.CONVERGED: "converged", Verdict.STOPPED: "stopped"}
 
 
+class Outdone(Exception):
+    """The final center is worse than a saved version, which is now the latest."""
+
+    def __init__(self, earned: State | None) -> None:
+        self.earned = earned
+        """The state to end in once that version's private rows are refitted. None: it must be trained on."""
+
+
 class Versions:
-    def __init__(self, view: View, layout: Layout, steps: Steps) -> None:
+    def __init__(self, view: View, layout: Layout, steps: Steps, earned: State | None = None) -> None:
         self.saved = Signal()
+        self._earned = earned
         self._view = view
         self._layout = layout
         self._steps = steps
@@ -85,9 +104,9 @@ class Versions:
             manifest = await self._write_unless_replaced(pin)
             if manifest is None:
                 continue
-            await self._view.writer.write(functools.partial(self._commit, manifest=manifest, pin=pin))
             if pin.verdict in FINAL_STATES:
-                return
+                return await self._end(manifest, pin.verdict)
+            await self._commit(manifest)
             self.saved.notify()
             if self._pin is pin:
                 gap_s = min(
@@ -118,7 +137,9 @@ class Versions:
         finally:
             abandon(scoring)
         norms = _add_norms(len(layout.problem.shape), saved)
-        self._check(score, norms)
+        sums, squares = np.array([(each.sums, each.squares) for each in norms]).swapaxes(0, 1)
+        if not math.isfinite(score.loss) or not np.isfinite(squares).all():
+            raise Diverged
         await view.confirm()
         return Manifest(
             version=(view.writer.record.version or 0) + 1,
@@ -130,6 +151,8 @@ class Versions:
             norms=norms,
             controller=pin.controller,
             bytes_exchanged=pin.bytes_exchanged,
+            objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
+            undone_exchanges=latest.undone_exchanges if (latest := view.writer.record.latest) else 0.0,
         )
 
     async def _save_shards(self, pin: Pin, path: str) -> dict[int, m.SavedShard]:
@@ -158,30 +181,72 @@ class Versions:
         )
         return Score(sum(term.loss for term in terms), sum(term.variance for term in terms))
 
-    def _check(self, score: Score, norms: tuple[Norms, ...]) -> None:
-        if not math.isfinite(score.loss) or not np.isfinite([each.squares for each in norms]).all():
-            raise Diverged
-        if latest := self._view.writer.record.latest:
-            before = self._layout.baseline.fit(latest.score.loss)
-            if self._layout.baseline.fit(score.loss) < before - max(0.01, DIVERGED_FIT_DROP * abs(before)):
-                raise Diverged
+    async def _end(self, manifest: Manifest, verdict: Verdict) -> None:
+        """Commits the final version, unless a better one is yet to be refitted or trained on."""
+        record = self._view.writer.record
+        state, best = self._earned or FINAL_STATES[verdict], record.best
+        if best is None or _objective(manifest) <= _objective(best):
+            return await self._commit(manifest, state)
+        again = replace(
+            best,
+            version=manifest.version,
+            epoch=manifest.epoch,
+            step=manifest.step,
+            bytes_exchanged=manifest.bytes_exchanged,
+            repeats=best.version,
+            undone_exchanges=manifest.exchanges - best.exchanges + best.undone_exchanges,
+        )
+        if self._earned:
+            return await self._commit(again, state)
+        if best is not record.latest:
+            await self._commit(again)
+        note = f"the fit came to rest below version {best.version}; going back to that"
+        await self._view.writer.write(lambda record: self._view.writer.noted(record, note))
+        if state == "converged" and self._clearly_worse(manifest, best):
+            # That the worse center rests says nothing of the better one.
+            raise Outdone(None if record.setbacks < MOST_SECOND_TRIES else "stopped")
+        raise Outdone(state)
 
-    def _commit(self, record: JobRecord, manifest: Manifest, pin: Pin) -> JobRecord:
-        view, loss = self._view, manifest.score.loss
+    def _clearly_worse(self, manifest: Manifest, best: Manifest) -> bool:
+        gain = abs(self._layout.baseline.null - best.score.loss)
+        noise = NOISE_IN_STANDARD_ERRORS * math.sqrt(best.score.variance + manifest.score.variance)
+        deviance = self._layout.baseline.null - self._layout.baseline.saturated
+        return (
+            _objective(manifest) - _objective(best)
+            > SAME_REST * max(gain, CLEARLY_BELOW_NULL * deviance) + noise
+        )
+
+    async def _commit(self, manifest: Manifest, final: State | None = None) -> None:
+        writer, loss = self._view.writer, manifest.score.loss
         fit = self._layout.baseline.fit(loss)
-        line = Version(
-            manifest.version, loss, fit, record.fit_seconds, manifest.exchanges, manifest.bytes_exchanged
-        )
-        final = FINAL_STATES.get(pin.verdict)
-        history = (*record.history[-LONGEST_HISTORY + 1 :], line)
-        record = replace(record, manifests=(*record.manifests, manifest), history=history)
-        if final is None:
-            return record.pruned()
-        assert record.layout is not None
-        record = replace(record, state=final, reason=None, layout=replace(record.layout, blocks=None))
-        return view.writer.noted(
-            record.pruned(), f"{final} at version {manifest.version}, with a fit of {fit:.5f}"
-        )
+        if final and fit < -CLEARLY_BELOW_NULL and not self._layout.problem.settings.ridge:
+            final = "stopped"
+
+        def change(record: JobRecord) -> JobRecord:
+            line = Version(
+                manifest.version, loss, fit, record.fit_seconds, manifest.exchanges, manifest.bytes_exchanged
+            )
+            history = (*record.history[-LONGEST_HISTORY + 1 :], line)
+            # A repeated version's copies may have been replaced since it was read.
+            shards = next(
+                (each.shards for each in record.manifests if each.version == manifest.repeats), None
+            )
+            saved = replace(manifest, shards=shards or manifest.shards)
+            record = replace(record, manifests=(*record.manifests, saved), history=history)
+            if final is None:
+                return record.pruned()
+            assert record.layout is not None
+            record = replace(record, state=final, reason=None, layout=replace(record.layout, blocks=None))
+            return writer.noted(
+                record.pruned(), f"{final} at version {manifest.version}, with a fit of {fit:.5f}"
+            )
+
+        await writer.write(change)
+
+
+def _objective(manifest: Manifest) -> float:
+    assert manifest.objective is not None
+    return manifest.objective
 
 
 def _add_norms(modes: int, saved: dict[int, m.SavedShard]) -> tuple[Norms, ...]:

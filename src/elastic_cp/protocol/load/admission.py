@@ -1,0 +1,40 @@
+"""Whether the loss can take the tensor that was loaded, and with which epsilon."""
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Problem
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.messages import Get
+from elastic_cp.protocol.core.records import Folder
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.tensor.dictionary import Dictionary
+from elastic_cp.tensor.source import Schema
+
+
+async def admitted(view: View, problem: Problem, schema: Schema, dictionaries: Folder) -> Problem:
+    loss, totals = loss_named(problem.settings.loss), problem.totals
+    loss.check_tensor(problem.shape, totals)
+    if loss.is_swamped(totals):
+        labels = await _labels_holding(view, dictionaries, totals.absolute / 2)
+        cell = ", ".join(f"{mode.name} {labels[index]!r}" for index, mode in enumerate(schema.modes))
+        raise InputError(
+            f"the cell at {cell} holds {totals.largest:g}, and the other {totals.nnz - 1:,} together "
+            f"{totals.absolute - totals.largest:.3g}; beside it the {loss.name} loss cannot fit them. "
+            "Correct that cell or leave it out"
+        )
+    return replace(problem, epsilon=loss.epsilon_for(problem.shape, totals))
+
+
+async def _labels_holding(view: View, dictionaries: Folder, least: float) -> dict[int, object]:
+    """By mode, a label whose margin is above `least`."""
+    found = {}
+    for shard in range(len(dictionaries.files)):
+        name, stored = dictionaries.name(shard), dictionaries.files[shard]
+        data = await view.call(view.by_id[stored.holders[0]], Get(name, stored.checksum))
+        dictionary = packing.unpack(data, Dictionary)
+        for mode, margins in dictionary.margins.items():
+            for label in dictionary.labels[mode].take((margins > least).nonzero()[0]).to_list():
+                found[mode] = label
+    return found
