@@ -42,7 +42,9 @@ def resident_bytes(root: psutil.Process) -> int:
     return total
 
 
-def timed_fit(data: Path, options: list[str], *, command=COMMAND, verify=True, scratch=None) -> dict:
+def timed_fit(
+    data: Path, options: list[str], *, command=COMMAND, verify=True, scratch=None, sample_s=0.2
+) -> dict:
     with tempfile.TemporaryDirectory(dir=scratch) as folder, tempfile.TemporaryFile("w+") as log:
         out = Path(folder, "result")
         rank = [] if "--rank" in options else ["--rank", "32"]
@@ -51,7 +53,7 @@ def timed_fit(data: Path, options: list[str], *, command=COMMAND, verify=True, s
         sampled = began
         while fit.poll() is None:
             time.sleep(0.01)
-            if time.perf_counter() - sampled > 0.2:
+            if time.perf_counter() - sampled > sample_s:
                 peak_bytes, sampled = max(peak_bytes, resident_bytes(fit)), time.perf_counter()
         seconds = time.perf_counter() - began
         if fit.returncode not in (0, 3):

@@ -3,6 +3,7 @@
     python benchmarks/tensors.py KIND FOLDER [--rows 30000000] [--seed 0] [--npz] [--csv]
 
 commuters    far from low rank: every rider shuttles between two stations of their own
+few-trips    riders with three or four entries each, so that the factors outweigh the tensor
 three-large  three large modes and no small one
 long-last    a stand-in whose long mode is the last
 heavy-label  a stand-in in which rider 0 holds a tenth of the entries
@@ -13,7 +14,7 @@ positive     no absent cell, and gamma noise, for the gamma and Rayleigh losses
 taps         one row a tap, in time order, with text cards, station names and timestamps
 next-week    the week after `elastic-cp generate` with the same sizes and seed: a tenth of the riders are new
 
-`--rows` is approximate. The first eight kinds are built in memory, at about 100 bytes a row.
+`--rows` is approximate. The first nine kinds are built in memory, at about 100 bytes a row.
 """
 
 import argparse
@@ -102,6 +103,15 @@ def commuters(rows: int, seed: int, stations: int = 1200) -> Tensor:
     )
 
 
+def few_trips(rows: int, seed: int, components: int = 10) -> Tensor:
+    rng = np.random.default_rng(seed)
+    component = rng.integers(components, size=rows, dtype=np.int32)
+    modes = {}
+    for name, size in (("rider", rows * 3 // 10), ("station", 500), ("hour", HOURS)):
+        modes[name] = Lottery(rng.gamma(0.3, 1, (components, size)) + 1e-12).draw(component, rng)
+    return summed(modes)
+
+
 def three_large(rows: int, seed: int, topics: int = 48) -> Tensor:
     """Users tag items. Each label has its own popularity and leans toward a few topics."""
     rng = np.random.default_rng(seed)
@@ -181,6 +191,7 @@ def positive(rows: int, seed: int, components: int = 48) -> Tensor:
 
 IN_MEMORY = {
     "commuters": commuters,
+    "few-trips": few_trips,
     "three-large": three_large,
     "long-last": long_last,
     "heavy-label": heavy_label,
@@ -246,7 +257,7 @@ def main() -> None:
     if not 1000 <= args.rows <= 100_000_000:
         parser.error("--rows must be from 1,000 to 100,000,000")
     if (args.csv and args.kind != "taps") or (args.npz and args.kind not in IN_MEMORY):
-        parser.error("--csv is for taps, and --npz for the first eight kinds")
+        parser.error("--csv is for taps, and --npz for the first nine kinds")
     args.folder.mkdir(parents=True, exist_ok=True)
     if any(args.folder.iterdir()):
         parser.error(f"{args.folder} is not empty")

@@ -1,6 +1,8 @@
 """The cores and memory that this process may use, which a container may limit, and its file systems."""
 
 import contextlib
+import ctypes
+import gc
 import math
 import os
 import sys
@@ -10,12 +12,21 @@ from pathlib import Path
 
 NETWORK_FILE_SYSTEMS = ("nfs", "cifs", "smb", "lustre", "ceph", "fuse.sshfs")
 """The beginnings of their names."""
+ROWS_A_NODE = 300_000
+"""With fewer, another node costs more in start-up and exchanges than it saves."""
+_OWN_CGROUPS = Path("/proc/self/cgroup")
+_CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 
 def cores() -> int:
     allowed = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
-    quotas = [math.ceil(int(quota) / int(period)) for quota, period in _cgroup_limits("cpu.max")]
-    return min([allowed, *quotas])
+    limits = _cgroup_limits("", "cpu.max") + _cgroup_limits("cpu", "cpu.cfs_quota_us", "cpu.cfs_period_us")
+    return min([allowed, *(math.ceil(quota / period) for quota, period in limits)])
+
+
+def nodes_for_rows(rows: int, most: int) -> int:
+    """How many nodes a fit starts for itself."""
+    return min(most, max(2, math.ceil(rows / ROWS_A_NODE)))
 
 
 @contextlib.contextmanager
@@ -30,7 +41,15 @@ def thread_pool(threads: int | None = None) -> Iterator[ThreadPoolExecutor]:
 
 def memory_bytes() -> int:
     installed = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min([installed, *(int(limit) for (limit,) in _cgroup_limits("memory.max"))])
+    limits = _cgroup_limits("", "memory.max") + _cgroup_limits("memory", "memory.limit_in_bytes")
+    return min([installed, *(limit for (limit,) in limits)])
+
+
+def release_memory() -> None:
+    """Gives freed memory back to the system. By itself glibc returns only what lies at the heap's end."""
+    gc.collect()
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim(0)
 
 
 def file_system(folder: Path) -> str:
@@ -42,11 +61,18 @@ def file_system(folder: Path) -> str:
     return next((kinds[path] for path in (folder, *folder.parents) if path in kinds), "")
 
 
-def _cgroup_limits(name: str) -> list[list[str]]:
-    """The fields of each limit that is set on this process's cgroup (version 2) or on one above it."""
-    membership = Path("/proc/self/cgroup")
-    lines = membership.read_text().splitlines() if membership.exists() else []
-    group = Path(next((line.removeprefix("0::/") for line in lines if line.startswith("0::/")), ""))
-    paths = [Path("/sys/fs/cgroup", folder, name) for folder in (group, *group.parents)]
-    limits = [path.read_text().split() for path in paths if path.exists()]
-    return [fields for fields in limits if fields[0] != "max"]
+def _cgroup_limits(controller: str, *names: str) -> list[list[int]]:
+    """The numbers in the named files, for this process's cgroup and each above it that sets a limit.
+
+    Version 1 has a tree for each controller. Version 2 has one tree, whose controller is "".
+    """
+    lines = os.fsdecode(_OWN_CGROUPS.read_bytes()).splitlines() if _OWN_CGROUPS.exists() else []
+    trees = (line.split(":", 2) for line in lines)
+    group = next((Path(path.lstrip("/")) for _, held, path in trees if controller in held.split(",")), None)
+    folders = [] if group is None else [_CGROUP_ROOT / controller / each for each in (group, *group.parents)]
+    limits = [
+        [field for name in names for field in (folder / name).read_text().split()]
+        for folder in folders
+        if (folder / names[0]).exists()
+    ]
+    return [list(map(int, fields)) for fields in limits if fields[0] not in ("max", "-1")]

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol.load import loader
+from elastic_cp.protocol.core import mesh
+from elastic_cp.protocol.load import shuffler
 from elastic_cp.protocol.nodes import standby
 from tests.simulation import inputs, users
 from tests.simulation.checkers import rest
@@ -28,7 +29,7 @@ def make_world(seed, log=None):
     world.wires.latency_s = draw.choice((0.0002, 0.002, 0.02))
     world.ledger.latency_s = draw.choice((0.001, 0.005, 0.05))
     if draw.random() < 0.3:
-        world.limits += [(loader, "MOST_DIRECT_PEERS", 1), (loader, "SPLIT_ROWS", 1)]
+        world.limits += [(mesh, "MOST_IN_ONE_ROW", 1), (shuffler, "SPLIT_ROWS", 1)]
     if draw.random() < 0.3:
         for place in world.places:
             place.clock_rate, place.wall_skew_s = draw.uniform(0.8, 1.25), draw.uniform(-3600, 3600)

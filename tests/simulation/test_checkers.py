@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from elastic_cp.protocol.access import exporting
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.load.loader import Loader
+from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import store
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.owner import Owner
 from elastic_cp.protocol.train.serving import Serving
 from elastic_cp.protocol.train.worker import Working
+from elastic_cp.tensor.draft import Draft
 from tests.simulation import users
 from tests.simulation.checkers import Violation
 from tests.simulation.disk import Platter
@@ -175,11 +176,11 @@ def test_a_wrong_fit(plant):
 
 
 def test_a_piece_that_is_loaded_twice(plant):
-    @plant(Loader, "shuffle")
-    async def twice(shuffle, loader, request):
-        if request.bundle == 0:
-            await shuffle(loader, replace(request, bundle=-1))
-        return await shuffle(loader, request)
+    @plant(Draft, "accept")
+    def twice(accept, draft, stretches, chunk):
+        accept(draft, stretches, chunk)
+        if stretches[0].piece == 0:
+            draft.waiting.append(chunk)
 
     assert_caught("loading: found")
 
@@ -212,7 +213,7 @@ def test_a_job_that_never_ends(plant):
 
 
 def test_a_leaked_task(plant):
-    @plant(Loader, "prepare")
+    @plant(Shuffler, "prepare")
     async def leaky(prepare, loader, request):
         await asyncio.wait([asyncio.ensure_future(asyncio.sleep(1e6))], timeout=0)
         await prepare(loader, request)

@@ -266,7 +266,7 @@ def test_chunks_may_come_from_many_threads_unaligned_and_read_only():
     builder = BlockBuilder(schema, grid, 0, False)
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda i: builder.add(*map(received, calls[i : i + 2])), range(0, 40, 2)))
-    assert builder.label_counts() == expected.block.sizes
+    assert builder.sort().layers == expected.block.sizes
     assert_identical(builder.finish(dictionaries, sharding), expected)
     with pytest.raises(RuntimeError, match="already sorted"):
         builder.add(received(calls[0]))

@@ -9,7 +9,7 @@ import pytest
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.grid import Grid, choose_grid, plan_shards
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.survey import estimate_needs, estimate_sizes, merge_surveys, survey
+from elastic_cp.tensor.survey import estimate_sizes, merge_surveys, survey
 from tests.tensor.samples import batch_of, schema_of
 
 WEEKLY = (40_000_000, 12_000, 168, 9)
@@ -109,9 +109,3 @@ def test_sharding_agrees_with_the_grid(counts):
         for mode, count in enumerate(counts):
             of_mode = [shard for shard in shards if mode in sharding.modes_of(shard)]
             assert len(of_mode) == (3 if count == 1 else math.prod(counts) // count)
-
-
-def test_the_weekly_job_fits_in_64_gigabytes():
-    needs = estimate_needs(WEEKLY, WEEKLY_ROWS, 32, (32, 1, 1, 1), 0)
-    assert 21e9 + 2 * 5.1e9 < 32 * needs.memory_bytes_per_block < 48e9
-    assert needs.disk_bytes == pytest.approx(5.12e9, rel=0.01)

@@ -75,6 +75,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         threads=ThreadPools(),
         data_folders=config.data_folders,
         wall_clock=time.time,
+        release_memory=resources.release_memory,
     )
 
 

@@ -20,8 +20,10 @@ from elastic_cp.protocol.core.watched_disk import WatchedDisk
 from elastic_cp.protocol.epochs.session import HeldBlock, Session
 from elastic_cp.protocol.jobs.election import Election
 from elastic_cp.protocol.jobs.leader import Leader
-from elastic_cp.protocol.load.loader import Loader
+from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.load.labeller import Labeller
 from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.standby import Standby
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.owner import Rows
@@ -33,6 +35,7 @@ Handler: TypeAlias = Callable[[Any], Coroutine[Any, Any, Any]]
 
 SWEEP_EVERY_S = 60.0
 """Catches files that arrived after the sweep that should have taken them."""
+RELEASE_AFTER_S = 0.5
 
 log = logging.getLogger(__name__)
 
@@ -40,14 +43,17 @@ log = logging.getLogger(__name__)
 class Roles:
     """A node's roles in one epoch of one job, and how each request to them is made safe to repeat."""
 
-    def __init__(self, session: Session, reader: Reader) -> None:
-        self.session = session
-        loader, serving, working = Loader(session, reader), Serving(session), Working(session)
+    def __init__(self, session: Session, reader: Reader, drafts: Drafts) -> None:
+        self.session, self.drafts = session, drafts
+        shuffler = Shuffler(session, reader, drafts)
+        labeller = Labeller(session, shuffler, drafts)
+        serving, working = Serving(session), Working(session)
         self._repeatable: dict[type, Handler] = {
             m.Confirm: self._confirm,
-            m.SurveyPiece: loader.survey_piece,
-            m.Deliver: loader.deliver,
-            m.Offers: loader.take_offers,
+            m.SurveyPiece: shuffler.survey_piece,
+            m.Deliver: shuffler.deliver,
+            m.Offers: labeller.take_offers,
+            m.GetDictionaries: labeller.get_dictionaries,
         }
         # The most frequent, which end with the epoch by themselves and so need no task of its scope.
         self._direct: dict[type, Handler] = {
@@ -58,13 +64,14 @@ class Roles:
         }
         # Each runs once for each value of the named fields.
         self._once: dict[type, tuple[Handler, tuple[str, ...]]] = {
-            m.Prepare: (loader.prepare, ()),
-            m.Shuffle: (loader.shuffle, ("bundle",)),
-            m.CountLabels: (loader.count_labels, ()),
-            m.SendOffers: (loader.send_offers, ()),
-            m.SaveDictionaries: (loader.save_dictionaries, ()),
-            m.Build: (loader.build, ()),
-            m.MeasureBaseline: (loader.measure_baseline, ()),
+            m.Prepare: (shuffler.prepare, ()),
+            m.Shuffle: (shuffler.shuffle, ("bundle",)),
+            m.CountLabels: (shuffler.count_labels, ()),
+            m.SaveDictionaries: (labeller.save_dictionaries, ()),
+            m.Build: (labeller.build, ()),
+            m.Rebuild: (labeller.rebuild, ()),
+            m.EndLoading: (labeller.end_loading, ()),
+            m.MeasureBaseline: (labeller.measure_baseline, ()),
             m.FetchBlocks: (working.fetch_blocks, ()),
             m.SaveBlocks: (working.save_blocks, ("attempt",)),
             m.Serve: (serving.serve, ()),
@@ -114,6 +121,7 @@ class Node:
             m.Put: self._store.put,
             m.Get: self._store.get,
             m.Copy: self._store.copy,
+            m.AwaitCopies: self._store.await_copies,
             m.Scrub: self._store.scrub,
             m.ListFolders: self._store.list_folders,
             m.ListInputs: self._reader.list_inputs,
@@ -186,9 +194,11 @@ class Node:
                 "job %s: epoch %d opened by %s, with %d blocks", job, number, request.coordinator, len(blocks)
             )
             session = Session(request, self._host, self._peers, self._store, self._numerics, blocks)
-            roles = self._roles[job] = Roles(session, self._reader)
+            roles = self._roles[job] = Roles(session, self._reader, roles.drafts if roles else Drafts())
         held, reader = tuple(roles.session.blocks), self._reader
-        return m.Opened(held, self._store.free_bytes(), reader.hung(), reader.patience_s)
+        return m.Opened(
+            held, self._store.free_bytes(), reader.hung(), reader.patience_s, roles.drafts.report()
+        )
 
     async def _keep_sweeping(self) -> None:
         swept = None
@@ -199,10 +209,18 @@ class Node:
             try:
                 await self._sweep()
                 swept = catalog
+                if not self._roles:
+                    await self._release_memory()
             except (Refused, Unreachable, TimeoutError, OSError) as error:
                 log.debug("could not sweep: %s", error)
                 swept = None
                 await asyncio.sleep(1)
+
+    async def _release_memory(self) -> None:
+        """Waits a moment first, for the threads of an epoch that has just ended."""
+        await asyncio.sleep(RELEASE_AFTER_S)
+        if not self._roles:
+            self._host.release_memory()
 
     async def _sweep(self) -> None:
         """Lets go of the files and the memory that no job needs any longer."""

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.libraries import address, plain
@@ -18,8 +19,10 @@ from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.dictionary import Dictionary, Offer
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.labels import Labels, offsets_of
-from elastic_cp.tensor.shuffle import VALUE_TYPES, Chunk
+from elastic_cp.tensor.needs import Extent
+from elastic_cp.tensor.shuffle import Chunk
 from elastic_cp.tensor.source import Schema
+from elastic_cp.tensor.values import VALUE_TYPES
 
 _MAX_MODES = 8
 _BUCKET_BITS = 10
@@ -31,6 +34,7 @@ class Built(msgspec.Struct, frozen=True, eq=False):
     totals: Totals
     repeats: int
     """Rows that were not zero, and fell on a cell that another such row had."""
+    extent: Extent
 
 
 class _Cells(ctypes.Structure):
@@ -66,9 +70,7 @@ class BlockBuilder:
         self._binary = binary
         self._lock = threading.Lock()
         self._draft: _Draft | None = None
-        self._built: Built | None = None
-        self._label_counts: tuple[int, ...] | None = None
-        """Set once adding has ended."""
+        self._is_sealed = self._is_finished = False
         self._native = ctypes.c_void_p()
         # At exit a thread may still be at work on it.
         weakref.finalize(self, call, "builder_close", self._native).atexit = False
@@ -88,17 +90,17 @@ class BlockBuilder:
             for chunk, (records, texts) in zip(chunks, buffers, strict=True)
         ]
         with self._lock:
-            if self._label_counts is not None:
+            if self._is_sealed:
                 raise RuntimeError("the block is already sorted")
             call("builder_add", self._native, np.array(described, np.int64), fields, len(chunks))
 
-    def label_counts(self) -> tuple[int, ...]:
-        """The distinct labels seen so far in each mode."""
+    def sort(self) -> Extent:
+        """Ends the adding, and does most of the work. The layers are the labels that the block has seen."""
         with self._lock:
-            return self._label_counts or tuple(self._sizes()[1])
+            return self._sorted().built.extent
 
     def offers(self, sharding: Sharding) -> dict[int, Offer]:
-        """For each of the block's shards. Ends the adding, and does most of the work."""
+        """For each of the block's shards. Works again with another sharding, also after `finish`."""
         with self._lock:
             draft = self._sorted()
         offers = {shard: Offer({}, {}) for shard in sharding.shards_of(self._block)}
@@ -114,8 +116,8 @@ class BlockBuilder:
     def finish(self, dictionaries: Mapping[int, Dictionary], sharding: Sharding) -> Built:
         """Takes the dictionary of each of the block's shards. A second call returns the same result."""
         with self._lock:
-            if self._built is None:
-                draft = self._sorted()
+            draft = self._sorted()
+            if not self._is_finished:
                 layers = [
                     Labels.concatenate(
                         [dictionaries[s].labels[m] for s in sharding.layer_shards(self._block, m)]
@@ -124,8 +126,12 @@ class BlockBuilder:
                 ]
                 rows = [self._rows_in(layer, draft.labels[mode], mode) for mode, layer in enumerate(layers)]
                 block = _spread(draft.built.block, rows, tuple(map(len, layers)))
-                self._built, self._draft = msgspec.structs.replace(draft.built, block=block), None
-            return self._built
+                built = replace(
+                    draft.built, block=block, extent=replace(draft.built.extent, layers=block.sizes)
+                )
+                self._draft = draft = replace(draft, built=built)
+                self._is_finished = True
+            return draft.built
 
     def _rows_in(self, layer: Labels, seen: Labels, mode: int) -> Array | None:
         """The rows of the labels seen, or None if they are the whole layer."""
@@ -148,10 +154,10 @@ class BlockBuilder:
 
     def _sorted(self) -> _Draft:
         if self._draft is None:
-            if self._label_counts is not None:
-                raise RuntimeError("the block is already finished, or could not be sorted")
+            if self._is_sealed:
+                raise RuntimeError("the block could not be sorted")
             rows, counts, text_bytes = self._sizes()
-            self._label_counts = tuple(counts)
+            self._is_sealed = True
             ordered = [self._ordered_labels(m, counts[m], text_bytes[m]) for m in range(len(counts))]
             self._draft = self._sort(
                 rows, [labels for labels, _ in ordered], [by_code for _, by_code in ordered]
@@ -197,7 +203,10 @@ class BlockBuilder:
         values = values.view(VALUE_TYPES[cells.value_type])[: cells.count]
         block = Block(sizes, self._slice_mode, offsets_of(lengths), indices[: cells.count], values)
         totals = Totals(cells.count, cells.total, cells.absolute, cells.squares, cells.largest)
-        return _Draft(Built(block, totals, cells.repeats), labels, margins)
+        extent = Extent(
+            rows, cells.count, values.itemsize, sizes, tuple(each.mean_bytes() for each in labels)
+        )
+        return _Draft(Built(block, totals, cells.repeats, extent), labels, margins)
 
 
 def content_hash(block: Block) -> int:

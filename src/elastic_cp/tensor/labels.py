@@ -71,6 +71,10 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         ends[1:] += np.repeat(starts[:-1], [len(part) for part in parts])
         return Labels(ends, np.concatenate(texts))
 
+    def mean_bytes(self) -> float:
+        """Of a label's text. 0 for integers."""
+        return 0.0 if self.text is None else len(self.text) / max(1, len(self))
+
     def to_arrow(self) -> pa.Array:
         """int64 or string; large_string if the text passes 2 GiB."""
         kind, buffers = pa.int64(), [self.values]

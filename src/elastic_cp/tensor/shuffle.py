@@ -15,9 +15,8 @@ from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.labels import Labels, offsets_of
 from elastic_cp.tensor.source import Batch, Schema
+from elastic_cp.tensor.values import VALUE_TYPES, value_bytes
 
-VALUE_TYPES = {1: np.uint8, 2: np.uint16, 4: np.float32, 8: np.float64}
-"""By width in bytes. Each holds all the values of those before it."""
 _PADDING_BYTES = 8
 _TRIAL_LABELS = 1 << 15
 
@@ -123,13 +122,7 @@ def _repeats_often(labels: Labels) -> bool:
 
 
 def _value_column(arrays: list[Array]) -> _Column:
-    width = np.ones(1, np.int64)
-    for values in arrays:
-        if values.dtype.kind in "biu" and values.min() >= 0 and (largest := int(values.max())) < 2**16:
-            width[0] = max(width[0], _bytes_for(largest))
-        else:
-            call("records_value_type", values.astype(np.float64, copy=False), len(values), width)
-    width_bytes = int(width[0])
+    width_bytes = value_bytes(arrays)
     return _Column(
         [plain(values.astype(VALUE_TYPES[width_bytes], copy=False)) for values in arrays], 0, width_bytes
     )

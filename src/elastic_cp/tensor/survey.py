@@ -10,6 +10,7 @@ import pyarrow as pa
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Batch, Schema
+from elastic_cp.tensor.values import value_bytes
 
 SAMPLE_LABELS = 1024
 HEAVY_LABELS = 16
@@ -50,13 +51,9 @@ class ModeSurvey(msgspec.Struct, frozen=True, eq=False):
 class Survey(msgspec.Struct, frozen=True, eq=False):
     rows: int
     modes: tuple[ModeSurvey, ...]
+    value_bytes: int
+    """The narrowest type that holds the values."""
     batches: int = 1
-
-
-class Needs(msgspec.Struct, frozen=True):
-    memory_bytes_per_block: int
-    disk_bytes: int
-    """For one copy of one version."""
 
 
 def survey(batch: Batch, schema: Schema) -> Survey:
@@ -69,7 +66,7 @@ def survey(batch: Batch, schema: Schema) -> Survey:
         if labels.text is None and len(labels):
             span = int(labels.values.min()), int(labels.values.max())
         modes.append(ModeSurvey(tally.lowest_hashes(), tally.heaviest(), span, mode.declared))
-    return Survey(len(batch.values), tuple(modes))
+    return Survey(len(batch.values), tuple(modes), value_bytes([batch.values]))
 
 
 def merge_surveys(surveys: Sequence[Survey]) -> Survey:
@@ -80,7 +77,8 @@ def merge_surveys(surveys: Sequence[Survey]) -> Survey:
         sample = _add([part.sample for part in parts]).lowest_hashes()
         heavy = _add([part.heavy for part in parts]).heaviest()
         modes.append(ModeSurvey(sample, heavy, (min(ends), max(ends)) if ends else None, parts[0].declared))
-    return Survey(sum(each.rows for each in surveys), tuple(modes), sum(each.batches for each in surveys))
+    rows, batches = sum(each.rows for each in surveys), sum(each.batches for each in surveys)
+    return Survey(rows, tuple(modes), max(each.value_bytes for each in surveys), batches)
 
 
 def estimate_sizes(survey: Survey, total_rows: int) -> tuple[int, ...]:
@@ -108,22 +106,6 @@ def heaviest_shares(survey: Survey, total_rows: int) -> tuple[float, ...]:
         out_of = np.where(mode.heavy.runs > 1, survey.rows, max(total_rows, survey.rows))
         shares.append(float((mode.heavy.rows / out_of).max(initial=0.0)))
     return tuple(shares)
-
-
-def estimate_needs(
-    sizes: Sequence[int], rows: int, rank: int, counts: Sequence[int], slice_mode: int
-) -> Needs:
-    """For a block of average size, with small counts as values. `counts` are the grid's layers."""
-    blocks = math.prod(counts)
-    layers = [math.ceil(size / count) for size, count in zip(sizes, counts, strict=True)]
-    others = layers[:slice_mode] + layers[slice_mode + 1 :]
-    entry_bytes = len(others) * (2 if max(others) <= 2**16 else 4) + 1
-    entries = math.ceil(rows / blocks)
-    building = entries * (entry_bytes + 3) + 64 * sum(layers)
-    # Private rows exist as a replica and a center; shared rows also as last seen, and as a proposal.
-    copies = [2 if count == blocks else 4 for count in counts]
-    factors = sum(layer * (4 * rank * copy + 24) for layer, copy in zip(layers, copies, strict=True))
-    return Needs(max(building, entries * entry_bytes + factors), 4 * rank * sum(sizes))
 
 
 def _encode(column: pa.Array) -> tuple[Labels, Array]:

@@ -9,8 +9,6 @@ from pathlib import Path
 
 from elastic_cp import resources
 
-ROWS_A_NODE = 300_000
-"""With fewer, another node costs more in start-up and exchanges than it saves."""
 _BYTES_A_ROW = {".parquet": 3, ".pq": 3, ".gz": 6}
 _BYTES_A_TEXT_ROW = 20
 _UNFIT_FILE_SYSTEMS = ("tmpfs", "ramfs", "fuse", "9p", *resources.NETWORK_FILE_SYSTEMS)
@@ -23,9 +21,9 @@ def nodes_for(patterns: Sequence[str], grid: Sequence[int] | None) -> int:
     rows = 0
     for path in _files(patterns):
         rows += path.stat().st_size // _BYTES_A_ROW.get(path.suffix.lower(), _BYTES_A_TEXT_ROW)
-        if rows >= cores * ROWS_A_NODE:
+        if rows >= cores * resources.ROWS_A_NODE:
             break
-    return min(cores, max(2, math.ceil(rows / ROWS_A_NODE)))
+    return resources.nodes_for_rows(rows, cores)
 
 
 def _files(patterns: Sequence[str]) -> Iterator[Path]:

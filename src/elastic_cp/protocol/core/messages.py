@@ -10,11 +10,14 @@ import numpy as np
 
 from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Score
 from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import Lease, Norms, Source, Stored
 from elastic_cp.protocol.core.timeline import TimedSpan
-from elastic_cp.tensor.dictionary import Offer
+from elastic_cp.tensor.dictionary import Dictionary, Offer
 from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.needs import Extent
+from elastic_cp.tensor.receipts import Receipts, Stretch
 from elastic_cp.tensor.shuffle import Chunk
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 from elastic_cp.tensor.survey import Survey
@@ -62,6 +65,8 @@ class Pulse(msgspec.Struct, frozen=True):
     """The address of the successor that goes first, and keeps its connections with every node open."""
     spare_owners: tuple[str, ...] = ()
     """The addresses of the nodes that would be the next to own shared rows."""
+    leader: str | None = None
+    """The sender's address, if its connections with every node are to be kept open too."""
     neighbours: tuple[str, ...] = ()
     """The addresses of the node's peers in the mesh. None where all share a host."""
 
@@ -198,6 +203,12 @@ class Scrub(Request[None], frozen=True):
     """By file name."""
 
 
+class AwaitCopies(Request[None], frozen=True):
+    """Answered once the node has no copy of a file in these folders on its way to another."""
+
+    paths: tuple[str, ...]
+
+
 class ListFolders(Request[dict[str, list[str]]], frozen=True):
     paths: tuple[str, ...]
     readable_only: bool = False
@@ -242,6 +253,14 @@ class Render(Request[dict[str, np.ndarray]], frozen=True):
 # An epoch: from the coordinator.
 
 
+class Drafted(msgspec.Struct, frozen=True):
+    """The blocks that a node was loading when an epoch ended."""
+
+    run: int
+    grid: Grid
+    receipts: dict[int, Receipts]
+
+
 class Opened(msgspec.Struct, frozen=True):
     blocks: tuple[int, ...]
     """Held in memory, under the layout that was asked about."""
@@ -249,6 +268,7 @@ class Opened(msgspec.Struct, frozen=True):
     hung_reads: tuple[str, ...]
     """Input files and patterns, of any job."""
     read_patience_s: float
+    drafts: Drafted | None
 
 
 class Open(Request[Opened], frozen=True):
@@ -282,39 +302,43 @@ class Prepare(Request[None], frozen=True):
     """Readies a node to read pieces and to collect its blocks."""
 
     epoch: Epoch
+    run: int
     schema: Schema
     options: InputOptions
     loss: str
     grid: Grid
+    pieces: int
     destinations: dict[int, str]
     """The address for each block that is to be built. Other blocks' entries are passed over."""
+    mesh: Mesh
     read_patience_s: float
     """The longest of any node's, so that a slow server does not cost a load for each node that uses it."""
 
 
-class Shuffled(msgspec.Struct, frozen=True):
-    rows: int
-    dropped: int
+class ReadOrder(msgspec.Struct, frozen=True, array_like=True):
+    source: Source
+    piece: int
+    """Within the file."""
+    number: int
+    """Within the job."""
+    start: int
+    """The rows before this are passed over."""
 
 
-class Shuffle(Request[Shuffled], frozen=True):
-    """Answered once every entry of the pieces has reached its block."""
+class Shuffle(Request[int], frozen=True):
+    """Answered with the number of rows, once each has reached its block."""
 
     epoch: Epoch
     bundle: int
-    pieces: tuple[tuple[Source, int], ...]
+    orders: tuple[ReadOrder, ...]
+    blocks: tuple[int, ...] | None
+    """Those that lack these rows. None: all that are to be built."""
 
 
 class CountLabels(Request[tuple[int, ...]], frozen=True):
-    """The most labels that any of the node's blocks has, by mode."""
+    """The most labels that any of the node's blocks has, by mode. Sorts those that are not yet sorted."""
 
     epoch: Epoch
-
-
-class SendOffers(Request[None], frozen=True):
-    epoch: Epoch
-    sharding: Sharding
-    owners: dict[int, str]
 
 
 class SavedDictionary(msgspec.Struct, frozen=True):
@@ -325,6 +349,8 @@ class SavedDictionary(msgspec.Struct, frozen=True):
 
 
 class SaveDictionaries(Request[dict[int, SavedDictionary]], frozen=True):
+    """Waits for the shards' offers."""
+
     epoch: Epoch
     sharding: Sharding
     shards: tuple[int, ...]
@@ -336,14 +362,33 @@ class BuiltBlock(msgspec.Struct, frozen=True):
     content_hash: int
     totals: Totals
     repeats: int
+    dropped: int
+    """From the whole input."""
+    extent: Extent
 
 
 class Build(Request[list[BuiltBlock]], frozen=True):
+    """Has a node offer its blocks' labels, and number them by the dictionaries that come of it."""
+
+    epoch: Epoch
+    sharding: Sharding
+    owners: dict[int, str]
+
+
+class Rebuild(Request[list[BuiltBlock]], frozen=True):
+    """The same for lost blocks, whose dictionaries are stored."""
+
     epoch: Epoch
     sharding: Sharding
     dictionaries: dict[int, Located]
     expected: dict[int, int]
-    """The content hash of each block that was built before."""
+    """Each block's content hash."""
+
+
+class EndLoading(Request[None], frozen=True):
+    """The layout is committed, so what was kept to repeat a step of loading can go."""
+
+    epoch: Epoch
 
 
 class MeasureBaseline(Request[list[Baseline]], frozen=True):
@@ -433,22 +478,37 @@ class ScoreBlock(Request[Score], frozen=True):
 
 class Parcel(msgspec.Struct, frozen=True, array_like=True):
     block: int
-    chunk: Chunk
+    stretches: tuple[Stretch, ...]
+    chunk: Chunk | None
+    """The block's share of those rows of the input, if it has any."""
 
 
 class Deliver(Request[None], frozen=True):
     """Entries for blocks. The receiver passes on those that are not its own."""
 
     epoch: Epoch
-    name: tuple[int, int]
-    """(bundle, serial). With the epoch and the block, it names a chunk."""
     parcels: tuple[Parcel, ...]
 
 
-class Offers(Request[None], frozen=True):
-    epoch: Epoch
+class Offered(msgspec.Struct, frozen=True, array_like=True):
+    owner: str
+    shard: int
     block: int
-    offers: dict[int, Offer]
+    offer: Offer
+
+
+class Offers(Request[None], frozen=True):
+    """The receiver passes on those that are not its own."""
+
+    epoch: Epoch
+    offers: tuple[Offered, ...]
+
+
+class GetDictionaries(Request[dict[int, Dictionary]], frozen=True):
+    """Waits until they are merged. The receiver fetches those that it does not own."""
+
+    epoch: Epoch
+    owners: dict[int, str]
 
 
 class Stage(Request[None], frozen=True):

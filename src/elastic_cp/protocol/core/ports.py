@@ -140,3 +140,5 @@ class Host:
     """The folders under which the node may read input and write exports. None allows all."""
     wall_clock: Callable[[], float]
     """For display and for expiry. No promise depends on it."""
+    release_memory: Callable[[], None] = lambda: None
+    """Gives freed memory back to the system."""

@@ -9,6 +9,7 @@ from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Problem, Settings
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.needs import Memory
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 
 State = Literal["queued", "loading", "running", "stalled", "converged", "stopped", "failed", "cancelled"]
@@ -114,7 +115,11 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     content_hashes: tuple[int, ...] = ()
     """By block, to know a rebuilt one by. Empty in a record from before they were kept."""
     blocks: Folder | None = None
-    """Absent until the copies are made, and always where the nodes share one host."""
+    """Absent until the copies are made. Where the nodes share one host, that is only after a failure."""
+    loaded: bool = False
+    """Whether the job has said that it is loaded, and so no longer depends on any one machine."""
+    memory: tuple[Memory, ...] = ()
+    """What each block needs. Empty in a record from before that was kept."""
 
 
 class Norms(msgspec.Struct, frozen=True):

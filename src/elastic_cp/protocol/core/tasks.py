@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from elastic_cp.protocol.core.ports import Refused
 
 T = TypeVar("T")
+U = TypeVar("U")
 
 
 def now() -> float:
@@ -22,6 +23,12 @@ async def every(work: Iterable[Awaitable[T]]) -> list[T]:
     finally:
         for task in tasks:
             task.cancel()
+
+
+async def both(one: Awaitable[T], other: Awaitable[U]) -> tuple[T, U]:
+    """As `every`, for two results of different types."""
+    results: list[Any] = await every([one, other])
+    return results[0], results[1]
 
 
 async def first(*work: Awaitable[T]) -> T:
@@ -122,13 +129,13 @@ class Scope:
 
     async def run(self, work: Coroutine[Any, Any, T]) -> T:
         """The work goes on even if the caller gives up."""
-        return await self._outcome(self.spawn(work))
+        return await self.outcome(self.spawn(work))
 
     async def once(self, name: Hashable, start: Callable[[], Coroutine[Any, Any, T]]) -> T:
         """As `run`, but a second call with the same name shares the first one's outcome."""
         if name not in self._named:
             self._named[name] = self.spawn(start())
-        outcome: T = await self._outcome(self._named[name])
+        outcome: T = await self.outcome(self._named[name])
         return outcome
 
     def close(self) -> None:
@@ -139,7 +146,8 @@ class Scope:
         while self._signals:
             self._signals.pop().notify()
 
-    async def _outcome(self, task: "asyncio.Task[T]") -> T:
+    async def outcome(self, task: "asyncio.Task[T]") -> T:
+        """Of a task from `spawn`, which goes on even if the caller gives up."""
         # Not `shield`, which since Python 3.14 logs the failure of work whose caller has given up.
         if not task.done():
             await asyncio.wait([task])

@@ -30,7 +30,7 @@ from elastic_cp.protocol.epochs.view import (
     View,
     some,
 )
-from elastic_cp.protocol.load import listing, loading
+from elastic_cp.protocol.load import copies, listing, loading
 from elastic_cp.protocol.nodes.membership import TICK_S
 from elastic_cp.protocol.train import restoring
 from elastic_cp.protocol.train.steps import Diverged, Steps
@@ -264,7 +264,7 @@ class Coordinator:
             [
                 steps.run(versions.wants_pin, versions.take),
                 keep_time(),
-                restoring.copy_blocks(view, layout),
+                copies.copy_blocks(view, layout),
                 self._rebalance(view, versions),
             ]
         )

@@ -144,6 +144,7 @@ class Leader:
             spare_owners=tuple(
                 node.address for each in self._coordinators.values() for node in each.spare_owners()
             ),
+            leader=None if self._one_host else me.address,
             neighbours=() if self._one_host else tuple(members.mesh().peers(heartbeat.member.address)),
         )
 

@@ -1,9 +1,7 @@
 """The coordinator's side of loading: from a list of files to a committed layout and blocks in memory."""
 
-import asyncio
 import itertools
 import math
-from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -14,48 +12,47 @@ from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import Folder, Inputs, JobRecord, Layout, Source
-from elastic_cp.protocol.core.tasks import every
-from elastic_cp.protocol.epochs.view import Hindrance, View, by_node, some
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout, Source
+from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.epochs.view import View, by_node, some
+from elastic_cp.protocol.load import room, shuffling
 from elastic_cp.protocol.load.admission import admitted
 from elastic_cp.protocol.load.listing import check_readers, readers
+from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards
 from elastic_cp.tensor.source import Schema
-from elastic_cp.tensor.survey import Survey, estimate_needs, estimate_sizes, merge_surveys
+from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
 
 SURVEYED_PIECES = 32
-BUNDLE_ROWS = 4_000_000
-BUNDLES_IN_FLIGHT = 2
-"""A node reads one bundle while it sends another."""
-BUNDLE_MEMORY_BYTES = 300e6
-SHARE_FOR_BUNDLES = 0.15
-"""Of a host's memory. It matters where a host runs many more nodes than it has cores."""
+KEPT_GRID_SHARE = 0.75
+"""A load goes on with its grid unless that has less than this share of the blocks it could have now."""
 
 
 async def load(view: View, inputs: Inputs) -> None:
-    """Ends with the layout in the ledger."""
+    """Goes on from what earlier epochs left on the nodes. Ends with the layout in the ledger."""
     writer, spec = view.writer, view.spec
     writer.enter("survey")
     await check_readers(view, inputs.sources)
-    grid = await _choose_grid(view, inputs)
+    grid = _resume(view, inputs) or await _choose_grid(view, inputs)
 
     writer.enter("shuffle")
-    dropped = await _shuffle(view, inputs, grid, range(grid.blocks))
+    await shuffling.shuffle(view, inputs, grid, range(grid.blocks))
 
     writer.enter("labels")
-    sharding = await _plan_shards(view, grid, sum(source.file.rows for source in inputs.sources))
-    blocks, shards = by_node(view.blocks), by_node(view.owners)
-    await view.each(blocks, lambda node: m.SendOffers(view.epoch, sharding, view.owners_of(blocks[node])))
-    path = packing.folder_path(view.epoch, packing.LAST_STEP, "dictionaries")
-    replies = await view.each(
-        shards, lambda node: m.SaveDictionaries(view.epoch, sharding, tuple(shards[node]), path)
-    )
-    saved = {shard: each for reply in replies.values() for shard, each in reply.items()}
-    dictionaries = view.folder(path, [{shard: each.stored for shard, each in saved.items()}])
-    layer_sizes = _layer_sizes(sharding, saved)
+    sharding = await _plan_shards(view, grid)
 
     writer.enter("build")
-    built = await _build(view, sharding, dictionaries, range(grid.blocks), {})
+    blocks, shards = by_node(view.blocks), by_node(view.owners)
+    path = packing.folder_path(view.epoch, packing.LAST_STEP, "dictionaries")
+    building = view.each(blocks, lambda node: m.Build(view.epoch, sharding, view.owners_of(blocks[node])))
+    saving = view.each(
+        shards, lambda node: m.SaveDictionaries(view.epoch, sharding, tuple(shards[node]), path)
+    )
+    built_by_node, saved_by_node = await both(building, saving)
+    built = sorted(itertools.chain(*built_by_node.values()), key=lambda each: each.block)
+    saved = {shard: each for reply in saved_by_node.values() for shard, each in reply.items()}
+    dictionaries = view.folder(path, [{shard: each.stored for shard, each in saved.items()}])
+    layer_sizes = _layer_sizes(sharding, saved)
     problem = Problem(
         settings=spec.settings,
         shape=tuple(map(sum, layer_sizes)),
@@ -67,7 +64,11 @@ async def load(view: View, inputs: Inputs) -> None:
     if problem.totals.nnz == 0:
         raise _no_entries(inputs)
     problem = await admitted(view, problem, inputs.schema, dictionaries)
-    measured = await view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem))
+    memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
+    room.check_room(view, memory, problem.shape)
+    measured, _ = await both(
+        view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem)), view.confirm()
+    )
     terms = list(itertools.chain(*measured.values()))
     layout = Layout(
         epoch=view.epoch.number,
@@ -77,51 +78,56 @@ async def load(view: View, inputs: Inputs) -> None:
         problem=problem,
         baseline=Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms)),
         repeats=sum(block.repeats for block in built),
-        dropped=dropped,
+        dropped=built[0].dropped,
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),
+        loaded=placement.share_a_host(view.members),
+        memory=memory,
     )
 
     def commit(record: JobRecord) -> JobRecord:
         shape, counts = (" x ".join(f"{n:,}" for n in numbers) for numbers in (problem.shape, grid.counts))
         record = replace(record, layout=layout, one_host=placement.share_a_host(view.members))
-        return writer.noted(record, f"loaded {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks")
+        done = "loaded" if layout.loaded else "read"
+        return writer.noted(record, f"{done} {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks")
 
-    await view.confirm()
     await writer.write(commit)
 
 
 async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:
     """Reads the whole input again for blocks of which no copy is left."""
     await check_readers(view, inputs.sources)
-    await _shuffle(view, inputs, layout.grid, blocks)
-    expected = dict(enumerate(layout.content_hashes))
-    await _build(view, layout.sharding, layout.dictionaries, blocks, expected)
+    await shuffling.shuffle(view, inputs, layout.grid, blocks)
+    placed, hashes = by_node(view.blocks, blocks), dict(enumerate(layout.content_hashes))
+
+    def request(node: Member) -> m.Rebuild:
+        own = {
+            shard: view.inventory.locate(layout.dictionaries, shard) for shard in view.owners_of(placed[node])
+        }
+        return m.Rebuild(
+            view.epoch, layout.sharding, own, {b: hashes[b] for b in placed[node] if b in hashes}
+        )
+
+    await view.each(placed, request)
 
 
-def shortage(view: View, sizes: Sequence[int], rows: int, grid: Grid) -> str | None:
-    """Why the placed blocks do not fit on their nodes' hosts, if they do not."""
-    needs = estimate_needs(sizes, rows, view.spec.settings.rank, grid.counts, grid.slice_mode)
-    memory = _host_memory(view)
-    # A full disk is a fault, and no fault of the job's: copies go elsewhere, or the job stalls for room.
-    free = max(opened.free_bytes for opened in view.opened.values())
-    for host, blocks in Counter(node.host for node in view.blocks).items():
-        if (wanted := blocks * needs.memory_bytes_per_block) > memory[host]:
-            return (
-                f"it needs {wanted / 1e9:.1f} GB of memory on {host}, which has {memory[host] / 1e9:.1f} GB"
-            )
-        wanted = needs.disk_bytes * placement.copy_count(view.members) * blocks // grid.blocks
-        if view.writer.record.layout is None and 0 < free < wanted:
-            return (
-                f"it needs about {wanted / 1e9:.1f} GB of disk a host, and none has over {free / 1e9:.1f} GB"
-            )
-    return None
+def _resume(view: View, inputs: Inputs) -> Grid | None:
+    """The grid of an interrupted load, whose blocks then stay where they are."""
+    drafted = shuffling.drafted(view)
+    least = 0 if view.spec.grid else KEPT_GRID_SHARE * placement.block_count(len(view.workers), _rows(inputs))
+    grid = max(
+        (each for each in drafted if each.blocks >= least), key=lambda g: len(drafted[g]), default=None
+    )
+    if grid is not None:
+        held = {block: list(nodes) for block, nodes in drafted[grid].items()}
+        view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {})
+        room.check_room(view, [needs.least_memory(_rows(inputs), grid, view.spec.settings)] * grid.blocks, ())
+    return grid
 
 
 async def _choose_grid(view: View, inputs: Inputs) -> Grid:
-    spec, pieces = view.spec, _pieces(inputs)
-    rows = sum(source.file.rows for source in inputs.sources)
+    spec, pieces, rows = view.spec, shuffling.pieces_of(inputs), _rows(inputs)
 
     async def survey_all(chosen: Sequence[tuple[Source, int]]) -> list[Survey]:
         calls = []
@@ -145,73 +151,15 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     grid = choose_grid(merged, rows, inputs.schema, blocks, spec.settings.rank, spec.grid, spec.partition)
     view.blocks = placement.place_blocks(grid.blocks, view.workers, {}, {})
     # Only the labels that were seen are certain. The check is repeated once all are counted.
-    _check_room(view, estimate_sizes(merged, merged.rows), rows, grid)
+    sizes = estimate_sizes(merged, merged.rows)
+    memory = needs.block_memory(needs.average_extent(merged, sizes, rows, grid), grid, spec.settings)
+    room.check_room(view, [memory] * grid.blocks, sizes)
     return grid
 
 
-def _check_room(view: View, sizes: Sequence[int], rows: int, grid: Grid) -> None:
-    if reason := shortage(view, sizes, rows, grid):
-        if len(view.members) < len(view.cluster.members.nodes):
-            raise Hindrance(f"the job is too large for the nodes that can be used: {reason}")
-        raise InputError(f"the job is too large for the cluster: {reason}")
-
-
-async def _shuffle(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int]) -> int:
-    """Hands out the pieces to whichever node is free and can read them. Returns the rows dropped."""
-    spec = view.spec
-    queues: dict[Sequence[Member] | None, deque[tuple[Source, int]]] = defaultdict(deque)
-    for source in inputs.sources:
-        able = readers(view, source)
-        queues[None if able is view.workers else tuple(able)].extend(
-            (source, i) for i in range(source.file.pieces)
-        )
-    queues_of: dict[Member, list[deque[tuple[Source, int]]]] = defaultdict(list)
-    for key, queue in sorted(queues.items(), key=lambda item: item[0] is None):
-        for node in key or view.workers:
-            queues_of[node].append(queue)
-
-    view.go_on("loading")
-    destinations = {block: view.blocks[block].address for block in blocks}
-    patience_s = max(opened.read_patience_s for opened in view.opened.values())
-    prepare = m.Prepare(
-        view.epoch, inputs.schema, spec.options, spec.settings.loss, grid, destinations, patience_s
-    )
-    await view.each(view.members, lambda _: prepare)
-
-    total_rows = max(1, sum(source.file.rows for source in inputs.sources))
-    bundle_rows = min(BUNDLE_ROWS, total_rows / (len(queues_of) * BUNDLES_IN_FLIGHT))
-    bundles = itertools.count()
-    read = dropped = 0
-
-    room = {
-        host: asyncio.Semaphore(max(BUNDLES_IN_FLIGHT, int(SHARE_FOR_BUNDLES * memory / BUNDLE_MEMORY_BYTES)))
-        for host, memory in _host_memory(view).items()
-    }
-
-    async def feed(node: Member) -> None:
-        async with room[node.host]:
-            await drain(node)
-
-    async def drain(node: Member) -> None:
-        nonlocal read, dropped
-        for queue in queues_of[node]:
-            while queue:
-                shuffled = await view.call(
-                    node, m.Shuffle(view.epoch, next(bundles), _take(queue, bundle_rows))
-                )
-                read, dropped = read + shuffled.rows, dropped + shuffled.dropped
-                view.writer.done = min(1.0, read / total_rows)
-
-    await every(feed(node) for _ in range(BUNDLES_IN_FLIGHT) for node in queues_of)
-    return dropped
-
-
-async def _plan_shards(view: View, grid: Grid, entries: int) -> Sharding:
+async def _plan_shards(view: View, grid: Grid) -> Sharding:
     counts = await view.each(view.blocks, lambda _: m.CountLabels(view.epoch))
     layer_rows = tuple(map(max, zip(*counts.values(), strict=True)))
-    _check_room(
-        view, [rows * parts for rows, parts in zip(layer_rows, grid.counts, strict=True)], entries, grid
-    )
     rank = view.spec.settings.rank
     shared_bytes = (
         4 * rank * sum(rows for rows, parts in zip(layer_rows, grid.counts, strict=True) if parts == 1)
@@ -222,41 +170,8 @@ async def _plan_shards(view: View, grid: Grid, entries: int) -> Sharding:
     return sharding
 
 
-async def _build(
-    view: View, sharding: Sharding, dictionaries: Folder, blocks: Sequence[int], expected: dict[int, int]
-) -> list[m.BuiltBlock]:
-    located = [view.inventory.locate(dictionaries, shard) for shard in range(sharding.count)]
-    placed = by_node(view.blocks, blocks)
-
-    def request(node: Member) -> m.Build:
-        own = {shard: located[shard] for shard in view.owners_of(placed[node])}
-        return m.Build(view.epoch, sharding, own, {b: expected[b] for b in placed[node] if b in expected})
-
-    built = itertools.chain(*(await view.each(placed, request)).values())
-    return sorted(built, key=lambda each: each.block)
-
-
-def _host_memory(view: View) -> Counter[str]:
-    memory: Counter[str] = Counter()
-    for node in view.members:
-        memory[node.host] += node.memory_bytes
-    return memory
-
-
-def _pieces(inputs: Inputs) -> list[tuple[Source, int]]:
-    return [(source, piece) for source in inputs.sources for piece in range(source.file.pieces)]
-
-
-def _take(queue: deque[tuple[Source, int]], rows: float) -> tuple[tuple[Source, int], ...]:
-    """At least one piece, and as many more as fit in `rows`."""
-    taken: list[tuple[Source, int]] = []
-    while queue:
-        file = queue[0][0].file
-        rows -= file.rows / file.pieces
-        if taken and rows < 0:
-            break
-        taken.append(queue.popleft())
-    return tuple(taken)
+def _rows(inputs: Inputs) -> int:
+    return sum(source.file.rows for source in inputs.sources)
 
 
 def _no_entries(inputs: Inputs) -> InputError:

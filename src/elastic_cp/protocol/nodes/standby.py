@@ -2,8 +2,8 @@
 
 A new leader needs four with every node, and a new owner one. Each costs it milliseconds of TLS, which add up
 to many seconds on a large cluster. So the leader names the nodes that are next in line, and all others greet
-them now and then. Each node also greets its row and column of the mesh, so that a job's first bytes find
-their connections open, and any tunnel under them awake. Only speed depends on this.
+them now and then. Each node also greets the leader, and its row and column of the mesh, so that a job's
+first bytes find their connections open, and any tunnel under them awake. Only speed depends on this.
 """
 
 import asyncio
@@ -46,8 +46,8 @@ class Standby:
             pulse = self._pulse()
             peers = dict.fromkeys(pulse.spare_owners + pulse.neighbours)
             greetings = [self._send(address, m.Greet()) for address in peers]
-            if pulse.deputy is not None:
-                greetings.append(self._greet_twice(pulse.deputy, back=self._me.address))
+            for address in filter(None, (pulse.leader, pulse.deputy)):
+                greetings.append(self._greet_twice(address, back=self._me.address))
             await every(greetings)
             await asyncio.sleep((1 - turn) * GREET_EVERY * pulse.patience_s)
 

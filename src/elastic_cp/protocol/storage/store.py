@@ -7,7 +7,17 @@ from typing import TypeVar
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core.messages import Copy, Get, Keeper, ListFolders, Located, Put, Retention, Scrub
+from elastic_cp.protocol.core.messages import (
+    AwaitCopies,
+    Copy,
+    Get,
+    Keeper,
+    ListFolders,
+    Located,
+    Put,
+    Retention,
+    Scrub,
+)
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Stored
@@ -66,6 +76,9 @@ class Store:
         self._host = host
         self._peers = peers
         self._waiting_bytes = 0
+        self._sending: list[str] = []
+        """The folder of each copy that is on its way."""
+        self._sent = Signal()
         self._unreadable: set[str] = set()
         """They are not deleted like damaged files, since the error may pass and the copy may be the last."""
 
@@ -79,12 +92,16 @@ class Store:
 
         async def put(keeper: Keeper) -> None:
             call = self._insist if keeper in silent else self._peers.call
+            self._sending.append(folder := name.rpartition("/")[0])
             try:
                 await call(keeper.address, Put(keeper.incarnation, name, checksum, data))
             except Unreachable as error:
                 if not error.gone:
                     silent.add(keeper)
                 raise
+            finally:
+                self._sending.remove(folder)
+                self._sent.notify()
 
         try:
             holders = await replicate(put, everyone, copies, scope)
@@ -93,6 +110,9 @@ class Store:
                 raise
             holders = await replicate(put, everyone, copies, scope)
         return Stored(checksum, len(data), holders)
+
+    async def await_copies(self, request: AwaitCopies) -> None:
+        await self._sent.until(lambda: not set(request.paths).intersection(self._sending))
 
     async def load(self, file: Located, kind: type[T], *, insist: bool = True) -> T:
         """`insist` is for an epoch's work, which another view may get round a cut."""

@@ -15,6 +15,8 @@ from msgspec.structs import replace
 from elastic_cp import resources
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Settings
+from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import choose_grid
 from elastic_cp.tensor.input import files as input_files
 from elastic_cp.tensor.input.reading import FirstBad, read_piece, read_schemas
@@ -22,7 +24,6 @@ from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.survey import (
     Survey,
-    estimate_needs,
     heaviest_shares,
     merge_surveys,
     survey,
@@ -106,7 +107,7 @@ def inspect(
         list(pool.map(lambda index: census.read(*pieces[index]), chosen))
         if not census.complete(files):
             list(pool.map(lambda task: census.sketch(*task), pieces))
-    return census.report(files, rank, cores)
+    return census.report(files, Settings(rank=rank, loss=loss), cores)
 
 
 def _refuse_twins(files: list[InputFile], pool: Executor) -> None:
@@ -221,7 +222,7 @@ class _Census:
             self._surveys = [merge_surveys([*self._surveys, seen])]
             self._value_range = min(self._value_range[0], low), max(self._value_range[1], high)
 
-    def report(self, files: list[InputFile], rank: int, blocks: int) -> Inspection:
+    def report(self, files: list[InputFile], settings: Settings, cores: int) -> Inspection:
         if not self._surveys:
             raise InputError("the input has no entries")
         (seen,) = self._surveys
@@ -235,8 +236,10 @@ class _Census:
         ]
         longest = max(range(len(modes)), key=lambda position: modes[position].size)
         modes[longest] = replace(modes[longest], busiest=())
-        grid = choose_grid(seen, rows, self._schema, blocks, rank, None, "hash")
-        needs = estimate_needs([mode.size for mode in modes], rows, rank, grid.counts, grid.slice_mode)
+        rank, shape = settings.rank, [mode.size for mode in modes]
+        nodes = resources.nodes_for_rows(rows, cores)
+        grid = choose_grid(seen, rows, self._schema, nodes, rank, None, "hash")
+        memory = needs.block_memory(needs.average_extent(seen, shape, rows, grid), grid, settings)
         days = self._counts[-1].by_label() if len(self._counts) > len(modes) else {}
         return Inspection(
             modes=tuple(modes),
@@ -249,8 +252,8 @@ class _Census:
             files=file_facts,
             rows_by_day=dict(days),
             rank=rank,
-            memory_bytes=needs.memory_bytes_per_block * grid.blocks,
-            version_bytes=needs.disk_bytes,
+            memory_bytes=int(needs.CLIENT_BYTES + nodes * needs.node_bytes([memory])),
+            version_bytes=needs.version_bytes(shape, rank),
         )
 
     def _was_read(self, file: InputFile) -> bool:

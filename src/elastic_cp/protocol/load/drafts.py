@@ -1,0 +1,35 @@
+"""A node's blocks while they are loaded. They outlive an epoch, so a failure costs only the lost ones.
+
+A block's entries depend on the job's list of files and the grid alone, and its receipts say which it has.
+"""
+
+from elastic_cp.model.losses import loss_named
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.tensor.builder import BlockBuilder
+from elastic_cp.tensor.draft import Draft
+
+
+class Drafts:
+    def __init__(self) -> None:
+        self.by_block: dict[int, Draft] = {}
+        self._plan: m.Prepare | None = None
+
+    def report(self) -> m.Drafted | None:
+        if self._plan is None or not (sound := self._sound()):
+            return None
+        receipts = {block: draft.receipts.copy() for block, draft in sound.items()}
+        return m.Drafted(self._plan.run, self._plan.grid, receipts)
+
+    def prepare(self, plan: m.Prepare, address: str) -> None:
+        """Keeps those that the plan gives to this node again, and begins its others."""
+        same = self._plan is not None and (self._plan.run, self._plan.grid) == (plan.run, plan.grid)
+        kept, binary = self._sound() if same else {}, loss_named(plan.loss).binary
+        self._plan = plan
+        self.by_block = {
+            block: kept.get(block) or Draft(BlockBuilder(plan.schema, plan.grid, block, binary), plan.pieces)
+            for block, destination in plan.destinations.items()
+            if destination == address
+        }
+
+    def _sound(self) -> dict[int, Draft]:
+        return {block: draft for block, draft in self.by_block.items() if draft.failure is None}

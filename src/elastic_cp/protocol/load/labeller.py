@@ -1,0 +1,187 @@
+"""A node's part in loading once the shuffle has ended: agreeing on the labels, and finishing its blocks.
+
+Blocks offer their labels to the shards' owners. An owner merges a shard's offers when it has them all, and
+hands the dictionary out while it is still saving it. Both ways lead through the mesh.
+"""
+
+import asyncio
+import functools
+import itertools
+from collections import defaultdict
+from collections.abc import Mapping
+
+import numpy as np
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.exchange import Baseline
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
+from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.load.post import Post, grouped
+from elastic_cp.protocol.load.shuffler import Shuffler
+from elastic_cp.tensor.builder import Built, content_hash
+from elastic_cp.tensor.dictionary import Dictionary, Offer, merge_offers
+from elastic_cp.tensor.draft import Draft
+from elastic_cp.tensor.grid import Sharding
+
+
+class Labeller:
+    def __init__(self, session: Session, shuffler: Shuffler, drafts: Drafts) -> None:
+        self._session = session
+        self._shuffler = shuffler
+        self._drafts = drafts
+        self._offers: dict[int, dict[int, Offer]] = defaultdict(dict)
+        """By shard and block."""
+        self._dictionaries: dict[int, Dictionary] = {}
+        """Those merged here, and those fetched for this node or its peers."""
+        self._fetching: dict[int, asyncio.Task[None]] = {}
+        self._changed = session.scope.signal()
+        self._ended = False
+
+    @functools.cached_property
+    def _post(self) -> Post[m.Offered]:
+        epoch, mesh = self._session.epoch, self._shuffler.plan.mesh
+        return Post(self._session, mesh, lambda each: each.owner, lambda offers: m.Offers(epoch, offers))
+
+    async def take_offers(self, request: m.Offers) -> None:
+        self._refuse_if_ended()
+        for each in self._post.own(request.offers):
+            if each.shard not in self._dictionaries:
+                self._offers[each.shard].setdefault(each.block, each.offer)
+        self._changed.notify()
+        await self._post.pass_on(request.offers)
+
+    async def save_dictionaries(self, request: m.SaveDictionaries) -> dict[int, m.SavedDictionary]:
+        plan, session = self._shuffler.plan, self._session
+
+        async def save(shard: int) -> m.SavedDictionary:
+            blocks, received = request.sharding.blocks_of(shard), self._offers[shard]
+            await self._changed.until(lambda: len(received) == len(blocks))
+            offers = [received[block] for block in blocks]
+
+            def merge() -> tuple[Dictionary, dict[int, bool]]:
+                merged = merge_offers(plan.schema, plan.grid, request.sharding, shard, offers)
+                return merged, {mode: labels.all_plain_integers() for mode, labels in merged.labels.items()}
+
+            dictionary, integers = await session.threads.compute(merge)
+            self._dictionaries[shard] = dictionary
+            self._changed.notify()
+            del self._offers[shard]
+            stored = await session.save(f"{request.folder}/{shard}", dictionary)
+            rows = {mode: len(labels) for mode, labels in dictionary.labels.items()}
+            return m.SavedDictionary(stored, rows, integers)
+
+        return dict(zip(request.shards, await every(map(save, request.shards)), strict=True))
+
+    async def get_dictionaries(self, request: m.GetDictionaries) -> dict[int, Dictionary]:
+        """Fetches each that another node owns only once, however many ask for it."""
+        self._refuse_if_ended()
+        session, owners = self._session, request.owners
+
+        async def fetch(address: str, shards: list[int]) -> None:
+            self._dictionaries |= await self._ask(address, owners, shards)
+
+        remote = [shard for shard in owners if owners[shard] != session.host.me.address]
+        new = [shard for shard in remote if shard not in self._fetching]
+        for address, shards in grouped(new, owners.__getitem__).items():
+            self._fetching |= dict.fromkeys(shards, session.scope.spawn(fetch(address, shards)))
+        for fetching in [self._fetching[shard] for shard in remote]:
+            await session.scope.outcome(fetching)
+        await self._changed.until(lambda: self._ended or owners.keys() <= self._dictionaries.keys())
+        self._refuse_if_ended()
+        return {shard: self._dictionaries[shard] for shard in owners}
+
+    async def build(self, request: m.Build) -> list[m.BuiltBlock]:
+        session, sharding, owners = self._session, request.sharding, request.owners
+
+        def offers_of(draft: Draft) -> dict[int, Offer]:
+            with draft.whole() as builder:
+                return builder.offers(sharding)
+
+        with span("offer"):
+            for block, draft in list(self._drafts.by_block.items()):
+                offers = await session.threads.compute(functools.partial(offers_of, draft))
+                await self._post.send(m.Offered(owners[s], s, block, offer) for s, offer in offers.items())
+        with span("fetch dictionaries"):
+            mesh, me = self._shuffler.plan.mesh, session.host.me.address
+            by_hop = grouped(owners, lambda shard: mesh.next_hop(me, owners[shard]))
+            replies = await every(self._ask(address, owners, shards) for address, shards in by_hop.items())
+        return await self._finish(sharding, {s: found for reply in replies for s, found in reply.items()}, {})
+
+    async def rebuild(self, request: m.Rebuild) -> list[m.BuiltBlock]:
+        files = request.dictionaries
+        loaded = await every(self._session.store.load(file, Dictionary) for file in files.values())
+        built = await self._finish(request.sharding, dict(zip(files, loaded, strict=True)), request.expected)
+        self._drafts.by_block.clear()
+        return built
+
+    async def measure_baseline(self, request: m.MeasureBaseline) -> list[Baseline]:
+        measure, blocks = self._session.numerics.baseline, list(self._session.blocks.items())
+        return await self._session.threads.compute(
+            lambda: [measure(request.problem, index, held.block, held.margins) for index, held in blocks]
+        )
+
+    async def end_loading(self, _: m.EndLoading) -> None:
+        self._ended = True
+        for held in (self._drafts.by_block, self._dictionaries, self._offers):
+            held.clear()
+        self._changed.notify()
+        self._session.host.release_memory()
+
+    def _refuse_if_ended(self) -> None:
+        if self._ended:
+            raise Refused("stale", "loading has ended")
+
+    async def _ask(self, address: str, owners: Mapping[int, str], shards: list[int]) -> dict[int, Dictionary]:
+        request = m.GetDictionaries(self._session.epoch, {shard: owners[shard] for shard in shards})
+        return await self._session.peers.insist(address, request)
+
+    async def _finish(
+        self, sharding: Sharding, dictionaries: dict[int, Dictionary], expected: Mapping[int, int]
+    ) -> list[m.BuiltBlock]:
+        session = self._session
+
+        async def finish_one(index: int, draft: Draft) -> m.BuiltBlock:
+            own = {shard: dictionaries[shard] for shard in sharding.shards_of(index)}
+
+            def finish() -> tuple[Built, int]:
+                with draft.whole() as builder:
+                    built = builder.finish(own, sharding)
+                return built, content_hash(built.block)
+
+            built, hashed = await session.threads.compute(finish)
+            # Checked before the block is held, since the next epoch takes over whatever is.
+            if hashed != expected.get(index, hashed):
+                raise InputError(
+                    f"the input has changed since it was first read: block {index} was lost, and reading it "
+                    "again gave other entries. A file was rewritten, or its copies on two machines differ; "
+                    "`restart` fits the input as it is now"
+                )
+            session.blocks[index] = HeldBlock(built.block, *_layers(sharding, index, own))
+            dropped = draft.receipts.dropped
+            return m.BuiltBlock(index, hashed, built.totals, built.repeats, dropped, built.extent)
+
+        with span("finish"):
+            return [await finish_one(*each) for each in list(self._drafts.by_block.items())]
+
+
+def _layers(
+    sharding: Sharding, block: int, dictionaries: dict[int, Dictionary]
+) -> tuple[list[np.ndarray], list[list[Span]]]:
+    """For each of a block's layers, its margins and where each shard's rows lie in it."""
+    margins, spans = [], []
+    for mode in range(len(sharding.counts)):
+        shards = sharding.layer_shards(block, mode)
+        pieces = [dictionaries[shard].margins[mode] for shard in shards]
+        stops = itertools.accumulate(map(len, pieces))
+        margins.append(np.concatenate(pieces))
+        spans.append(
+            [
+                Span(shard, stop - len(piece), stop)
+                for shard, piece, stop in zip(shards, pieces, stops, strict=True)
+            ]
+        )
+    return margins, spans

@@ -1,0 +1,71 @@
+"""Sends items to any node by way of the mesh, so that a node talks only to its row and its column."""
+
+import asyncio
+import functools
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from typing import Generic, TypeVar
+
+from elastic_cp.protocol.core.mesh import Mesh
+from elastic_cp.protocol.core.ports import Request
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.session import Session
+
+T = TypeVar("T")
+
+
+def grouped(items: Iterable[T], address_of: Callable[[T], str]) -> dict[str, list[T]]:
+    by_address = defaultdict(list)
+    for item in items:
+        by_address[address_of(item)].append(item)
+    return by_address
+
+
+class Post(Generic[T]):
+    """Every method returns once the items have been taken at their destinations."""
+
+    def __init__(
+        self,
+        session: Session,
+        mesh: Mesh,
+        destination_of: Callable[[T], str],
+        wrap: Callable[[tuple[T, ...]], Request[None]],
+    ) -> None:
+        self._session = session
+        self._next_hop = functools.cache(functools.partial(mesh.next_hop, session.host.me.address))
+        self._destination_of = destination_of
+        self._wrap = wrap
+        self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._gathering: dict[str, tuple[list[T], asyncio.Task[None]]] = {}
+
+    async def send(self, items: Iterable[T]) -> None:
+        by_hop = grouped(items, lambda item: self._next_hop(self._destination_of(item)))
+        await every(self._call(address, some) for address, some in by_hop.items())
+
+    def own(self, items: Iterable[T]) -> list[T]:
+        return [item for item in items if self._destination_of(item) == self._session.host.me.address]
+
+    async def pass_on(self, items: Iterable[T]) -> None:
+        """Forwards those that are not this node's own.
+
+        What arrives for a node while a message to it is under way goes together in the next one. Only last
+        hops wait like this, and they wait for no other hop, so the waits form no cycle.
+        """
+        onward = grouped(items, self._destination_of)
+        onward.pop(self._session.host.me.address, None)
+        messages = []
+        for address, some in onward.items():
+            if address not in self._gathering:
+                self._gathering[address] = [], self._session.scope.spawn(self._send_gathered(address))
+            gathered, message = self._gathering[address]
+            gathered += some
+            messages.append(message)
+        for message in messages:
+            await self._session.scope.outcome(message)
+
+    async def _send_gathered(self, address: str) -> None:
+        async with self._turns[address]:
+            await self._call(address, self._gathering.pop(address)[0])
+
+    async def _call(self, address: str, items: list[T]) -> None:
+        await self._session.peers.insist(address, self._wrap(tuple(items)))

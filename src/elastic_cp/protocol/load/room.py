@@ -1,0 +1,48 @@
+"""Whether a job's blocks fit on the hosts that they were given to."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.epochs.view import Hindrance, View
+from elastic_cp.tensor import needs
+
+
+def host_memory(view: View) -> Counter[str]:
+    memory: Counter[str] = Counter()
+    for node in view.members:
+        memory[node.host] += node.memory_bytes
+    return memory
+
+
+def memory_shortage(view: View, by_block: Sequence[needs.Memory]) -> str | None:
+    """Why the placed blocks do not fit in their hosts' memory, if they do not."""
+    by_node: dict[object, list[needs.Memory]] = {node: [] for node in view.members}
+    for node, memory in zip(view.blocks, by_block, strict=False):
+        by_node[node].append(memory)
+    wanted: Counter[str] = Counter()
+    for node in view.members:
+        wanted[node.host] += needs.node_bytes(by_node[node])
+    for host, has in host_memory(view).items():
+        if wanted[host] > has:
+            return f"it needs {wanted[host] / 1e9:.1f} GB of memory on {host}, which has {has / 1e9:.1f} GB"
+    return None
+
+
+def check_room(view: View, by_block: Sequence[needs.Memory], shape: Sequence[int]) -> None:
+    """Refuses a new job that is too large, unless nodes are missing that might make up for it."""
+    if reason := memory_shortage(view, by_block) or _disk_shortage(view, shape):
+        if len(view.members) < len(view.cluster.members.nodes):
+            raise Hindrance(f"the job is too large for the nodes that can be used: {reason}")
+        raise InputError(f"the job is too large for the cluster: {reason}")
+
+
+def _disk_shortage(view: View, shape: Sequence[int]) -> str | None:
+    # A full disk is a fault, and no fault of the job's: copies go elsewhere, or the job stalls for room.
+    free = max(opened.free_bytes for opened in view.opened.values())
+    stored = needs.version_bytes(shape, view.spec.settings.rank) * placement.copy_count(view.members)
+    wanted = stored * max(Counter(node.host for node in view.blocks).values()) // len(view.blocks)
+    if 0 < free < wanted:
+        return f"it needs about {wanted / 1e9:.1f} GB of disk a host, and none has over {free / 1e9:.1f} GB"
+    return None

@@ -1,0 +1,165 @@
+"""A node's part in the shuffle: reading pieces, and passing their entries to the blocks."""
+
+import asyncio
+from collections.abc import Iterable, Iterator
+
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.core.watchdog import OnStep
+from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.load.post import Post
+from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.tensor import shuffle
+from elastic_cp.tensor.draft import Draft
+from elastic_cp.tensor.needs import Extent
+from elastic_cp.tensor.receipts import Stretch
+from elastic_cp.tensor.source import Batch
+from elastic_cp.tensor.survey import Survey, survey
+
+SPLIT_ROWS = 2_000_000
+
+
+class Shuffler:
+    def __init__(self, session: Session, reader: Reader, drafts: Drafts) -> None:
+        self._session = session
+        self._reader = reader
+        self._drafts = drafts
+        self._prepared: tuple[m.Prepare, Post[m.Parcel]] | None = None
+        self._building = asyncio.Lock()
+        """Work waits here and not in threads, since each thread keeps memory of its own."""
+
+    @property
+    def plan(self) -> m.Prepare:
+        return self._state()[0]
+
+    async def survey_piece(self, request: m.SurveyPiece) -> Survey | None:
+        def first_batch(_: OnStep) -> Survey | None:
+            batches = self._reader.batches(
+                request.source, request.piece, request.schema, request.options, request.loss
+            )
+            return next((survey(batch, request.schema) for batch in batches if len(batch.values)), None)
+
+        await self._check_upload(request.source)
+        return await self._reader.watched(request.source.name, first_batch)
+
+    async def prepare(self, request: m.Prepare) -> None:
+        self._drafts.prepare(request, self._session.host.me.address)
+        post = Post[m.Parcel](
+            self._session,
+            request.mesh,
+            lambda parcel: request.destinations[parcel.block],
+            lambda parcels: m.Deliver(request.epoch, parcels),
+        )
+        self._prepared = request, post
+
+    async def shuffle(self, request: m.Shuffle) -> int:
+        plan, post = self._state()
+        for order in request.orders:
+            await self._check_upload(order.source)
+        blocks = request.blocks or tuple(plan.destinations)
+        bundle = _Bundle(
+            (order, self._reader.batches(order.source, order.piece, plan.schema, plan.options, plan.loss))
+            for order in request.orders
+        )
+
+        def split_next(on_step: OnStep) -> list[m.Parcel]:
+            batches, stretches = bundle.take(SPLIT_ROWS, on_step)
+            chunks = shuffle.split(batches, plan.schema, plan.grid)
+            return [m.Parcel(block, stretches, chunks.get(block)) for block in blocks]
+
+        while not bundle.is_read:
+            with span("read"):
+                parcels = await self._reader.watched("the input", split_next, plan.read_patience_s)
+            with span("send", bytes=sum(parcel.chunk.nbytes for parcel in parcels if parcel.chunk)):
+                await post.send(parcels)
+            del parcels
+        return bundle.rows
+
+    async def deliver(self, request: m.Deliver) -> None:
+        post = self._state()[1]
+        await every([post.pass_on(request.parcels), *map(self._take, post.own(request.parcels))])
+
+    async def count_labels(self, _: m.CountLabels) -> tuple[int, ...]:
+        extents = [await self._sort(draft) for draft in list(self._drafts.by_block.values())]
+        return tuple(map(max, zip(*(extent.layers for extent in extents), strict=True)))
+
+    def _state(self) -> tuple[m.Prepare, Post[m.Parcel]]:
+        if self._prepared is None:
+            raise Refused("stale", "the node is not loading in this epoch")
+        return self._prepared
+
+    async def _take(self, parcel: m.Parcel) -> None:
+        if (draft := self._drafts.by_block.get(parcel.block)) is None:
+            raise Refused("stale", f"block {parcel.block} is already loaded")
+        was_complete = draft.receipts.are_complete()
+        draft.accept(parcel.stretches, parcel.chunk)
+        is_last = draft.receipts.are_complete() and not was_complete
+        async with self._building:
+            if draft.waiting:
+                await self._session.threads.compute(draft.absorb)
+        if (
+            is_last
+        ):  # It need not wait for the other blocks. A failure is raised again when the block is used.
+            self._session.scope.spawn(self._sort(draft))
+
+    async def _sort(self, draft: Draft) -> Extent:
+        def sort() -> Extent:
+            with draft.whole() as builder:
+                return builder.sort()
+
+        async with self._building:
+            with span("sort"):
+                return await self._session.threads.compute(sort)
+
+    async def _check_upload(self, source: Source) -> None:
+        if source.upload:
+            await self._session.scope.once(source.upload.name, lambda: self._reader.check_upload(source))
+
+
+class _Bundle:
+    """The rows that some orders ask for, a few batches at a time."""
+
+    def __init__(self, orders: Iterable[tuple[m.ReadOrder, Iterator[Batch]]]) -> None:
+        self.rows = 0
+        self._unread = list(orders)[::-1]
+        self._ahead: Batch | None = None
+        self._reached = self._dropped = 0
+        """In the piece that is being read."""
+
+    @property
+    def is_read(self) -> bool:
+        return not self._unread
+
+    def take(self, rows: int, on_step: OnStep) -> tuple[list[Batch], tuple[Stretch, ...]]:
+        taken: list[Batch] = []
+        stretches: dict[int, Stretch] = {}
+        enough = self.rows + rows
+        while self._unread:
+            order, batches = self._unread[-1]
+            start = stretches[order.number].start if order.number in stretches else self._stop(order)
+            on_step(order.source.name)
+            batch, self._ahead = self._ahead or next(batches, None), None
+            if batch is None:
+                stretches[order.number] = Stretch(order.number, start, self._reached, self._dropped)
+                self._unread.pop()
+                self._reached = self._dropped = 0
+                continue
+            if self.rows >= enough:  # Only now, so that a piece's end needs no chunk of its own.
+                self._ahead = batch
+                break
+            skipped = self._stop(order) - self._reached
+            self._reached += len(batch.values)
+            self._dropped += batch.dropped
+            if skipped < len(batch.values):
+                taken.append(Batch([labels[skipped:] for labels in batch.labels], batch.values[skipped:]))
+                stretches[order.number] = Stretch(order.number, start, self._reached)
+                self.rows += len(batch.values) - skipped
+        return taken, tuple(stretches.values())
+
+    def _stop(self, order: m.ReadOrder) -> int:
+        """How far the blocks have the piece, with what was taken here."""
+        return max(order.start, self._reached)

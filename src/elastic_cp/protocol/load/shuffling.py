@@ -1,0 +1,121 @@
+"""The coordinator's side of the shuffle: finding what the blocks still lack, and having it read."""
+
+import asyncio
+import itertools
+from collections import defaultdict, deque
+from collections.abc import Mapping, Sequence
+
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import Inputs, Source
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.load.listing import readers
+from elastic_cp.protocol.load.room import host_memory
+from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.receipts import Owed, Receipts, owed
+
+BUNDLE_ROWS = 4_000_000
+BUNDLES_IN_FLIGHT = 2
+"""A node reads one bundle while it sends another."""
+BUNDLE_MEMORY_BYTES = 300e6
+SHARE_FOR_BUNDLES = 0.15
+"""Of a host's memory. It matters where a host runs many more nodes than it has cores."""
+
+
+def pieces_of(inputs: Inputs) -> list[tuple[Source, int]]:
+    """A piece's place in this list is its number."""
+    return [(source, piece) for source in inputs.sources for piece in range(source.file.pieces)]
+
+
+def drafted(view: View) -> dict[Grid, dict[int, dict[Member, Receipts]]]:
+    """What earlier epochs of this run left on the view's workers, by grid and block, the fullest first."""
+    found: dict[Grid, dict[int, dict[Member, Receipts]]] = defaultdict(lambda: defaultdict(dict))
+    reports = [
+        (opened.drafts.grid, block, node, receipts)
+        for node, opened in view.opened.items()
+        if opened.drafts and opened.drafts.run == view.writer.record.run
+        for block, receipts in opened.drafts.receipts.items()
+    ]
+    for grid, block, node, receipts in sorted(reports, key=lambda report: -report[-1].rows):
+        found[grid][block][node] = receipts
+    return found
+
+
+async def shuffle(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int]) -> None:
+    """Completes the placed blocks. Pieces go to whichever node is free and can read them."""
+    spec, pieces, drafts = view.spec, pieces_of(inputs), drafted(view)[grid]
+    receipts = {
+        block: drafts[block].get(view.blocks[block]) or Receipts.none(len(pieces)) for block in blocks
+    }
+    work = list(owed(len(pieces), receipts))
+    queues_of = _queues(view, pieces, work)
+
+    view.go_on("loading")
+    prepare = m.Prepare(
+        view.epoch,
+        view.writer.record.run,
+        inputs.schema,
+        spec.options,
+        spec.settings.loss,
+        grid,
+        len(pieces),
+        {block: view.blocks[block].address for block in blocks},
+        view.mesh,
+        max(opened.read_patience_s for opened in view.opened.values()),
+    )
+    await view.each(view.members, lambda _: prepare)
+
+    sizes = [source.file.rows / source.file.pieces for source, _ in pieces]
+    total_rows = max(1.0, sum(sizes[each.piece] for each in work))
+    bundle_rows = min(BUNDLE_ROWS, total_rows / max(1, len(queues_of) * BUNDLES_IN_FLIGHT))
+    bundles, read = itertools.count(), 0
+    room = {
+        host: asyncio.Semaphore(max(BUNDLES_IN_FLIGHT, int(SHARE_FOR_BUNDLES * memory / BUNDLE_MEMORY_BYTES)))
+        for host, memory in host_memory(view).items()
+    }
+
+    def next_request(queue: deque[Owed]) -> m.Shuffle:
+        taken = _take(queue, sizes, bundle_rows)
+        orders = tuple(m.ReadOrder(*pieces[each.piece], each.piece, each.start) for each in taken)
+        wanting = taken[0].blocks
+        return m.Shuffle(view.epoch, next(bundles), orders, wanting if len(wanting) < len(blocks) else None)
+
+    async def feed(node: Member) -> None:
+        nonlocal read
+        async with room[node.host]:
+            for queue in queues_of[node]:
+                while queue:
+                    rows = await view.call(node, next_request(queue))
+                    read += rows
+                    view.writer.done = min(1.0, read / total_rows)
+
+    await every(feed(node) for _ in range(BUNDLES_IN_FLIGHT) for node in queues_of)
+
+
+def _queues(
+    view: View, pieces: Sequence[tuple[Source, int]], work: Sequence[Owed]
+) -> Mapping[Member, list[deque[Owed]]]:
+    """One queue for each set of readers. A node first takes from those that not all nodes share."""
+    queues: dict[Sequence[Member] | None, deque[Owed]] = defaultdict(deque)
+    queue_by_path: dict[str, deque[Owed]] = {}
+    for each in sorted(work, key=lambda each: (-len(each.blocks), hash(each.blocks))):
+        source = pieces[each.piece][0]
+        if source.name not in queue_by_path:
+            able = readers(view, source)
+            queue_by_path[source.name] = queues[None if able is view.workers else tuple(able)]
+        queue_by_path[source.name].append(each)
+    queues_of = defaultdict(list)
+    for key, queue in sorted(queues.items(), key=lambda item: item[0] is None):
+        for node in key or view.workers:
+            queues_of[node].append(queue)
+    return queues_of
+
+
+def _take(queue: deque[Owed], sizes: Sequence[float], rows: float) -> list[Owed]:
+    """At least one, and as many more for the same blocks as fit in `rows`."""
+    taken = [queue.popleft()]
+    rows -= sizes[taken[0].piece]
+    while queue and queue[0].blocks == taken[0].blocks and (rows := rows - sizes[queue[0].piece]) >= 0:
+        taken.append(queue.popleft())
+    return taken

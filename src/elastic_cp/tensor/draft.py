@@ -1,0 +1,52 @@
+"""A block that is being loaded, with the receipts for what it has."""
+
+import contextlib
+import threading
+from collections import deque
+from collections.abc import Iterator, Sequence
+
+from elastic_cp.tensor.builder import BlockBuilder
+from elastic_cp.tensor.receipts import Receipts, Stretch
+from elastic_cp.tensor.shuffle import Chunk
+
+
+class Draft:
+    """`accept` is for the event loop. The rest is for threads, which an epoch's end does not stop."""
+
+    def __init__(self, builder: BlockBuilder, pieces: int) -> None:
+        self.receipts = Receipts.none(pieces)
+        self.failure: Exception | None = None
+        """After one, the builder may not have what the receipts say."""
+        self.waiting: deque[Chunk] = deque()
+        self._builder = builder
+        self._lock = threading.Lock()
+
+    def accept(self, stretches: Sequence[Stretch], chunk: Chunk | None) -> None:
+        """The receipt and the chunk are kept in one step, which nothing can cancel halfway."""
+        if self.receipts.enter(stretches) and chunk is not None:
+            self.waiting.append(chunk)
+
+    def absorb(self) -> None:
+        with self._current():
+            pass
+
+    @contextlib.contextmanager
+    def whole(self) -> Iterator[BlockBuilder]:
+        """The builder, with every row of the input."""
+        if not self.receipts.are_complete():
+            raise RuntimeError("a block lacks some of the input")
+        with self._current() as builder:
+            yield builder
+
+    @contextlib.contextmanager
+    def _current(self) -> Iterator[BlockBuilder]:
+        with self._lock:
+            if self.failure is not None:
+                raise self.failure
+            try:
+                if self.waiting:
+                    self._builder.add(*[self.waiting.popleft() for _ in range(len(self.waiting))])
+                yield self._builder
+            except Exception as error:
+                self.failure = error
+                raise

@@ -1,0 +1,92 @@
+"""Which rows of the input a block has been given, so that none is counted twice and none is left out.
+
+Pieces are numbered through the job's list of files. A block gets each piece's rows in order, so one number
+says how much of a piece it has.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+
+class Stretch(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive rows of a piece. Rows that were dropped as incomplete are not counted."""
+
+    piece: int
+    start: int
+    stop: int
+    dropped: int | None = None
+    """For the piece's last stretch: the rows dropped from the whole piece."""
+
+
+class Receipts(msgspec.Struct):
+    pieces: int
+    whole: bytearray
+    """A bit for each piece, the lowest first."""
+    begun: dict[int, int] = {}
+    """The rows so far of the pieces that are not whole."""
+    rows: int = 0
+    dropped: int = 0
+
+    @classmethod
+    def none(cls, pieces: int) -> "Receipts":
+        return cls(pieces, bytearray(-(-pieces // 8)))
+
+    def copy(self) -> "Receipts":
+        return msgspec.structs.replace(self, whole=self.whole.copy(), begun=self.begun.copy())
+
+    def are_complete(self) -> bool:
+        return int.from_bytes(self.whole).bit_count() == self.pieces
+
+    def enter(self, stretches: Sequence[Stretch]) -> bool:
+        """Notes the stretches of one chunk, each of another piece. False if they were noted before."""
+        if all(map(self._has, stretches)):
+            return False
+        if not all(map(self._is_next, stretches)):
+            raise ValueError("a chunk overlaps an earlier one, or leaves a gap after it")
+        for each in stretches:
+            self.rows += each.stop - each.start
+            self.begun[each.piece] = each.stop
+            if each.dropped is not None:
+                self.dropped += each.dropped
+                self.whole[each.piece // 8] |= 1 << each.piece % 8
+                del self.begun[each.piece]
+        return True
+
+    def _is_next(self, stretch: Stretch) -> bool:
+        return not self._has(stretch) and self.begun.get(stretch.piece, 0) == stretch.start <= stretch.stop
+
+    def _has(self, stretch: Stretch) -> bool:
+        if self.whole[stretch.piece // 8] >> stretch.piece % 8 & 1:
+            return True
+        return stretch.dropped is None and stretch.stop <= self.begun.get(stretch.piece, 0)
+
+
+class Owed(NamedTuple):
+    """Blocks that lack a piece from the same row on."""
+
+    piece: int
+    start: int
+    blocks: tuple[int, ...]
+
+
+def owed(pieces: int, receipts: Mapping[int, Receipts]) -> Iterator[Owed]:
+    """All that the blocks still lack, by piece."""
+    blocks = np.array(list(receipts))
+    bits = np.array([np.frombuffer(each.whole, np.uint8) for each in receipts.values()])
+    lacks = ~np.unpackbits(bits, axis=1, count=pieces, bitorder="little").T.astype(bool, order="C")
+    begun = {piece for each in receipts.values() for piece in each.begun}
+    known: dict[bytes, tuple[int, ...]] = {}
+    for piece, lacking in enumerate(lacks):
+        if (key := lacking.tobytes()) not in known:
+            known[key] = tuple(blocks[lacking].tolist())
+        if piece in begun:
+            by_start = defaultdict(list)
+            for block in known[key]:
+                by_start[receipts[block].begun.get(piece, 0)].append(block)
+            yield from (Owed(piece, start, tuple(some)) for start, some in by_start.items())
+        elif known[key]:
+            yield Owed(piece, 0, known[key])
