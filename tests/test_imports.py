@@ -96,8 +96,9 @@ def test_the_protocol_has_no_sockets_threads_or_database_of_its_own():
         ("cluster.local", "numpy aiohttp"),
         ("client.api.fitting", "numpy"),
         ("cli", "numpy"),
+        ("__main__", "asyncio msgspec typer"),
     ],
-    ids=["a node", "starting a cluster", "starting a fit", "the command"],
+    ids=["a node", "starting a cluster", "starting a fit", "the command", "its entry"],
 )
 def test_what_must_start_quickly_imports_nothing_that_it_does_not_need(modules, spared):
     names = [f"elastic_cp.{module}" for module in modules.split()]

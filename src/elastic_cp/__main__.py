@@ -1,3 +1,27 @@
-from elastic_cp.cli import main
+"""The command's entry. journal/start-up.md has what each step here saves."""
 
-main()
+import contextlib
+import gc
+import os
+import sys
+
+from elastic_cp.cluster import parent_process
+
+
+def main() -> None:
+    gc.set_threshold(50_000)  # Imports make many objects and no garbage.
+    # A wrong guess costs only time.
+    needs_nodes = sys.argv[1:2] == ["fit"] and not any(each.startswith("--cluster") for each in sys.argv)
+    if needs_nodes:
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Idle threads would spin while the nodes start.
+    with parent_process.started_early() if needs_nodes else contextlib.nullcontext():
+        from elastic_cp import cli
+
+        try:
+            cli.main()
+        finally:
+            gc.freeze()  # Spares the interpreter its last collections, over everything that was imported.
+
+
+if __name__ == "__main__":
+    main()

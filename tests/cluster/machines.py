@@ -25,8 +25,8 @@ import uvloop
 from elastic_cp.cluster import disk
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.etcd_ledger import EtcdLedger
-from elastic_cp.cluster.launch import DEFAULT_ENTRY
 from elastic_cp.cluster.machine import MachineOptions, run_machine
+from elastic_cp.cluster.parent_process import DEFAULT_ENTRY
 from elastic_cp.cluster.setup import init
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from tests.cluster.waiting import eventually, has_ended

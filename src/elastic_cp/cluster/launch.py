@@ -4,32 +4,16 @@ The parent is a fresh interpreter, so nodes inherit none of the launcher's memor
 """
 
 import contextlib
-import os
-import subprocess
-import sys
 import threading
 from collections.abc import Sequence
 from typing import IO
 
 import msgspec
 
+from elastic_cp.cluster import parent_process
 from elastic_cp.errors import ElasticError
 
-DEFAULT_ENTRY = ("-m", "elastic_cp.cluster.parent")
-"""The interpreter's arguments. A test can name a script that calls `parent.main` with a node of its own."""
-
 READY = "ready"
-
-_ONE_THREAD = dict.fromkeys(
-    ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "ARROW_IO_THREADS"), "1"
-)
-_ONE_HEAP = {
-    "ARROW_DEFAULT_MEMORY_POOL": "system",
-    "MALLOC_ARENA_MAX": "1",
-    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
-}
-"""A heap for each thread and library would each keep its own peak. One heap also reuses warm pages."""
 
 
 class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -61,15 +45,7 @@ class Launch:
         self._expected = len(plan.nodes)
         self._lines: list[str] | None = None
         self._lock = threading.Lock()
-        self.process = subprocess.Popen(
-            [sys.executable, "-P", *entry],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            stderr=errors,
-            env=_ONE_HEAP | os.environ | _ONE_THREAD,
-            start_new_session=errors is not None,
-            umask=0o077,
-        )
+        self.process = parent_process.take_early(entry) or parent_process.start(entry, errors)
         assert self.process.stdin is not None and self.process.stdout is not None
         self._input, self._output = self.process.stdin, self.process.stdout
         with contextlib.suppress(BrokenPipeError):  # `wait` reports it.

@@ -20,7 +20,8 @@ from pathlib import Path
 from elastic_cp import resources
 from elastic_cp.cluster import disk, files, sqlite_ledger
 from elastic_cp.cluster.config import FORMAT, KEY_BYTES, LOCAL_FILE_NAME, ClusterConfig, ClusterFile, Keys
-from elastic_cp.cluster.launch import DEFAULT_ENTRY, Launch, NodePlan, Plan
+from elastic_cp.cluster.launch import Launch, NodePlan, Plan
+from elastic_cp.cluster.parent_process import DEFAULT_ENTRY
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.ports import Member
 

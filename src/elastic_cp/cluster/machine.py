@@ -18,7 +18,8 @@ from elastic_cp.cluster.backoff import Backoff
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.etcd_member import EtcdMember, ledger_hosts_of
 from elastic_cp.cluster.etcd_process import EtcdProcess, LedgerHost, find_program
-from elastic_cp.cluster.launch import DEFAULT_ENTRY, Launch, NodePlan, Plan
+from elastic_cp.cluster.launch import Launch, NodePlan, Plan
+from elastic_cp.cluster.parent_process import DEFAULT_ENTRY
 from elastic_cp.errors import ElasticError, InputError
 
 log = logging.getLogger(__name__)

@@ -36,10 +36,13 @@ def main(make_node: MakeNode | None = None) -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     faulthandler.enable()
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the launcher's business.
-    plan = _read_plan()
+    gc.disable()
+    make_node = make_node or importlib.import_module("elastic_cp.protocol.node").Node
+    plan = _read_plan()  # Only now, since a parent may be started before there is one.
     try:
         config = ClusterConfig.load(plan.cluster_file)
-        _Parent(plan, config, _prepare(config, make_node)).run()
+        _prepare(config)
+        _Parent(plan, config, make_node).run()
     except Exception as error:
         _report(f"{type(error).__name__}: {error}")
         raise
@@ -55,21 +58,17 @@ def _read_plan() -> Plan:
         return msgspec.json.decode(launcher.readline(), type=Plan)
 
 
-def _prepare(config: ClusterConfig, make_node: MakeNode | None) -> MakeNode:
+def _prepare(config: ClusterConfig) -> None:
     """Does once what every node would otherwise do for itself."""
-    gc.disable()
     importlib.import_module("elastic_cp.cluster.transport")
     config.open_ledger()  # Imports the store and loads the certificates; it connects only on first use.
     _ = config.server_tls
-    if make_node is None:
-        make_node = importlib.import_module("elastic_cp.protocol.node").Node
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     soft = MAX_OPEN_FILES if hard == resource.RLIM_INFINITY else min(hard, MAX_OPEN_FILES)
     resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
     os.chdir("/")
     gc.freeze()  # A collection would write to every object, and so copy its page into each node.
     gc.enable()
-    return make_node
 
 
 def _report(line: str) -> None:
