@@ -6,7 +6,8 @@ import pytest
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.generate import generate
-from elastic_cp.tensor.standin import COLUMNS, Lottery, StandIn
+from elastic_cp.tensor.standin import Lottery, StandIn
+from elastic_cp.tensor.weeks import COLUMNS
 
 
 def read(folder):
@@ -143,3 +144,40 @@ def test_a_lottery_follows_each_rows_weights():
     drawn = Lottery(weights).draw(rows, np.random.default_rng(0))
     for row, expected in enumerate(weights):
         assert np.bincount(drawn[rows == row]) / 100_000 == pytest.approx(expected / expected.sum(), abs=0.01)
+
+
+def neighbourhoods(folder, **options):
+    generate(folder, 4000, 200, kind="neighbourhoods", **options)
+    return read(folder)
+
+
+def test_neighbourhoods_are_the_same_in_parts_and_keep_most_riders_next_week(tmp_path):
+    whole = neighbourhoods(tmp_path / "whole")
+    assert len(np.unique(whole[:, :4], axis=0)) == len(whole) == pytest.approx(75 * 4000, rel=0.05)
+    assert np.array_equal(np.unique(whole[:, 0]), np.arange(4000))
+    for index in range(3):
+        parts = neighbourhoods(tmp_path / "parts", part=(index, 3))
+    assert np.array_equal(parts, whole)
+    later = np.unique(neighbourhoods(tmp_path / "later", week=1)[:, 0])
+    assert len(later) == 4000 and np.mean(later >= 4000) == pytest.approx(0.1, abs=0.02)
+
+
+def test_each_change_alters_only_what_it_names(tmp_path):
+    usual = neighbourhoods(tmp_path / "usual")
+    fare, closed, lost = (
+        neighbourhoods(tmp_path / change, changes=[change])
+        for change in ("new-fare", "closed-station", "lost-group")
+    )
+    moved = fare[:, 3] != usual[:, 3]
+    assert set(fare[moved, 3]) == {9} and 0.05 < moved.mean() < 0.3
+    assert np.array_equal(np.delete(fare, 3, axis=1), np.delete(usual, 3, axis=1))
+    assert set(usual[:, 1]) - set(closed[:, 1]) == {np.bincount(usual[:, 1]).argmax()}
+    assert closed[:, 4].sum() == usual[:, 4].sum()
+    assert np.array_equal(lost, usual[np.isin(usual[:, 0], lost[:, 0])]) and len(lost) < 0.95 * len(usual)
+    for options in (
+        {"kind": "city"},
+        {"changes": ["new-fare"]},
+        {"kind": "neighbourhoods", "changes": ["x"]},
+    ):
+        with pytest.raises(InputError, match=r"kind|change"):
+            generate(tmp_path / "bad", 10, 10, **options)

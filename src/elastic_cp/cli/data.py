@@ -20,8 +20,15 @@ _END_ROWS = 7
 
 def generate(
     folder: Annotated[Path, Argument(metavar="DIR")],
-    riders: Annotated[int, Option(help="Each has about 75 nonzeros.")],
-    stations: Annotated[int, Option()],
+    riders: Annotated[int, Option(help="Each has about 75 nonzeros.")] = 40_000_000,
+    stations: int = 12_000,
+    kind: Annotated[
+        str, Option(help="Or neighbourhoods, with far more patterns than any rank.")
+    ] = "stand-in",
+    change: Annotated[
+        list[str] | None,
+        Option(help="For neighbourhoods: new-fare, closed-station or lost-group. May be repeated."),
+    ] = None,
     seed: int = 0,
     week: Annotated[int, Option(help="A later week has new taps, and a tenth of the riders replaced.")] = 0,
     part: Annotated[
@@ -37,6 +44,8 @@ def generate(
             folder,
             riders,
             stations,
+            kind=kind,
+            changes=change or (),
             seed=seed,
             week=week,
             part=(int(numbers[1]), int(numbers[2])),

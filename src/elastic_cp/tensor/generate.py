@@ -1,4 +1,4 @@
-"""Writes the stand-in tensor to Parquet, whole or one machine's part, in parallel and in bounded memory.
+"""Writes a synthetic week to Parquet, whole or one machine's part, in parallel and in bounded memory.
 
 The week is laid out day by day, and each day cohort by cohort. Parts, files and row groups are runs of that
 sequence. So a part holds one day of some riders, never a rider's whole week: loading still has to shuffle.
@@ -7,11 +7,12 @@ sequence. So a part holds one day of some riders, never a rider's whole week: lo
 import json
 import os
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import as_completed
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -20,7 +21,11 @@ import pyarrow.parquet as pq
 from elastic_cp import resources
 from elastic_cp.errors import InputError, require_local
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.standin import COLUMNS, DAYS, FARES, HOURS_A_DAY, StandIn
+from elastic_cp.tensor.neighbourhoods import CHANGES, Neighbourhoods
+from elastic_cp.tensor.standin import StandIn
+from elastic_cp.tensor.weeks import COLUMNS, DAYS, FARES, HOURS_A_DAY, Week
+
+KINDS = ("stand-in", "neighbourhoods")
 
 FORMAT = 1
 """Raised whenever the same arguments would give another tensor."""
@@ -61,17 +66,20 @@ class _FilePlan:
 
 def generate(
     folder: str | os.PathLike[str],
-    riders: int,
-    stations: int,
+    riders: int = 40_000_000,
+    stations: int = 12_000,
     *,
+    kind: str = "stand-in",
+    changes: Collection[str] = (),
     seed: int = 0,
     week: int = 0,
     part: tuple[int, int] | None = None,
     threads: int | None = None,
     progress: Callable[[int, int], None] | None = None,
 ) -> Generated:
-    """Write the stand-in tensor. Its entries depend only on `riders`, `stations`, `seed` and `week`.
+    """Write a synthetic week of taps. Its entries do not depend on `part` or `threads`.
 
+    The `kind` "neighbourhoods" is hard to fit, and its world can have `changes`.
     A later `week` has the same patterns, new taps, and a tenth of the riders replaced each week.
     `part=(i, n)` writes only the i-th of n parts, counted from 0; the parts may share a folder. A part of a
     small tensor may be empty. `progress` is told the files written and the files in all.
@@ -85,13 +93,22 @@ def generate(
     _check_range("the part", index, 0, parts - 1)
     if threads is not None:
         _check_range("threads", threads, 1, 4096)
+    if kind not in KINDS:
+        raise InputError(f"unknown kind {kind!r}; the kinds are {', '.join(KINDS)}")
+    if unknown := sorted(set(changes) - set(CHANGES)):
+        raise InputError(f"unknown change {unknown[0]!r}; the changes are {', '.join(CHANGES)}")
+    if changes and kind == "stand-in":
+        raise InputError("only the kind neighbourhoods can have changes")
 
     folder = Path(folder)
-    shape = (riders, stations, DAYS * HOURS_A_DAY, FARES)
+    shape = (riders, stations, DAYS * HOURS_A_DAY, FARES + ("new-fare" in changes))
     meta = {"format": FORMAT, "shape": list(shape), "seed": seed, "week": week, "parts": parts}
+    if kind != "stand-in":
+        meta |= {"kind": kind, "changes": sorted(set(changes))}
     try:
         _claim(folder, meta)
-        tensor = StandIn(riders, stations, seed, week)
+        world = riders, stations, seed, week
+        tensor = StandIn(*world) if kind == "stand-in" else Neighbourhoods(*world, changes)
         expected = tensor.expected_entries()
         plans = _plan_files(expected, index, parts)
         nnz = _write_files(folder, tensor, plans, threads or _useful_threads(expected), progress)
@@ -160,7 +177,7 @@ def _plan_files(expected: np.ndarray, index: int, parts: int) -> list[_FilePlan]
 
 def _write_files(
     folder: Path,
-    tensor: StandIn,
+    tensor: Week[Any],
     plans: list[_FilePlan],
     threads: int,
     progress: Callable[[int, int], None] | None,
@@ -175,7 +192,7 @@ def _write_files(
     return nnz
 
 
-def _write_file(path: Path, tensor: StandIn, plan: _FilePlan) -> int:
+def _write_file(path: Path, tensor: Week[Any], plan: _FilePlan) -> int:
     rows = 0
     with _draft(path) as draft:
         # Riders ascend and the other columns have few values, so bit-packing leaves little to compress.

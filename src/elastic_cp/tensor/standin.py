@@ -3,26 +3,18 @@
 A pattern is a stretch of the network, a daily rhythm and a fare mix. A rider follows three patterns and
 also returns to one station of their own, so no small rank fits exactly. Riders are numbered by their main
 pattern and stations by popularity, so equal index ranges are as unlike as they can be.
-
-The taps of one cohort (a run of riders) on one day have their own random stream. Any of them can be drawn
-without the others, and no two share a cell.
 """
 
 from dataclasses import dataclass
-from enum import IntEnum
 
 import numpy as np
 
-DAYS = 7
+from elastic_cp.tensor.weeks import DAYS, ENTRIES_A_RIDER, FARES, HOURS_A_DAY, Riders, Stream, Week
+
 WEEKDAYS = 5
-HOURS_A_DAY = 24
-FARES = 9
 PATTERNS = 40
-ENTRIES_A_RIDER = 75
 HUB_FRACTION = 0.05
 HUB_SHARE = 0.60
-WEEKLY_CHURN = 0.10
-COLUMNS = ("rider", "station", "hour", "fare", "count")
 
 # A rider's taps, by routine: the main pattern at the rider's own station, the main pattern anywhere, and
 # two other patterns.
@@ -30,15 +22,6 @@ _ROUTINE_SHARES = np.array([0.16, 0.49, 0.25, 0.10])
 _ACTIVITY_SIGMA = 0.8
 _PILOT_RIDERS = 4096
 _PILOT_ROUNDS = 3
-_HOUR_BITS = 5
-_FARE_BITS = 4
-
-
-class _Stream(IntEnum):
-    PATTERNS = 0
-    RIDERS = 1
-    TAPS = 2
-    PILOT = 3
 
 
 class Lottery:
@@ -59,28 +42,18 @@ class Lottery:
 
 
 @dataclass(frozen=True)
-class _Riders:
-    labels: np.ndarray
+class _Riders(Riders):
     patterns: np.ndarray
     """riders × routines."""
     own_station: np.ndarray
-    activity: np.ndarray
-    """Averages 1."""
-    sure_day: np.ndarray
-    """A day with at least one tap, so that every rider is in the tensor."""
 
 
-class StandIn:
-    """Weeks of one seed share their patterns. Each week draws its taps anew and replaces a tenth of the
-    riders; whoever takes place `i` in week `w` has the label `w * riders + i`."""
-
+class StandIn(Week[_Riders]):
     def __init__(self, riders: int, stations: int, seed: int = 0, week: int = 0) -> None:
-        self._riders, self._stations, self._seed, self._week = riders, stations, seed, week
-        # Enough cohorts to share out among hundreds of machines, each small enough to stay in cache.
-        self.cohorts = max(min(-(-riders // 256), 128), -(-riders // 16_384))
+        super().__init__(riders, stations, seed, week)
         self._hubs = max(1, round(stations * HUB_FRACTION))
 
-        rng = self._rng(_Stream.PATTERNS)
+        rng = self._rng(Stream.PATTERNS)
         self._pattern_shares = rng.dirichlet(np.full(PATTERNS, 5.0))
         self._reach = _reach(stations, rng)
         rhythms = _rhythms(rng)
@@ -92,19 +65,11 @@ class StandIn:
         self._calibrate()
 
     def expected_entries(self) -> np.ndarray:
-        """Roughly how many entries `draw` returns, as days × cohorts."""
         middles = (np.arange(self.cohorts) + 0.5) / self.cohorts
         main_share = _ROUTINE_SHARES[:2].sum()
         shares = main_share * self._day_shares[self._main_pattern(middles)]
         shares += (1 - main_share) * self._day_shares.mean(axis=0)
         return np.asarray(shares.T * ENTRIES_A_RIDER * self._riders / self.cohorts)
-
-    def draw(self, day: int, cohort: int) -> dict[str, np.ndarray]:
-        """The entries of one cohort on one day, by column, sorted and without repeats."""
-        return self._entries(self._cohort(cohort), day, self._rng(_Stream.TAPS, self._week, day, cohort))
-
-    def _rng(self, *stream: int) -> np.random.Generator:
-        return np.random.default_rng(np.random.SeedSequence(self._seed, spawn_key=stream))
 
     def _calibrate(self) -> None:
         """Repeated taps merge into one entry, more so at hubs and in small networks. Make up for that."""
@@ -113,7 +78,7 @@ class StandIn:
         self._place_stations(hub_odds)
         positions = np.arange(_PILOT_RIDERS) / _PILOT_RIDERS
         for _ in range(_PILOT_ROUNDS):
-            rng = self._rng(_Stream.PILOT)
+            rng = self._rng(Stream.PILOT)
             pilot = self._recruit(np.arange(_PILOT_RIDERS), positions, rng)
             stations = np.concatenate([self._entries(pilot, day, rng)["station"] for day in range(DAYS)])
             self._taps_a_rider *= ENTRIES_A_RIDER * pilot.activity.sum() / len(stations)
@@ -149,19 +114,6 @@ class StandIn:
             sure_day=rng.integers(DAYS, size=count),
         )
 
-    def _cohort(self, cohort: int) -> _Riders:
-        first, end = (self._riders * edge // self.cohorts for edge in (cohort, cohort + 1))
-        places = np.arange(first, end, dtype=np.int64)
-        positions = places / self._riders
-        riders = self._recruit(places.copy(), positions, self._rng(_Stream.RIDERS, 0, cohort))
-        for week in range(1, self._week + 1):
-            rng = self._rng(_Stream.RIDERS, week, cohort)
-            leaving = rng.random(len(places)) < WEEKLY_CHURN
-            newcomers = self._recruit(week * self._riders + places[leaving], positions[leaving], rng)
-            for trait, values in vars(newcomers).items():
-                getattr(riders, trait)[leaving] = values
-        return riders
-
     def _entries(self, riders: _Riders, day: int, rng: np.random.Generator) -> dict[str, np.ndarray]:
         rates = self._day_shares[:, day].take(riders.patterns) * _ROUTINE_SHARES
         taps = rng.poisson(rates * (self._taps_a_rider * riders.activity)[:, None])
@@ -173,30 +125,8 @@ class StandIn:
         pattern = np.repeat(riders.patterns.ravel(), taps.ravel())
         station = self._station_lottery.draw(pattern, rng)
         station = np.where(at_own_station, riders.own_station.take(rider), station)
-
-        station_bits = self._stations.bit_length()
-        cells = rider.astype(np.int64)
-        for bits, field in (
-            (station_bits, station),
-            (_HOUR_BITS, self._hour_lottery.draw(pattern, rng)),
-            (_FARE_BITS, self._fare_lottery.draw(pattern, rng)),
-        ):
-            cells <<= bits
-            cells |= field
-        cells, counts = np.unique(cells, return_counts=True)
-
-        low_bits = cells.astype(np.int32)
-        return {
-            "rider": riders.labels.take(cells >> (station_bits + _HOUR_BITS + _FARE_BITS)),
-            "station": _field(low_bits, _HOUR_BITS + _FARE_BITS, station_bits),
-            "hour": _field(low_bits, _FARE_BITS, _HOUR_BITS) + day * HOURS_A_DAY,
-            "fare": _field(low_bits, 0, _FARE_BITS),
-            "count": counts.astype(np.int32),
-        }
-
-
-def _field(cells: np.ndarray, shift: int, bits: int) -> np.ndarray:
-    return np.asarray((cells >> shift) & ((1 << bits) - 1))
+        hour, fare = self._hour_lottery.draw(pattern, rng), self._fare_lottery.draw(pattern, rng)
+        return self._merged(riders, day, rider, station, hour, fare)
 
 
 def _reach(stations: int, rng: np.random.Generator) -> np.ndarray:
