@@ -18,10 +18,38 @@ The steps of `elastic_cp.fit`, timed one by one at commit `8105c82`, on 8 quiet 
 | Whole process | 1,175 | 1,745 |
 
 About 0.55 s is imports and interpreters, mostly NumPy, Arrow and Typer, and the two large imports already overlap
-(starting-nodes.md). No step is a fixed wait. **Nothing was changed.** Two options were left unbuilt:
+(starting-nodes.md). No step is a fixed wait. That was left alone while the target was 5 s.
 
-- Launching the parent before Typer is imported could save 0.1 s at most, and needs the arguments parsed twice.
-- Fitting small inputs inside the client would save most of the 0.55 s, and be a second path without saved versions.
+## Cutting it, for a target of 1.2 s
+
+The measure is the command's wall time less `load` and `fit` in `result.json`, for 15,000 nonzeros on 8 nodes, so that the solver's own
+changes stay out of it. Each row adds to the one above. Milliseconds, of 11 alternating runs on 3 vCPUs of a machine with a load of 18 to 40,
+so only differences of 50 or more mean anything:
+
+| | Median | Least | Kept |
+|---|---|---|---|
+| Before, with no cached bytecode | 1,274 | 890 | |
+| Before | 1,047 | 768 | |
+| The leader tells a waiting client of each write to the job's record | 1,070 | 711 | Yes, for long jobs (export.md) |
+| `gc.freeze()` before the interpreter exits | 889 | 640 | Yes |
+| No garbage collection during imports | 962 | 656 | No: 552 against 594 ms of CPU for the client's imports, which is noise |
+| The nodes' parent starts before Typer is imported | 766 | 495 | Yes |
+| One OpenBLAS thread in the client | 696 | 492 | Yes |
+
+- **The first row is an artefact.** An editable install under `PYTHONDONTWRITEBYTECODE` compiles the project twice in each command.
+  `pip install .` does not. Run `python -m compileall src` before timing anything.
+- **Exit took 190 to 250 ms,** after the result was printed: the interpreter collects every imported object several times over. Frozen, it takes 40.
+  `os._exit` would skip the handlers that close clusters.
+- **The early parent** was thought to need the arguments parsed twice. It needs only a guess, since it reads its plan after its imports, and
+  is killed if no plan comes. It now gains more than was estimated, because Typer has come to import Pydantic, which takes 100 ms. It costs that parent its log,
+  which was deleted with the cluster anyway.
+- **OpenBLAS** starts a thread a core when NumPy is imported, and they spin: 0.43 s of CPU against 0.21, on three cores. The nodes wanted those cores.
+
+What is left, in one traced run: 60 ms to start the parent, 200 for Typer and Pydantic, 260 for the client's NumPy, Arrow and protocol, 15 to
+submit, 35 to export, 50 to stop the nodes and 40 to exit. The nodes listen before the client is ready, so the client's imports are now the limit. Two options are unbuilt:
+
+- A client that submits without NumPy, or without Typer, would gain about 100 ms, until the parent's imports are the limit again. The ledger's records hold arrays.
+- Fitting small inputs inside the client would save the nodes' start and stop, and be a second path without saved versions.
 
 ## What the timings showed instead
 

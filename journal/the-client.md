@@ -14,8 +14,7 @@ Wall seconds of the whole command, medians of 3 seeds on 8 vCPUs shared with oth
 | Stand-in: 3 million nonzeros, rank 32 | 4.5 | 4.2 | 3.6 | 4.1 |
 
 One node a core would nearly double a small fit's time, and at 3 million the choice hardly matters. The rule is a node for about every
-300,000 rows. Of each time, 0.8–1.5 s was outside loading, fitting and exporting. The client polls the ledger every 20 ms at first,
-and then at a hundredth of the time waited, so polling adds about 1% and a long job does not load the ledger.
+300,000 rows. Of each time, 0.8–1.5 s was outside loading, fitting and exporting.
 
 ## Where last week's factors come from
 
@@ -42,9 +41,22 @@ up to 2.8% below the cold fit with the same seed.
 
 ## Which mode the report hides
 
-Hiding the longest mode fails on a small network: with 100 riders, the 168 hours are the longest, and the page would hide the heatmap
-and list the riders. So times are never candidates. The price is that a tensor of stations, hours and fares has its stations hidden
-until `--show-mode` names them. Of the two mistakes, that is the one a user notices and can undo.
+The first rule hid the longest mode that is not a time. It showed the cards of a network with 45 cards and 120 stops, and hid the
+stations of a tensor with no people at all. No rule from sizes can work: eight drivers look like eight fares, and a second mode of people may be any length.
+
+A list of words for people (card, user, ...) fails in the dangerous direction, on every name that it lacks and in every other language. So the list
+is of what is *not* people: times, places and kinds, judged by the last noun of the mode's name, so that `card_type` is shown and `station_agent` is not.
+`origin` and `destination` are stations in one tensor and callers in another, so labels that look like addresses overrule the name.
+
+The price is that `mode2` or `Haltestelle` is hidden until `--show-mode` names it. The page and the command both say so. Of the two mistakes, that is
+the one a user notices and can undo.
+
+## What a killed client leaves
+
+Drafts of results, tables from memory and a fit's own cluster all hold personal data. A sweep by the next command alone leaves them for ever where no
+command follows. A watching process alone dies in a power cut. So `scratch.py` has both: a shell that waits on a pipe, and starts Python only if the pipe
+breaks; and a lock in the folder, by which a later command knows that it is abandoned. A folder is renamed before it is removed, so that a
+wrong verdict makes an export fail, and can never publish half of one.
 
 ## The status page has no script
 

@@ -9,7 +9,6 @@ from elastic_cp.cluster import parent_process
 
 
 def main() -> None:
-    gc.set_threshold(50_000)  # Imports make many objects and no garbage.
     # A wrong guess costs only time.
     needs_nodes = sys.argv[1:2] == ["fit"] and not any(each.startswith("--cluster") for each in sys.argv)
     if needs_nodes:

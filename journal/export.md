@@ -1,0 +1,53 @@
+# The export through one client
+
+On 512 machines with no shared folder, the weekly result took 10 s to reach its client: 1.1 GB over a link of about 150 MB/s. The link alone
+needs 7.3 s. The rest was thought to be the 512 TLS handshakes. Nothing here was timed on those machines; the sums at the end are computed.
+
+## Fewer bytes
+
+Most of a rider's 32 entries are exact zeros, so the first guess was that the files were mostly zeros, badly packed. They were not: zstd already took a
+row from 136 bytes to 40 or 15. What remains is mostly the mantissas of the nonzeros, which are noise, and may not be rounded.
+
+Bytes a rider, for one shard of the full size (78,125 riders, with labels drawn from 40 million). The rows are from rank-32 fits of 400,000 riders of the
+stand-in, which have 7.1 nonzeros each, and of 312,500 riders of the neighbourhoods, which have 2.0. `experiments/factor_encodings.py` prints the table.
+
+| Order of rows, and encoding | Stand-in | Neighbourhoods |
+|---|---|---|
+| By hash, plain (before) | 40.2 | 14.8 |
+| By label, labels as differences | 38.0 | 12.6 |
+| By largest component, then label, as differences | 37.4 | 11.0 |
+| By pattern of zeros | 34.7 | 11.1 |
+| **By pattern, then label, as differences** | **34.3** | **10.2** |
+| The same with patterns in Gray order, commonest component first | 34.1 | 10.2 |
+| Gray order, zstd level 9, at 1.5 to 3 times the CPU | 34.0 | 11.2 |
+| Gray order, floats split into byte streams | 39.0 | 10.6 |
+| The entropy of the values, the patterns and the labels | 28.1 | 9.1 |
+
+With text labels, the chosen order gives 35.3 for 40.9, and 11.7 for 15.5. Writing got faster, from 34 to 27 ms and from 22 to 17 ms a shard, since long runs
+compress quickly. So one order serves every export, also where nodes write to a shared folder.
+
+- **Byte streams** pay four times for each short run of zeros. On rows in hash order they made the files 28 to 55% larger, and dictionaries 25 to 30%.
+- **Zeros as nulls** would come near the entropy, and every reader would then see NaN.
+- **A sparse format on the wire,** made into Parquet by the client, gains 11 to 18% more at most. It moves 512 × 27 ms of CPU to a client with four cores, which is 3.5 s.
+
+The cost: only Poisson results are regrouped. Where zeros are sampled, `verify` finds the sample by the rows' order. Integer labels need a reader that knows
+Parquet's `DELTA_BINARY_PACKED`; the tests read them with PyArrow and Polars.
+
+## Sooner
+
+| | Before | After |
+|---|---|---|
+| A first call to each of 512 servers over TLS, on loopback | 1.5 to 2.1 s, all of it the client's one loop | 0.02 to 0.03 s |
+| Noticing that a job of over 50 s has ended | Half of a 0.5 s poll, on average | One call |
+
+An export begins by asking every node which files it has, so no byte moved until the last handshake was done. `Job.finish`, which `fit` and `wait --out` use,
+now greets the nodes while the job runs, 16 at a time, and again every 45 s. A separate `export` still pays for its handshakes.
+Between polls the client waits at the leader, which answers as soon as the record changes. That costs one more read of the lease for each poll.
+
+Labels are the only part of the files that cannot change during training. Fetching them early would take 2.8 of 10.2 bytes, or 3.4 of 34.3, off the end. But
+their order now depends on the final zeros, and that order gains more. The client would also have to write the Parquet itself, at the price above. Not built.
+
+## The sum
+
+The 1.1 GB lay between the two tensors, at 27 bytes a rider. It should become 0.76 to 0.94 GB, which is 5.1 to 6.3 s on that link, with about 2 s of handshakes gone.
+No lossless export through one such link can go below about 4.5 s. Beyond that, nodes must write to storage that they share, or the riders be left out.
