@@ -39,6 +39,16 @@ class PartialExchange(Node):
         return await super().handle(request)
 
 
+class IncompleteSum(Node):
+    """Relays leave one exchange out of each sum of several."""
+
+    def __init__(self, host):
+        def combine(problem, rule, proposals):
+            return GENERALIZED_CP.combine(problem, rule, proposals[1:] or proposals)
+
+        super().__init__(host, dataclasses.replace(GENERALIZED_CP, combine=combine))
+
+
 class OneCopy(Node):
     """Only a shard's owner writes the copy of a version that it acknowledges."""
 

@@ -3,7 +3,8 @@
 FAULTS_RECORD names the record's folder. FAULTS_PACE_S delays each exchange, so that a tensor small enough to
 be checked cell by cell takes long enough to meet faults. With FAULTS_OWN_HOSTS each machine claims a host of
 its own, so that blocks are copied as on a real cluster. FAULTS_SCRUB_S replaces the 12 hours between scrubs.
-FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them.
+FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them. FAULTS_MOST_IN_ONE_ROW gives a few nodes
+the relays of a large cluster.
 """
 
 import asyncio
@@ -20,8 +21,8 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster import parent
 from elastic_cp.errors import ElasticError
+from elastic_cp.protocol.core import mesh, packing
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Entry, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
@@ -91,8 +92,8 @@ class RecordedNetwork(Wrapper):
             await asyncio.sleep(self.silence_s)
             raise Unreachable(f"{address} does not answer")
         reply = await self._inner.call(address, request)
-        if isinstance(request, m.Read | m.StageAndRead):
-            self._tap.write("read", **_exchange(inner), sketch=sketch(reply))
+        if isinstance(request, m.Read | m.StageAndRead | m.RelayFirst):
+            self._tap.write("read", **_exchange(getattr(request, "read", inner)), sketch=sketch(reply))
         return reply
 
 
@@ -197,10 +198,12 @@ class RecordedNode(Node):
 
     def __init__(self, host, *arguments):
         self._tap = tap = Tap(host.me)
+        mesh.MOST_IN_ONE_ROW = int(os.environ.get("FAULTS_MOST_IN_ONE_ROW", mesh.MOST_IN_ONE_ROW))
         self._pace_s = float(os.environ.get("FAULTS_PACE_S", 0))
         self._slow_export_s = float(os.environ.get("FAULTS_SLOW_EXPORT_S", 0))
         self._random = random.Random(host.me.id)
-        self._shards_read = set()
+        self._unread = set()
+        self._opened = set()
         self._shardings = {}
         self._sync_passes = set()
         host = dataclasses.replace(
@@ -230,7 +233,8 @@ class RecordedNode(Node):
         if isinstance(request, m.Read):
             self._record_read(request, reply)
         if isinstance(request, m.Ready):
-            self._record_plan(request, reply.plan)
+            for exchange in request.exchanges:
+                self._record_plan(request.epoch, exchange, reply.plan)
         return reply
 
     def _is_shared(self, request):
@@ -239,9 +243,11 @@ class RecordedNode(Node):
 
     async def _hold_back(self, request):
         await asyncio.sleep(self._pace_s * self._random.uniform(0.75, 1.25))
-        if (request.epoch, request.block, request.sequence) in self._sync_passes:
+        if any((request.epoch, each.block, each.sequence) in self._sync_passes for each in request.exchanges):
             await asyncio.sleep(CRAWL_S if "crawl" in self._tap.switches else 0)
-        while request.sequence > BRAKE_AFTER and "brake" in self._tap.switches:
+        while (
+            max(each.sequence for each in request.exchanges) > BRAKE_AFTER and "brake" in self._tap.switches
+        ):
             await asyncio.sleep(0.05)
 
     async def _delay_some(self, render):
@@ -261,26 +267,31 @@ class RecordedNode(Node):
         match request:
             case m.Serve(epoch=epoch, sharding=sharding):
                 self._shardings[epoch] = sharding
+                self._unread |= {(epoch, shard) for shard in request.shards}
                 shared = [shard for shard in request.shards if not sharding.is_private(shard)]
                 write("serve", **_epoch(epoch), problem=request.problem, shared=shared)
             case m.Work(epoch=epoch, block=block, sequence=sequence):
                 write("work", **_epoch(epoch), block=block, sequence=sequence, shards=list(request.owners))
-            case m.Stage(epoch=epoch) if epoch in self._shardings:  # A restarted node refuses a retry.
+            case m.Open(epoch=epoch):
+                self._opened.add(epoch)
+            case m.Collect(epoch=epoch, exchanges=exchanges):
+                write("collected", **_epoch(epoch), exchanges=exchanges)
+            case m.Stage(epoch=epoch) if epoch in self._opened:  # A restarted node refuses a retry.
                 write("staged", **_exchange(request), part=request.part)
             case m.Apply(epoch=epoch, step=step, rule=rule, exchanges=exchanges):
                 write("step", **_epoch(epoch), step=step, rule=rule, exchanges=exchanges)
 
-    def _record_plan(self, ready, plan):
+    def _record_plan(self, epoch, ready, plan):
         """The first block stands for all. The checker sees from the steps whether the others took part."""
         if ready.block == 0 and plan is not None and plan.as_sync:
             sequence = ready.sequence + 1
-            self._sync_passes.add((ready.epoch, ready.block, sequence))
-            self._tap.write("sync pass", **_epoch(ready.epoch), sequence=sequence, momentum=plan.momentum)
+            self._sync_passes.add((epoch, ready.block, sequence))
+            self._tap.write("sync pass", **_epoch(epoch), sequence=sequence, momentum=plan.momentum)
 
     def _record_read(self, request, rows):
         # No step can change a shard before some block has read it.
-        if (request.epoch, request.shard) not in self._shards_read:
-            self._shards_read.add((request.epoch, request.shard))
+        if (request.epoch, request.shard) in self._unread:
+            self._unread.remove((request.epoch, request.shard))
             self._tap.write("start", **_exchange(request), rows=rows)
         self._tap.write("read", **_exchange(request), sketch=sketch(rows))
 

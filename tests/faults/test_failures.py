@@ -60,6 +60,17 @@ def test_an_owner_is_killed_between_the_parts_of_an_exchange_and_of_a_step(tmp_p
     assert s.findings.seen["exchanges dropped when partly staged"] and s.findings.checked[RESUMED]
 
 
+def test_relays_and_heads_of_rows_are_killed(tmp_path):
+    with scenario(tmp_path, 6, environment={"FAULTS_MOST_IN_ONE_ROW": "1"}) as s:
+        job = s.held_job(grid=(6, 1, 1, 1))
+        for point in ("Collect", "Announce"):
+            s.bed.set_trap(point, "kill")
+        s.release()
+        assert s.bed.trapped("Collect", "kill") and s.bed.trapped("Announce", "kill")
+        s.finish(job)
+    assert s.findings.seen["sums of several exchanges"]
+
+
 @pytest.mark.parametrize(
     "points",
     [

@@ -21,3 +21,10 @@ def test_a_planted_bug_is_caught(tmp_path, bug, rules):
     with scenario(tmp_path, 3, planted=True, **options) as played:
         played.finish(played.held_job())
     assert rules <= played.findings.broken.keys()
+
+
+def test_a_planted_bug_in_the_relays_is_caught(tmp_path):
+    environment = {"FAULTS_PLANT": "IncompleteSum", "FAULTS_MOST_IN_ONE_ROW": "1"}
+    with scenario(tmp_path, 6, planted=True, entry=planted_node.ENTRY, environment=environment) as played:
+        played.finish(played.held_job())
+    assert "P2 rows that are read hold each exchange once" in played.findings.broken

@@ -44,6 +44,7 @@ def numerics(witness, spend):
         baseline=lambda problem, *_: Baseline(NULL_LOSS / problem.blocks, 0.0),
         initial_rows=initial_rows,
         merge=merge,
+        combine=combine,
         make_controller=Controller,
         objective=objective,
     )
@@ -63,6 +64,12 @@ def initial_rows(problem, mode, margins, hashes, earlier):
 
 def merge(problem, rule, mode, center, proposals):
     return sum((proposal.rows for proposal in proposals), center)
+
+
+def combine(problem, rule, proposals):
+    if problem.settings.method == "sync":  # As for a rule whose proposals cannot be added up.
+        return list(proposals)
+    return [Proposal(sum(proposal.rows for proposal in proposals), np.ones(1))]
 
 
 class Replica:

@@ -13,7 +13,8 @@ from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import store
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.protocol.train.owner import Owner
+from elastic_cp.protocol.train.owner import Owner, by_mode
+from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.protocol.train.serving import Serving
 from elastic_cp.protocol.train.worker import Working
 from elastic_cp.tensor.draft import Draft
@@ -46,9 +47,9 @@ async def one_job(world):
     await finished(world, await users.submit(world))
 
 
-def assert_caught(message, story=one_job, machines=4):
+def assert_caught(message, story=one_job, machines=4, width=None):
     with pytest.raises(Violation, match=message):
-        play(story, World(0, machines))
+        play(story, World(0, machines, width=width))
 
 
 def test_nothing_is_caught_without_a_bug():
@@ -80,6 +81,50 @@ def test_an_exchange_that_a_step_names_and_no_shard_applies(plant):
         await stage(serving, replace(request, part={}) if left_out else request)
 
     assert_caught("P2: the center holds")
+
+
+async def one_job_with_a_straggler(world):
+    world.places[-1].slowness = 1.05
+    await finished(world, await users.submit(world, exchanges=20, grid=(6, 1, 1)))
+
+
+def test_nothing_is_caught_in_rows_without_a_bug():
+    play(one_job_with_a_straggler, World(0, 6, width=3))
+
+
+def test_a_sum_that_leaves_an_exchange_out(plant):
+    @plant(Relay, "_add_up")
+    async def all_but_one(add_up, relay, request, proposals):
+        return await add_up(relay, request, {mode: each[:2] for mode, each in proposals.items()})
+
+    assert_caught("P2", one_job_with_a_straggler, machines=6, width=3)
+
+
+def test_a_sum_that_holds_an_exchange_which_the_step_does_not_name(plant):
+    @plant(Relay, "_add_up")
+    async def all_that_is_staged(add_up, relay, request, _):
+        read = {block: reading.number for block, reading in relay._readings.items()}
+        named = dict(request.exchanges)
+        staged = relay._staged.items()
+        parts = [part for b, (sequence, part) in staged if b in named or sequence > read.get(b, 0)]
+        return await add_up(relay, request, by_mode(parts))
+
+    async def story(world):
+        slow = world.places[-1], world.places[0]
+        world.wires.delays.append(
+            lambda flight: flight.kind == "Announce" and flight.caller.place in slow and 0.1
+        )
+        await one_job_with_a_straggler(world)
+
+    assert_caught("P2", story, machines=6, width=3)
+
+
+def test_a_relay_that_hands_out_the_rows_of_an_earlier_step(plant):
+    @plant(Relay, "read")
+    async def hasty(read, relay, block, sequence):
+        return await read(relay, block, sequence - 1 if sequence == 3 else sequence)
+
+    assert_caught("P2", one_job_with_a_straggler, machines=6, width=3)
 
 
 def test_a_version_saved_on_one_machine(plant):

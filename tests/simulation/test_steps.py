@@ -1,6 +1,19 @@
-"""How a step reaches the nodes: as a call, or with the answer to a node's own worker."""
+"""How a step reaches the nodes: as a call, or with the answer to a node's own worker; and through rows."""
 
-from tests.simulation.scenarios import finished, role, scenario, training
+from collections import defaultdict
+
+import pytest
+
+from elastic_cp.protocol.core.mesh import arrange
+from tests.simulation import users
+from tests.simulation.network import Weather
+from tests.simulation.scenarios import finished, play, request, role, scenario, training
+from tests.simulation.world import World
+
+TRAINING = {
+    *("Open", "Serve", "Work", "Forward", "Stage", "StageAndRead", "Read", "RelayFirst", "Announce", "Ready"),
+    *("Apply", "Collect", "SaveShards", "ScoreBlock", "ReadPinned", "RelayPinned", "Confirm"),
+}
 
 
 @scenario()
@@ -24,3 +37,48 @@ async def test_behind_a_barrier_only_the_owners_of_shared_rows_are_called(world)
     world.wires.delays.append(lambda flight: flight.kind == "Apply" and called.add(flight.callee.id))
     await finished(world, job)
     assert called == owners
+
+
+def watch_peers(world):
+    """Collects, by node, the peers that it calls or is called by for a job."""
+    peers = defaultdict(set)
+
+    def note(seen):
+        if seen.what == "request" and seen.name in TRAINING:
+            peers[seen.place].add(seen.detail.caller.place)
+            peers[seen.detail.caller.place].add(seen.place)
+
+    world.watchers.append(note)
+    return peers
+
+
+@scenario(machines=9, width=3)
+async def test_in_rows_each_node_talks_to_its_row_and_column_alone(world):
+    peers = watch_peers(world)
+    await finished(world, await users.submit(world, grid=(8, 1, 1)))
+    members = [place.member for place in world.places]
+    mesh = arrange(members, members)
+    for place, others in peers.items():
+        assert {other.member.address for other in others} <= set(mesh.peers(place.member.address))
+
+
+@scenario(machines=6, width=3)
+async def test_repeated_and_late_messages_count_once_in_rows(world):
+    job = await training(world, grid=(6, 1, 1))
+    world.wires.weather = Weather(lost=0.005, repeated=0.5, late=0.02)
+    await finished(world, job, within_s=180)
+    world.wires.weather = Weather()
+
+
+@pytest.mark.parametrize("kind", ["Stage", "Announce", "Collect", "Forward", "RelayPinned"])
+def test_a_relay_or_head_dies_with_the_work_of_its_row(kind):
+    async def story(world):
+        world.places[-1].slowness = 3
+        job = await training(world, grid=(6, 1, 1))
+        await world.when(
+            lambda seen: request(kind)(seen) and seen.place is not world.leader,
+            lambda seen: seen.place.kill(),
+        )
+        assert (await finished(world, job)).epoch > 1
+
+    play(story, World(0, 6, width=3))

@@ -12,6 +12,7 @@ from unittest import mock
 import xxhash
 
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core import mesh
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Host, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
@@ -40,6 +41,11 @@ class Happening:
     """Of the request's kind, the file or the key."""
     place: "Place"
     detail: object
+
+
+def narrow_rows(width):
+    """Limits with which a few nodes have the relays and heads of a large cluster."""
+    return [(mesh, "MOST_IN_ONE_ROW", 1), (mesh, "_width", lambda _: width)]
 
 
 class Place:
@@ -127,8 +133,11 @@ class Place:
 
 
 class World:
-    def __init__(self, seed, machines=4, nodes_a_machine=1, *, one_host=False, log=None):
-        """`one_host` is a local cluster: stand-in machines, and a new port at each start."""
+    def __init__(self, seed, machines=4, nodes_a_machine=1, *, one_host=False, width=None, log=None):
+        """`one_host` is a local cluster: stand-in machines, and a new port at each start.
+
+        `width` is that of the mesh, which otherwise has one row.
+        """
         self.seed, self.one_host = seed, one_host
         self.scheduler = Scheduler()
         self.counts = Counter()
@@ -146,7 +155,7 @@ class World:
         self.submitting = 0
         """Users whose `submit` has not returned."""
         self.watchers = []
-        self.limits = []
+        self.limits = narrow_rows(width) if width else []
         """(module, name, value): size limits to lower, so that a tiny job takes the paths of a large one."""
         self.stalls = StallChecker(self)
         self.wires, self.ledger = Wires(self), Store(self)

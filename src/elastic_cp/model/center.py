@@ -78,6 +78,20 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
     return merging.merge_by_curvature(center, proposals, rule.rate)
 
 
+def combine(problem: Problem, rule: Rule, proposals: Sequence[Proposal]) -> list[Proposal]:
+    """The sum of proposals of shared rows where they merge by addition, and otherwise all of them."""
+    if (
+        rule.put_back
+        or rule.numbers is not None
+        or not (problem.settings.is_poisson or rule.mass is not None)
+    ):
+        return list(proposals)
+    rows = proposals[0].rows.copy()
+    for proposal in proposals[1:]:
+        rows += proposal.rows
+    return [Proposal(rows, np.sum([proposal.share for proposal in proposals], axis=0))]
+
+
 def _merge_counts(
     problem: Problem, rule: Rule, mode: int, center: Array, proposals: Sequence[Proposal]
 ) -> Array:

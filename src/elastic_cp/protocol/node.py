@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
 from elastic_cp.protocol.access.rendering import Renderer
+from elastic_cp.protocol.core import forwarding
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
 from elastic_cp.protocol.core.peers import Peers
@@ -26,6 +28,7 @@ from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.standby import Standby
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.train.announcing import Announcing
 from elastic_cp.protocol.train.owner import Rows
 from elastic_cp.protocol.train.serving import Serving
 from elastic_cp.protocol.train.worker import Working
@@ -61,6 +64,10 @@ class Roles:
             m.Read: serving.read,
             m.ReadPinned: serving.read_pinned,
             m.Apply: serving.apply,
+            m.Collect: serving.collect,
+            m.RelayFirst: serving.relay_read,
+            m.RelayPinned: serving.relay_read,
+            m.Announce: Announcing(session).announce,
         }
         # Each runs once for each value of the named fields.
         self._once: dict[type, tuple[Handler, tuple[str, ...]]] = {
@@ -118,6 +125,7 @@ class Node:
             m.GreetUrgently: self._standby.answer,
             m.Open: self._open,
             m.StageAndRead: self._stage_and_read,
+            m.Forward: functools.partial(forwarding.forward, self._peers),
             m.Put: self._store.put,
             m.Get: self._store.get,
             m.Copy: self._store.copy,

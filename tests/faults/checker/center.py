@@ -13,7 +13,7 @@ from elastic_cp.model.exchange import Proposal, Rule
 from elastic_cp.model.problem import Problem
 from tests.faults.record import has_sketch, sketch
 
-KINDS = ("serve", "work", "start", "sent", "staged", "step", "read")
+KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected")
 
 
 def check(record, ledger, findings):
@@ -67,6 +67,9 @@ class Replay:
             self._reads[event["block"], event["sequence"]].append(event)
         if len({event["node"] for event in events["serve"] if event["shared"]}) > 1:
             findings.seen["epochs with several owners of shared rows"] += 1
+        findings.seen["sums of several exchanges"] += sum(
+            len(e["exchanges"]) > 1 for e in events["collected"]
+        )
 
     def check_start(self, manifest, center):
         rule = "P1 recovery resumes from the latest saved version"

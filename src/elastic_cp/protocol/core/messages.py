@@ -5,6 +5,8 @@ them only between that epoch's `Open` and its end. `Open` names the node's incar
 refuses everything that was meant for its earlier life.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 import numpy as np
 
@@ -63,8 +65,6 @@ class Pulse(msgspec.Struct, frozen=True):
     """Changes whenever a node should `Sweep` again."""
     deputy: str | None = None
     """The address of the successor that goes first, and keeps its connections with every node open."""
-    spare_owners: tuple[str, ...] = ()
-    """The addresses of the nodes that would be the next to own shared rows."""
     leader: str | None = None
     """The sender's address, if its connections with every node are to be kept open too."""
     neighbours: tuple[str, ...] = ()
@@ -161,6 +161,15 @@ class AwaitChange(Request[bool], frozen=True):
 
 class GetProgress(Request[Progress | None], frozen=True):
     job: str
+
+
+class Forward(Request[dict[int, np.ndarray]], frozen=True):
+    """Asks a node to make calls. Answered with the encoded replies that came, by the target's position."""
+
+    requests: tuple[tuple[str, np.ndarray], ...]
+    """Each one's kind, and its encoding."""
+    targets: tuple[tuple[str, int], ...]
+    """An address, and the position of the request for it."""
 
 
 class NodeTimeline(msgspec.Struct, frozen=True):
@@ -413,6 +422,8 @@ class ShardOrder(msgspec.Struct, frozen=True):
     dictionary: Located
     rows: Located | None
     """None before the first version."""
+    relays: dict[str, list[int]] = {}
+    """By address, the blocks that stage their parts there."""
 
 
 class Serve(Request[None], frozen=True):
@@ -426,6 +437,13 @@ class Serve(Request[None], frozen=True):
     warm_start: Located | None
 
 
+class Head(msgspec.Struct, frozen=True, array_like=True):
+    """The node that announces a row's exchanges."""
+
+    address: str
+    blocks: int
+
+
 class Work(Request[None], frozen=True):
     """Starts a block's worker. Answered when it has finished."""
 
@@ -435,6 +453,9 @@ class Work(Request[None], frozen=True):
     sequence: int
     owners: dict[int, str]
     plan: Plan
+    relays: dict[int, str]
+    """By shard, where the block does not go to the owner itself."""
+    head: Head | None
 
 
 class Apply(Request[None], frozen=True):
@@ -469,8 +490,8 @@ class ScoreBlock(Request[Score], frozen=True):
     epoch: Epoch
     step: int
     block: int
-    owners: dict[int, str]
-    problem: Problem
+    named: bool
+    """Whether the step names an exchange of the block."""
 
 
 # An epoch: between nodes.
@@ -520,22 +541,53 @@ class Stage(Request[None], frozen=True):
     """By mode."""
 
 
-class Sealed(msgspec.Struct, frozen=True):
-    plan: Plan | None
-    """For the next period. None ends the worker."""
-    step: Apply | None
-    """For the worker to hand to its own node, which spares the coordinator a call."""
-
-
-class Ready(Request[Sealed], frozen=True):
-    """To the coordinator. Answered once a step names the exchange."""
+class Collect(Request[dict[int, list[Proposal]]], frozen=True):
+    """From an owner to a relay. By mode, the parts of these exchanges, added up as far as they can be."""
 
     epoch: Epoch
+    shard: int
+    owner: str
+    problem: Problem
+    rule: Rule
+    exchanges: tuple[tuple[int, int], ...]
+    """(block, sequence number)."""
+
+
+class Sealed(msgspec.Struct, frozen=True):
+    step: int
+    plan: Plan | None
+    """For the next period. None ends the worker."""
+    carried: dict[int, Apply]
+    """By block, for the worker to hand to its own node, which spares the coordinator a call."""
+
+    def for_blocks(self, blocks: Iterable[int]) -> "Sealed":
+        carried = {block: self.carried[block] for block in blocks if block in self.carried}
+        return msgspec.structs.replace(self, carried=carried)
+
+
+class Announcement(msgspec.Struct, frozen=True, array_like=True):
+    """An exchange that is ready for a step."""
+
     block: int
     sequence: int
     report: Report
     sent_bytes: int
     """To and from owners of shared rows."""
+
+
+class Announce(Request[Sealed], frozen=True):
+    """To the head of a row, which passes it on in a `Ready`."""
+
+    epoch: Epoch
+    exchange: Announcement
+    row_blocks: int
+
+
+class Ready(Request[Sealed], frozen=True):
+    """To the coordinator. Answered once a step names the exchanges: one step takes them all."""
+
+    epoch: Epoch
+    exchanges: tuple[Announcement, ...]
 
 
 class Read(Request[dict[int, np.ndarray]], frozen=True):
@@ -557,3 +609,19 @@ class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
     epoch: Epoch
     shard: int
     step: int
+
+
+class RelayFirst(Request[dict[int, np.ndarray]], frozen=True):
+    """To a relay, for the rows that the epoch starts from. It asks the owner once for its whole row."""
+
+    epoch: Epoch
+    read: Read
+    owner: str
+
+
+class RelayPinned(Request[dict[int, np.ndarray]], frozen=True):
+    """The same for pinned rows."""
+
+    epoch: Epoch
+    read: ReadPinned
+    owner: str

@@ -17,6 +17,8 @@ class Numerics:
     baseline: Callable[[Problem, int, Block, list[Array]], Baseline]
     initial_rows: Callable[[Problem, int, Array, Array, Array | None], Array]
     merge: Callable[[Problem, Rule, int, Array, Sequence[Proposal]], Array]
+    combine: Callable[[Problem, Rule, Sequence[Proposal]], list[Proposal]]
+    """As few proposals as `merge` treats like these, whatever others it is given with them."""
     make_controller: Callable[[Problem, bytes | None, int], Controller]
     objective: Callable[[Problem, float, Sequence[Array], Sequence[Array]], float]
 
@@ -26,6 +28,7 @@ GENERALIZED_CP = Numerics(
     baseline.baseline,
     center.initial_rows,
     center.merge,
+    center.combine,
     Controller,
     objective.objective,
 )

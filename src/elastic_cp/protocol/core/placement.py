@@ -5,6 +5,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
+from elastic_cp.protocol.core import mesh as meshes
+from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.tensor.grid import Sharding
 
@@ -58,14 +60,22 @@ def block_count(workers: int, rows: int) -> int:
     return min(workers, max(4, rows // ROWS_PER_SMALLEST_BLOCK))
 
 
-def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int) -> int:
+def are_many(nodes: Sequence[Member]) -> bool:
+    """Whether they are too many to talk to one owner, so that each row of the mesh gets a relay."""
+    return len({node.id for node in nodes}) > meshes.MOST_IN_ONE_ROW
+
+
+def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int, mesh: Mesh) -> int:
     """More owners mean fewer bytes into each, and more messages from every worker."""
-    round_bytes = blocks * shared_bytes
+    relayed = are_many(workers[:blocks])
+    round_bytes = (mesh.width if relayed else blocks) * shared_bytes
     if share_a_host(workers):  # No link limits an owner here, so a message costs as much as many more bytes.
         wanted = min(16, round_bytes // 1_000_000, math.isqrt(round_bytes // 170_000))
+    elif relayed:
+        wanted = math.isqrt(round_bytes // 25_000)
     else:
         wanted = max(32, math.isqrt(round_bytes // 100_000))
-    return min(len(workers), max(2, min(blocks, wanted)))
+    return min(mesh.width - 1 if relayed else len(workers), max(2, min(blocks, wanted)))
 
 
 def place_blocks(
@@ -111,10 +121,30 @@ def _by_holder(blocks: Sequence[int], holders: Mapping[int, Sequence[Member]]) -
     return {node: iter(each) for node, each in held.items()}
 
 
-def owner_rota(blocks: Sequence[Member], workers: Sequence[Member], coordinator: Member) -> list[Member]:
-    """The order in which nodes are given shared rows: the least busy first, the coordinator last."""
-    load = Counter(blocks)
-    return sorted(spread(workers), key=lambda node: (node == coordinator, load[node]))
+def owner_rota(
+    blocks: Sequence[Member], workers: Sequence[Member], coordinator: Member, mesh: Mesh
+) -> list[Member]:
+    """The order in which nodes are given shared rows: the least busy first, the coordinator last.
+
+    Where there are relays it is the coordinator's row first, so that each column has one owner before any has
+    two. The coordinator's own column comes last, since that holds the heads of the rows.
+    """
+    if not are_many(blocks):
+        load = Counter(blocks)
+        return sorted(spread(workers), key=lambda node: (node == coordinator, load[node]))
+    me, by_address = mesh.place(coordinator.address), {node.address: node for node in workers}
+    columns = {
+        column: [
+            by_address[node]
+            for step in range(mesh.height)
+            if (node := mesh.at((me.row + step) % mesh.height, column))
+        ]
+        for column in range(mesh.width)
+    }
+    heads = columns.pop(me.column)
+    return [node for level in itertools.zip_longest(*columns.values()) for node in level if node] + heads[
+        ::-1
+    ]
 
 
 def place_shards(sharding: Sharding, blocks: Sequence[Member], rota: Sequence[Member]) -> list[Member]:

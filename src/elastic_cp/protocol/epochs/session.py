@@ -1,6 +1,8 @@
 """What the roles of one node share during one epoch of one job."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -13,6 +15,11 @@ from elastic_cp.protocol.core.ports import Host, Threads
 from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.core.tasks import Scope
 from elastic_cp.protocol.storage.store import Store
+
+T = TypeVar("T")
+
+INLINE_BYTES = 4 << 20
+"""Adding up this much holds up the event loop for under a millisecond, which a thread would cost too."""
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):
@@ -51,6 +58,10 @@ class Session:
     @property
     def threads(self) -> Threads:
         return self.host.threads
+
+    async def soon(self, work: Callable[[], T], size_bytes: int) -> T:
+        """For arithmetic that others wait for, on so many bytes."""
+        return work() if size_bytes <= INLINE_BYTES else await self.threads.quick(work)
 
     async def save(self, name: str, value: object) -> Stored:
         return await self.store.save(name, value, self.opened.keepers, self.opened.copies, self.scope)

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -10,8 +11,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from elastic_cp.protocol.core import forwarding, placement
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Member, Request
@@ -20,7 +21,6 @@ from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Signal, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.turns import Turns
-from elastic_cp.protocol.nodes import standby
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor.grid import Sharding
@@ -179,7 +179,6 @@ class View:
         """Each block's node, once placed."""
         self.owners: list[Member] = []
         """Each shard's node, once placed."""
-        self.spare_owners: list[Member] = []
         self.sharding: Sharding | None = None
         self.state: State = writer.record.state
         self.obstacle: str | None = writer.record.reason
@@ -217,22 +216,42 @@ class View:
         self, members: Iterable[Member], request: Callable[[Member], Request[T]]
     ) -> dict[Member, T]:
         distinct = list(dict.fromkeys(members))
-        requests = list(map(request, distinct))
-        with span(f"call {type(requests[0]).__name__}" if requests else "call", nodes=len(distinct)):
-            replies = await every(map(self.call, distinct, requests))
+        replies = await self.calls([(member, request(member)) for member in distinct])
         return dict(zip(distinct, replies, strict=True))
+
+    async def calls(self, calls: Sequence[tuple[Member, Request[T]]]) -> list[T]:
+        """The replies, in order. On a large cluster the calls go through the heads of the rows."""
+        by_hop: dict[str, list[int]] = defaultdict(list)
+        for index, (member, _) in enumerate(calls):
+            by_hop[self.hop(member)].append(index)
+        with span(f"call {type(calls[0][1]).__name__}" if calls else "call", calls=len(calls)):
+            groups = await every(self.call_by(hop, [calls[i] for i in each]) for hop, each in by_hop.items())
+        replies = dict(zip(itertools.chain(*by_hop.values()), itertools.chain(*groups), strict=True))
+        return [replies[index] for index in range(len(calls))]
+
+    async def call_by(self, hop: str, calls: Sequence[tuple[Member, Request[T]]]) -> list[T]:
+        addressed = [(member.address, request) for member, request in calls]
+        return await forwarding.call_by_way_of(self.cluster.peers, hop, addressed)
+
+    def hop(self, member: Member) -> str:
+        """The head of the member's row, or the member itself if that row is the coordinator's."""
+        return self._heads.get(member.address, member.address)
+
+    @functools.cached_property
+    def _heads(self) -> dict[str, str]:
+        mesh, me = self.mesh, self.mesh.place(self.cluster.host.me.address)
+        rows = {row: mesh.row(row) for row in range(mesh.height) if row != me.row}
+        return {node: mesh.at(row, me.column) or nodes[0] for row, nodes in rows.items() for node in nodes}
 
     async def confirm(self) -> None:
         """A restart voids a node's acknowledgements, so this comes between them and their commit."""
-        await self.each(self.members, lambda _: m.Confirm(self.epoch))
+        confirm = m.Confirm(self.epoch)
+        await self.each(self.members, lambda _: confirm)
 
     def place_shards(self, sharding: Sharding) -> None:
         self.sharding = sharding
-        rota = placement.owner_rota(self.blocks, self.workers, self.cluster.host.me)
+        rota = placement.owner_rota(self.blocks, self.workers, self.cluster.host.me, self.mesh)
         self.owners = placement.place_shards(sharding, self.blocks, rota)
-        if standby.is_needed(self.members):
-            shared = sum(not sharding.is_private(shard) for shard in range(sharding.count))
-            self.spare_owners = rota[shared : shared + standby.SPARE_OWNERS]
 
     def owners_of(self, blocks: Iterable[int]) -> dict[int, str]:
         """The address of every shard that the blocks touch."""

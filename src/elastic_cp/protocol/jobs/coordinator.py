@@ -86,9 +86,6 @@ class Coordinator:
                     roles[node.id].add("owner")
         return roles
 
-    def spare_owners(self) -> list[Member]:
-        return self._view.spare_owners if self._view else []
-
     def progress(self) -> m.Progress | None:
         if self._writer.phase == QUEUE_PHASE:
             return None

@@ -141,9 +141,6 @@ class Leader:
             fit_to_lead=now() - self.renewal_due_at < members.patience_s and not may_do_better,
             catalog=f"{self._cluster.term}.{self._catalog}",
             deputy=self._deputy.address if self._deputy else None,
-            spare_owners=tuple(
-                node.address for each in self._coordinators.values() for node in each.spare_owners()
-            ),
             leader=None if self._one_host else me.address,
             neighbours=() if self._one_host else tuple(members.mesh().peers(heartbeat.member.address)),
         )

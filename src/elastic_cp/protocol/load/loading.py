@@ -164,7 +164,7 @@ async def _plan_shards(view: View, grid: Grid) -> Sharding:
     shared_bytes = (
         4 * rank * sum(rows for rows, parts in zip(layer_rows, grid.counts, strict=True) if parts == 1)
     )
-    owners = view.spec.owners or placement.owner_count(view.workers, grid.blocks, shared_bytes)
+    owners = view.spec.owners or placement.owner_count(view.workers, grid.blocks, shared_bytes, view.mesh)
     sharding = plan_shards(grid, layer_rows, rank, owners)
     view.place_shards(sharding)
     return sharding

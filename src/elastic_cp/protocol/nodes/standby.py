@@ -1,8 +1,8 @@
 """Connections that are opened before a job or a failure needs them.
 
-A new leader needs four with every node, and a new owner one. Each costs it milliseconds of TLS, which add up
-to many seconds on a large cluster. So the leader names the nodes that are next in line, and all others greet
-them now and then. Each node also greets the leader, and its row and column of the mesh, so that a job's
+A new leader needs four with every node. Each costs it milliseconds of TLS, which add up to many seconds
+on a large cluster. So the leader names the node that is next in line, and all others greet
+it now and then. Each node also greets the leader, and its row and column of the mesh, so that a job's
 first bytes find their connections open, and any tunnel under them awake. Only speed depends on this.
 """
 
@@ -17,8 +17,6 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import every
 
 MOST_NODES_WITHOUT = 32
-SPARE_OWNERS = 3
-"""A lost owner takes up two, since the node that gets its block is often an owner as well."""
 GREET_EVERY = 2.0
 """In patiences. The nodes' turns are spread over this time, and so are their handshakes."""
 
@@ -44,8 +42,7 @@ class Standby:
         while True:
             await asyncio.sleep(turn * GREET_EVERY * self._pulse().patience_s)
             pulse = self._pulse()
-            peers = dict.fromkeys(pulse.spare_owners + pulse.neighbours)
-            greetings = [self._send(address, m.Greet()) for address in peers]
+            greetings = [self._send(address, m.Greet()) for address in pulse.neighbours]
             for address in filter(None, (pulse.leader, pulse.deputy)):
                 greetings.append(self._greet_twice(address, back=self._me.address))
             await every(greetings)

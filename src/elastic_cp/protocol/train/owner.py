@@ -21,6 +21,20 @@ Rows: TypeAlias = dict[int, Array]
 """By mode."""
 Part: TypeAlias = dict[int, Proposal]
 """By mode."""
+Proposals: TypeAlias = dict[int, list[Proposal]]
+"""By mode: those of several exchanges, which may have been added up."""
+
+
+def by_mode(parts: Iterable[Part]) -> Proposals:
+    proposals: Proposals = {}
+    for part in parts:
+        for mode, proposal in part.items():
+            proposals.setdefault(mode, []).append(proposal)
+    return proposals
+
+
+def size_of(proposals: Proposals) -> int:
+    return sum(proposal.rows.nbytes for each in proposals.values() for proposal in each)
 
 
 class Shard(msgspec.Struct, frozen=True):
@@ -53,13 +67,14 @@ class Owner:
 
     def own(self, exchanges: Iterable[tuple[int, int]]) -> dict[int, int]:
         """The exchanges of a step that touch this shard: sequence numbers by block."""
-        return {block: sequence for block, sequence in exchanges if block in self.sequences}
+        own = {block: sequence for block, sequence in exchanges if block in self.sequences}
+        for block, sequence in own.items():
+            if sequence != self.sequences[block] + 1:
+                raise Refused("stale", f"a step names exchange {sequence} of block {block} out of turn")
+        return own
 
     async def parts(self, exchanges: Mapping[int, int]) -> list[Part]:
         """Behind a barrier a step is sealed without waiting for acknowledgements, so parts may be late."""
-        for block, sequence in exchanges.items():
-            if sequence != self.sequences[block] + 1:
-                raise Refused("stale", f"a step names exchange {sequence} of block {block} out of turn")
         await self._arrived.until(lambda: exchanges.keys() <= self._staged.keys())
         return [self._staged[block] for block in exchanges]
 
@@ -67,7 +82,7 @@ class Owner:
         """`rows` are the result of merging the exchanges' parts."""
         self.rows = rows
         for block, sequence in exchanges.items():
-            del self._staged[block]
+            self._staged.pop(block, None)  # Unless it lay at a relay.
             self.sequences[block] = sequence
             self._unread[block] = rows
         self._applied.notify()

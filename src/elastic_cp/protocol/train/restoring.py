@@ -6,6 +6,7 @@ from elastic_cp.protocol.core.records import Folder, Layout
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
 from elastic_cp.protocol.load import copies
+from elastic_cp.protocol.train.routes import Routes
 
 
 def require_files(view: View, layout: Layout) -> None:
@@ -26,13 +27,14 @@ async def restore(view: View, layout: Layout) -> None:
 async def serve(view: View, layout: Layout) -> None:
     latest, warm = view.writer.record.latest, view.writer.record.warm_start
     warm_rows = view.inventory.locate(warm.rows, 0) if warm and not latest else None
-    shards = by_node(view.owners)
+    shards, relays = by_node(view.owners), Routes(view).of_shard
 
     def request(node: Member) -> m.Serve:
         orders = {
             shard: m.ShardOrder(
                 view.inventory.locate(layout.dictionaries, shard),
                 view.inventory.locate(latest.shards, shard) if latest else None,
+                relays[shard],
             )
             for shard in shards[node]
         }

@@ -2,6 +2,8 @@
 
 import asyncio
 import functools
+import itertools
+from collections import defaultdict
 
 import msgspec
 import numpy as np
@@ -13,24 +15,26 @@ from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Norms
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
-from elastic_cp.protocol.train.owner import Owner, Part, Rows, Shard
+from elastic_cp.protocol.train.owner import Owner, Proposals, Rows, Shard, by_mode, size_of
+from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.tensor.dictionary import Dictionary
 from elastic_cp.tensor.factor_files import EarlierRows
-
-INLINE_MERGE_BYTES = 4 << 20
-"""Merging this much holds up the event loop for under a millisecond, which a thread would cost too."""
 
 
 class _Restored(msgspec.Struct):
     problem: Problem
     owners: dict[int, Owner]
+    relays: dict[int, dict[int, str]]
+    """By shard, then block, for the blocks that stage their parts at a relay."""
 
 
 class Serving:
     def __init__(self, session: Session) -> None:
         self._session = session
         self._restored: _Restored | None = None
+        self._relays: dict[int, Relay] = defaultdict(lambda: Relay(session))
         self._step = 0
         self._stepped = session.scope.signal()
         self._applying = asyncio.Lock()
@@ -50,24 +54,36 @@ class Serving:
             )
 
         owners = await every(restore(shard, order) for shard, order in request.shards.items())
-        self._restored = _Restored(request.problem, dict(zip(request.shards, owners, strict=True)))
+        relays = {
+            shard: {block: relay for relay, blocks in order.relays.items() for block in blocks}
+            for shard, order in request.shards.items()
+        }
+        self._restored = _Restored(request.problem, dict(zip(request.shards, owners, strict=True)), relays)
 
     async def stage(self, request: m.Stage) -> None:
-        self._state().owners[request.shard].stage(request.block, request.sequence, request.part)
+        holder = self._owner(request.shard) or self._relays[request.shard]
+        holder.stage(request.block, request.sequence, request.part)
+
+    async def collect(self, request: m.Collect) -> Proposals:
+        return await self._relays[request.shard].collect(request)
 
     async def read(self, request: m.Read) -> Rows:
-        return await self._state().owners[request.shard].read(request.block, request.sequence)
+        holder = self._owner(request.shard) or self._relays[request.shard]
+        return await holder.read(request.block, request.sequence)
+
+    async def relay_read(self, request: m.RelayFirst | m.RelayPinned) -> Rows:
+        return await self._relays[request.read.shard].read_shared(request)
 
     async def read_pinned(self, request: m.ReadPinned) -> Rows:
         return (await self._state().owners[request.shard].pinned(request.step)).rows
 
     async def apply(self, request: m.Apply) -> None:
-        async def apply_to(owner: Owner) -> None:
+        async def apply_to(shard: int, owner: Owner) -> None:
             if exchanges := owner.own(request.exchanges):
-                parts = await owner.parts(exchanges)
-                merge = functools.partial(self._merge, request.rule, owner.rows, parts)
-                small = len(parts) * sum(rows.nbytes for rows in owner.rows.values()) <= INLINE_MERGE_BYTES
-                owner.advance(exchanges, merge() if small else await self._session.threads.quick(merge))
+                with span("apply", shard=shard, step=request.step, exchanges=len(exchanges)):
+                    proposals = await self._proposals(shard, request.rule, exchanges)
+                    merge = functools.partial(self._merge, request.rule, owner.rows, proposals)
+                    owner.advance(exchanges, await self._session.soon(merge, size_of(proposals)))
             if request.pin:
                 owner.pin(request.step)
             elif request.unpin:
@@ -76,8 +92,8 @@ class Serving:
         await self._stepped.until(lambda: self._step >= request.after)
         async with self._applying:
             if request.step > self._step:
-                for owner in self._state().owners.values():
-                    await apply_to(owner)
+                for shard, owner in self._state().owners.items():
+                    await apply_to(shard, owner)
                 self._step = request.step
                 self._stepped.notify()
 
@@ -99,14 +115,36 @@ class Serving:
             raise Refused("stale", "the node serves no shard in this epoch")
         return self._restored
 
-    def _merge(self, rule: Rule, rows: Rows, parts: list[Part]) -> Rows:
-        merged = dict(rows)
-        for mode, center in rows.items():
-            if proposals := [part[mode] for part in parts if mode in part]:
-                merged[mode] = self._session.numerics.merge(
-                    self._state().problem, rule, mode, center, proposals
-                )
-        return merged
+    def _owner(self, shard: int) -> Owner | None:
+        """No worker starts before every shard is served, so a node that is not the owner is a relay."""
+        return self._restored.owners.get(shard) if self._restored else None
+
+    async def _proposals(self, shard: int, rule: Rule, exchanges: dict[int, int]) -> Proposals:
+        """Of exactly these exchanges, wherever they are staged."""
+        session, state = self._session, self._state()
+        by_relay: dict[str | None, dict[int, int]] = defaultdict(dict)
+        for block, sequence in exchanges.items():
+            by_relay[state.relays[shard].get(block)][block] = sequence
+        here, sums = by_relay.pop(None, {}), []
+        if by_relay:
+            collect = functools.partial(
+                m.Collect, session.epoch, shard, session.host.me.address, state.problem, rule
+            )
+            requests = {str(relay): collect(tuple(named.items())) for relay, named in by_relay.items()}
+
+            async def collect_all() -> list[Proposals]:
+                return await every(itertools.starmap(session.peers.insist, requests.items()))
+
+            sums = await session.scope.run(collect_all())
+        proposals = by_mode(await state.owners[shard].parts(here))
+        for each in sums:
+            for mode, added in each.items():
+                proposals.setdefault(mode, []).extend(added)
+        return proposals
+
+    def _merge(self, rule: Rule, rows: Rows, proposals: Proposals) -> Rows:
+        merge, problem = self._session.numerics.merge, self._state().problem
+        return rows | {mode: merge(problem, rule, mode, rows[mode], each) for mode, each in proposals.items()}
 
     def _first_rows(
         self, request: m.Serve, dictionary: Dictionary, earlier: dict[str, EarlierRows] | None

@@ -9,18 +9,23 @@ Rules:
 
 import asyncio
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import TypeAlias
 
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Decision, Report, Verdict
 from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import Signal, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.train.routes import Routes
+
+_Calls: TypeAlias = list[tuple[Member, m.Apply]]
 
 
 class Diverged(Exception):
@@ -36,6 +41,8 @@ class Pin:
     controller: bytes
     bytes_exchanged: int
     verdict: Verdict
+    named: frozenset[int]
+    """The blocks whose exchanges are in the step."""
 
 
 class Steps:
@@ -59,31 +66,33 @@ class Steps:
         self._arrived = Signal()
         self._sealed = [Signal() for _ in range(count)]
         self._nodes = list(dict.fromkeys(view.owners))
-        self._outboxes: list[asyncio.Queue[m.Apply]] = [asyncio.Queue() for _ in self._nodes]
+        self._hops = list(map(view.hop, self._nodes))
+        self._outboxes: dict[str, asyncio.Queue[_Calls]] = {hop: asyncio.Queue() for hop in self._hops}
         place = {node.address: index for index, node in enumerate(self._nodes)}
         self._last_steps = [0] * len(self._nodes)
         self._homes = [place.get(node.address) for node in view.blocks]
         self._owners = [view.owners_of([block]) for block in range(count)]
         self._touched = [sorted({place[address] for address in owners.values()}) for owners in self._owners]
 
-    def owners_of(self, block: int) -> dict[int, str]:
-        return self._owners[block]
-
     async def run(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
         """Starts the workers and seals steps. After the last it goes on delivering, until it is cancelled."""
         plan, problem, epoch = self._controller.plan, self._layout.problem, self._view.epoch
-        work = [
-            self._view.call(
-                node, m.Work(epoch, problem, block, self.sequences[block], self._owners[block], plan)
-            )
-            for block, node in enumerate(self._view.blocks)
-        ]
+        view, relays = self._view, Routes(self._view).of_block
+        hops = list(map(view.hop, view.blocks))
+        heads = {hop: m.Head(hop, blocks) for hop, blocks in Counter(hops).items()}
+        direct = not placement.are_many(view.blocks)
+
+        def work(block: int) -> m.Work:
+            head = None if direct or heads[hops[block]].blocks == 1 else heads[hops[block]]
+            owners = self._owners[block]
+            return m.Work(epoch, problem, block, self.sequences[block], owners, plan, relays[block], head)
+
         try:
             await every(
                 [
                     self._keep_sealing(wants_pin, pinned),
-                    *map(self._deliver, self._nodes, self._outboxes),
-                    *work,
+                    *map(self._deliver, self._outboxes),
+                    view.calls([(node, work(block)) for block, node in enumerate(view.blocks)]),
                 ]
             )
         finally:
@@ -92,16 +101,17 @@ class Steps:
                 signal.notify()
 
     async def ready(self, request: m.Ready) -> m.Sealed:
-        block, sequence = request.block, request.sequence
-        if sequence == self.sequences[block] + 1 and block not in self._reports:
-            self._reports[block] = request.report
-            self._arrivals[block] = now()
-            self.bytes_exchanged += request.sent_bytes
-            self._arrived.notify()
+        for each in request.exchanges:
+            if each.sequence == self.sequences[each.block] + 1 and each.block not in self._reports:
+                self._reports[each.block] = each.report
+                self._arrivals[each.block] = now()
+                self.bytes_exchanged += each.sent_bytes
+                self._arrived.notify()
+        block, sequence = request.exchanges[0].block, request.exchanges[0].sequence
         await self._sealed[block].until(lambda: self.sequences[block] >= sequence or self.closed)
         if self.sequences[block] != sequence:
             raise Refused("stale", f"exchange {sequence} of block {block} is not the current one")
-        return self._answers[block]
+        return self._answers[block].for_blocks(each.block for each in request.exchanges)
 
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
         while True:
@@ -119,7 +129,16 @@ class Steps:
             self._seal(sorted(reports), decision, pin=pin, final=final)
             if pin:
                 memory = self._controller.memory()
-                pinned(Pin(self._step, tuple(self.sequences), memory, self.bytes_exchanged, decision.verdict))
+                pinned(
+                    Pin(
+                        self._step,
+                        tuple(self.sequences),
+                        memory,
+                        self.bytes_exchanged,
+                        decision.verdict,
+                        frozenset(reports),
+                    )
+                )
             if final:
                 return
 
@@ -133,20 +152,24 @@ class Steps:
             exchange = (block, self.sequences[block])
             for node in self._touched[block]:
                 exchanges[node].append(exchange)
-        carried: dict[int | None, m.Apply] = {}
+        carried: dict[int, m.Apply] = {}
+        calls: dict[str, _Calls] = defaultdict(list)
         for node in range(len(self._nodes)) if pin else list(exchanges):
             after, self._last_steps[node] = self._last_steps[node], self._step
             named = tuple(exchanges[node])
             apply = m.Apply(self._view.epoch, self._step, after, decision.rule, named, pin, not self.saving)
             if named and all(self._homes[block] == node for block, _ in named):
-                carried[node] = apply
+                carried |= {block: apply for block, _ in named}
             else:
-                self._outboxes[node].put_nowait(apply)
+                calls[self._hops[node]].append((self._nodes[node], apply))
+        for hop, its_calls in calls.items():
+            self._outboxes[hop].put_nowait(its_calls)
         # Workers are woken after the outboxes, since they have to wait for the owners anyway.
+        answer = m.Sealed(self._step, None if final else decision.plan, carried)
         for block in blocks:
-            self._answers[block] = m.Sealed(None if final else decision.plan, carried.get(self._homes[block]))
+            self._answers[block] = answer
             self._sealed[block].notify()
 
-    async def _deliver(self, node: Member, outbox: "asyncio.Queue[m.Apply]") -> None:
+    async def _deliver(self, hop: str) -> None:
         while True:
-            await self._view.call(node, await outbox.get())
+            await self._view.call_by(hop, await self._outboxes[hop].get())

@@ -169,15 +169,21 @@ class Versions:
                 await asyncio.sleep(SAVE_AGAIN_S)
             raise AssertionError
 
-        replies = await every(map(save_on, dict.fromkeys(view.owners)))
+        request = m.SaveShards(view.epoch, pin.step, path, 0)
+        try:
+            replies = list((await view.each(view.owners, lambda _: request)).values())
+        except Refused:  # Asked again, each node repeats its own outcome.
+            replies = await every(map(save_on, dict.fromkeys(view.owners)))
         view.obstacle = None
         return {shard: each for reply in replies for shard, each in reply.items()}
 
     async def _score(self, pin: Pin) -> Score:
-        view, problem = self._view, self._layout.problem
-        terms = await every(
-            view.call(node, m.ScoreBlock(view.epoch, pin.step, block, self._steps.owners_of(block), problem))
-            for block, node in enumerate(view.blocks)
+        view = self._view
+        terms = await view.calls(
+            [
+                (node, m.ScoreBlock(view.epoch, pin.step, block, block in pin.named))
+                for block, node in enumerate(view.blocks)
+            ]
         )
         return Score(sum(term.loss for term in terms), sum(term.variance for term in terms))
 

@@ -1,0 +1,114 @@
+"""One block's link to the center: it cuts proposals into parts, and puts the shards' rows together.
+
+An exchange stages one part for every owner, tells the coordinator, and reads all its rows as of the step
+that names it. A block has one exchange under way at a time, and repeats it under the same name.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.exchange import Plan, Proposal, Report
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.ports import Request
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.train.owner import Part, Rows
+
+
+class Link:
+    def __init__(self, session: Session, work: m.Work) -> None:
+        self.work = work
+        self._session = session
+        self._spans = session.blocks[work.block].spans
+        self._addresses = work.owners | work.relays
+        self._sequence = work.sequence
+        self._step = 0
+        self._factors: list[Array] = []
+        """As of `_step`, the latest that named this block."""
+        self._exchanged = session.scope.signal()
+
+    async def first_rows(self) -> list[Array]:
+        epoch, block, sequence = self._session.epoch, self.work.block, self.work.sequence
+        with span("read", block=block):
+            return await self._gather(lambda shard: self._shared(m.Read(epoch, shard, block, sequence)))
+
+    async def exchange(
+        self, proposals: list[Proposal | None], report: Report, *, barrier: bool
+    ) -> tuple[Plan | None, list[Array]]:
+        """Returns the plan for the next period, if there is one, and the center's rows."""
+        session, block = self._session, self.work.block
+        self._sequence = sequence = self._sequence + 1
+        stages = {
+            shard: m.Stage(session.epoch, shard, block, sequence, part)
+            for shard, part in self._cut(proposals).items()
+        }
+        with span("exchange", block=block, sequence=sequence) as details:
+            if barrier:
+                fresh = session.scope.spawn(self._gather(lambda shard: m.StageAndRead(stages[shard])))
+            else:
+                with span("stage", block=block):
+                    await every(session.peers.insist(self._addresses[s], each) for s, each in stages.items())
+                fresh = session.scope.spawn(
+                    self._gather(lambda shard: m.Read(session.epoch, shard, block, sequence))
+                )
+            with span("await the step", block=block):
+                sealed = await self._announce(m.Announcement(block, sequence, report, self._bytes(proposals)))
+            if block in sealed.carried:
+                await session.peers.call(session.host.me.address, sealed.carried[block])
+            self._factors, self._step = await fresh, sealed.step
+            details["step"] = sealed.step
+        self._exchanged.notify()
+        return sealed.plan, self._factors
+
+    async def pinned_rows(self, step: int, *, named: bool) -> list[Array]:
+        """A block that the step names has read its rows already, unless it has moved on."""
+        if named:
+            await self._exchanged.until(lambda: self._step >= step)
+            if self._step == step:
+                return self._factors
+        return await self._gather(lambda shard: self._shared(m.ReadPinned(self._session.epoch, shard, step)))
+
+    async def _announce(self, exchange: m.Announcement) -> m.Sealed:
+        session, head = self._session, self.work.head
+        if head is None:
+            return await session.peers.insist(session.opened.coordinator, m.Ready(session.epoch, (exchange,)))
+        return await session.peers.insist(head.address, m.Announce(session.epoch, exchange, head.blocks))
+
+    def _shared(self, read: m.Read | m.ReadPinned) -> Request[Rows]:
+        if read.shard not in self.work.relays:
+            return read
+        owner = self.work.owners[read.shard]
+        if isinstance(read, m.Read):
+            return m.RelayFirst(read.epoch, read, owner)
+        return m.RelayPinned(read.epoch, read, owner)
+
+    async def _gather(self, request_for: Callable[[int], Request[Rows]]) -> list[Array]:
+        """The block's layers, put together from their shards."""
+        peers, addresses = self._session.peers, self._addresses
+        replies = await every(peers.insist(addresses[shard], request_for(shard)) for shard in addresses)
+        rows = dict(zip(addresses, replies, strict=True))
+        layers = [[rows[each.shard][mode] for each in spans] for mode, spans in enumerate(self._spans)]
+        return [pieces[0] if len(pieces) == 1 else np.concatenate(pieces) for pieces in layers]
+
+    def _cut(self, proposals: list[Proposal | None]) -> dict[int, Part]:
+        """One part for every shard that the block touches, so that all of them count the exchange."""
+        parts: dict[int, Part] = {}
+        for mode, (spans, proposal) in enumerate(zip(self._spans, proposals, strict=True)):
+            for each in spans:
+                part = parts.setdefault(each.shard, {})
+                if proposal is not None and each.stop > each.start:
+                    part[mode] = replace(proposal, rows=proposal.rows[each.start : each.stop])
+        return parts
+
+    def _bytes(self, proposals: list[Proposal | None]) -> int:
+        """Of shared rows, both ways."""
+        problem = self.work.problem
+        return sum(
+            4 * problem.settings.rank * spans[-1].stop + (proposal.rows.nbytes if proposal else 0)
+            for mode, (proposal, spans) in enumerate(zip(proposals, self._spans, strict=True))
+            if not problem.is_private(mode)
+        )
