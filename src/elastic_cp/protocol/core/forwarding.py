@@ -19,7 +19,7 @@ T = TypeVar("T")
 
 async def call_by_way_of(peers: Peers, hop: str, calls: Sequence[tuple[str, Request[T]]]) -> list[T]:
     """The replies of the addressed nodes. A request that goes to several travels to `hop` once."""
-    if len(calls) == 1:
+    if len(calls) == 1 and calls[0][0] == hop:  # Every step of a small cluster comes this way.
         return [await peers.insist(*calls[0])]
     if all(address == hop for address, _ in calls):
         return await every(peers.insist(*call) for call in calls)
