@@ -12,8 +12,8 @@ _FILE_NAME = "requests"
 
 
 class CountedNode(Node):
-    def __init__(self, host):
-        super().__init__(host)
+    def __init__(self, host, *arguments):
+        super().__init__(host, *arguments)
         self._requests = memoryview(np.memmap(Path(host.me.data_dir, _FILE_NAME), np.int64, "w+", shape=1))
 
     async def handle(self, request):

@@ -1,0 +1,83 @@
+"""What one exchange of 1.56 MB costs each of many nodes on one machine: processor time, requests and bytes.
+
+    python benchmarks/exchange.py 256 [--direct] [--method sync]
+
+Packed nodes share their cores and skip TLS, so their wall time says nothing of separate machines.
+"""
+
+import argparse
+import json
+import os
+import tempfile
+import time
+from pathlib import Path
+
+import counted_node
+import exchange_node
+import numpy as np
+import psutil
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import elastic_cp
+from elastic_cp.cluster import local
+
+RANK = 32
+STATIONS = 12_177
+FIGURES = ("cpu_ms", "requests", "mb_in", "mb_out")
+
+
+def write_tensor(path: Path) -> None:
+    """Every station once, and so few entries that loading is quick."""
+    riders = np.arange(2 * STATIONS)
+    pq.write_table(pa.table({"rider": riders, "station": riders % STATIONS}), path)
+
+
+def counters(node) -> tuple[float, ...]:
+    process = psutil.Process(node.pid)
+    cpu, io = process.cpu_times(), process.io_counters()
+    requests = counted_node.requests_of(node.data_dir)
+    return 1e3 * (cpu.user + cpu.system), requests, io.read_chars / 1e6, io.write_chars / 1e6
+
+
+def measure(cluster: elastic_cp.Cluster, job, rounds: int) -> dict:
+    nodes = cluster.nodes()
+
+    def after(exchanges: float) -> tuple[float, np.ndarray]:
+        while (status := job.status()).exchanges < exchanges:
+            assert not status.ended, status
+            time.sleep(0.05)
+        return status.exchanges, np.array(list(map(counters, nodes)))
+
+    first, before = after(3)
+    last, later = after(first + rounds)
+    costs = (later - before) / (last - first)
+    leads = np.array(["coordinator" in node.roles for node in nodes])
+    groups = {"median": np.median(costs, axis=0), "most": costs.max(axis=0), "coordinator": costs[leads][0]}
+    figures = {name: dict(zip(FIGURES, each.round(2).tolist(), strict=True)) for name, each in groups.items()}
+    return {"owners": sum("owner" in node.roles for node in cluster.nodes()), **figures}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("count", type=int)
+    parser.add_argument("--direct", action="store_true", help="put all nodes in one row, so without relays")
+    parser.add_argument("--method", default="elastic", help="sync exchanges behind a barrier")
+    parser.add_argument("--rounds", type=int, default=6)
+    parser.add_argument("--folder", type=Path, help="where the cluster's temporary folder goes")
+    args = parser.parse_args()
+    if args.direct:
+        os.environ["MOST_IN_ONE_ROW"] = str(args.count)
+    with (
+        tempfile.TemporaryDirectory(dir=args.folder) as scratch,
+        local.temporary(args.count, args.folder, entry=exchange_node.ENTRY) as folder,
+        elastic_cp.Cluster(folder) as cluster,
+    ):
+        cluster.wait_for_nodes()
+        write_tensor(data := Path(scratch, "taps.parquet"))
+        job = cluster.submit(data, RANK, modes=("rider", "station"), grid=(args.count, 1), method=args.method)
+        print(json.dumps({"nodes": args.count, **measure(cluster, job, args.rounds)}))
+
+
+if __name__ == "__main__":
+    main()

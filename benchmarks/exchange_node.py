@@ -1,0 +1,65 @@
+"""An entry script whose nodes exchange for ever and do no arithmetic. Each claims a host of its own."""
+
+import dataclasses
+import math
+import os
+import runpy
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.cluster import parent
+from elastic_cp.model.exchange import Decision, Plan, Proposal, Report, Rule
+from elastic_cp.protocol.core import mesh
+from elastic_cp.protocol.core.numerics import GENERALIZED_CP
+
+ENTRY = (__file__,)
+CountedNode = runpy.run_path(str(Path(__file__).with_name("counted_node.py")))["CountedNode"]
+"""An entry script's folder is not on the path."""
+
+
+class Echo:
+    """A replica that proposes the shared rows that it was given."""
+
+    def __init__(self, problem, *_):
+        self._problem = problem
+
+    def train(self, plan, factors, stopped):
+        share = np.ones(self._problem.settings.rank)
+        private = map(self._problem.is_private, range(len(factors)))
+        return [
+            None if own else Proposal(rows, share) for own, rows in zip(private, factors, strict=True)
+        ], Report()
+
+
+class Rounds:
+    """A controller whose steps take one exchange of every block, and their mean."""
+
+    def __init__(self, problem, *_):
+        self._problem = problem
+        self.plan = Plan(barrier=problem.settings.method == "sync")
+
+    def seal_at(self, ready, now):
+        return now if len(ready) == self._problem.blocks else math.inf
+
+    def step(self, reports, now):
+        mass = np.full((2, self._problem.settings.rank), len(reports), np.float32)
+        return Decision(rule=Rule(mass=mass), plan=self.plan, may_save=False)
+
+    def status(self):
+        return {}
+
+    def stragglers(self):
+        return []
+
+
+class ExchangeNode(CountedNode):
+    def __init__(self, host):
+        mesh.MOST_IN_ONE_ROW = int(os.environ.get("MOST_IN_ONE_ROW", mesh.MOST_IN_ONE_ROW))
+        numerics = dataclasses.replace(GENERALIZED_CP, make_replica=Echo, make_controller=Rounds)
+        super().__init__(dataclasses.replace(host, me=replace(host.me, host=host.me.machine)), numerics)
+
+
+if __name__ == "__main__":
+    parent.main(ExchangeNode)
