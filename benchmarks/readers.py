@@ -17,7 +17,9 @@ from elastic_cp.tensor.input.files import list_files
 from elastic_cp.tensor.input.reading import merge_schemas, read_piece, read_schema
 from elastic_cp.tensor.source import InputOptions
 
-TAPS = InputOptions(modes=("card", "station", "time:hour-of-week", "fare"), timezone="America/New_York")
+TAPS = InputOptions(
+    reader_edition=2, modes=("card", "station", "time:hour-of-week", "fare"), timezone="America/New_York"
+)
 CASES = {
     "integers.parquet": InputOptions(),
     "integers.csv": InputOptions(),

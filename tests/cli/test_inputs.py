@@ -67,7 +67,7 @@ def test_input_is_loaded_under_its_labels(cluster, tmp_path, name):
 
 BAD = {
     "empty-label.csv": ("card,stop\na,b\n,c\n", {}, "3.*'card'.*--drop-incomplete"),
-    "nan.csv": ("card,stop,count\na,b,nan\n", {}, "2.*NaN"),
+    "nan.csv": ("card,stop,count\na,b,nan\n", {}, "2.*missing"),
     "infinite.csv": ("card,stop,count\na,b,inf\n", {}, "2.*not a finite"),
     "negative.csv": ("card,stop,count\na,b,-1\n", {}, "2.*negative"),
     "not-binary.csv": (CLEAN, {"loss": "bernoulli-odds"}, "2.*neither 0 nor 1"),

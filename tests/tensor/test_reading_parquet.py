@@ -53,7 +53,7 @@ def test_labels_cast_back_to_what_was_written(tmp_path, column, label_type):
         ({"a": [None, None]}, "row 1, column 'a': the label is empty"),
         ({"a": [1.0, 2.5]}, "row 2, column 'a': 2.5 is not a whole number.*--value"),
         ({"a": [1.0, 1e17]}, "row 2, column 'a': .* may have been rounded"),
-        ({"a": [b"x", b"\xff"]}, "row 2, column 'a': the label is not UTF-8"),
+        ({"a": [b"Koln", b"K\xf6ln Hbf"]}, "row 2, column 'a': the label is not UTF-8"),
         ({"a": [[1], [2]]}, "column 'a': labels must be integers, text or dates"),
         ({"a": [datetime(2024, 1, 1)] * 2}, "raw timestamps.*--modes a:hour-of-week,b"),
         ({"count": [1.0, np.nan]}, "row 2, column 'count': nan is not a finite number"),
@@ -100,9 +100,9 @@ def test_files_of_different_types_and_column_orders_are_merged(tmp_path):
     write(tmp_path / "2.parquet", {"day": [date(2024, 2, 1)], "b": ["y"], "a": [2**40]})
     write(tmp_path / "3.csv", "")
     assert read(tmp_path).rows == [(1, "x", "2024-01-31", 1), (2**40, "y", "2024-02-01", 1)]
-    write(tmp_path / "3.csv", "b,day,a\nz,02.02.2024,01\n")
+    write(tmp_path / "3.csv", "b,day,a\nz,02.02.2024,x1\n")
     result = read(tmp_path)
-    assert [(row[0], row[2]) for row in result.rows[::2]] == [("1", "2024-01-31"), ("01", "2024-02-02")]
+    assert [(row[0], row[2]) for row in result.rows[::2]] == [("1", "2024-01-31"), ("x1", "2024-02-02")]
     assert [mode.label_type for mode in result.schema.modes] == ["auto", "string", "date32"]
 
 
@@ -111,8 +111,10 @@ def test_files_of_different_types_and_column_orders_are_merged(tmp_path):
     [
         ({"a": [1], "b": [1]}, {"a": [1], "c": [1]}),
         ({"a": [1], "b": [1]}, {"a": [1], "b": [1], "count": [1]}),
-        ({"a": [1], "b": [1]}, {"a": [1], "b": ["x"]}),
-        ("a,b\n7,x\n", "a,b\n7.0,x\n"),
+        ({"a": [1], "b": [1]}, {"a": [1], "b": [date(2024, 1, 1)]}),
+        ("a,b\n007,x\n", "a,b\n7,x\n"),
+        ("a,b\n007,x\n", {"a": [7], "b": ["x"]}),
+        ("a,b\n7.10,x\nJ,x\n", "a,b\n7.1,x\nJ,x\n"),
     ],
 )
 def test_a_mismatch_names_both_files(tmp_path, one, two):

@@ -50,10 +50,10 @@ def test_spreadsheet_forms_read_like_the_clean_file(tmp_path, text):
         (CLEAN + '8,Oak,"1\n9,Oak,2\n', "line 4: a quote is never closed"),
         (CLEAN + ",,\n8,,1\n", "line 5, column 'stop': the label is empty; --drop-incomplete"),
         (CLEAN + "8,Oak,\n", "line 4, column 'count': the value is empty"),
-        (CLEAN + '8,"Oak\nLane",1\n8,Oak,NaN\n', "line 6, column 'count': nan is not a finite"),
+        (CLEAN + '8,"Oak\nLane",1\n8,Oak,NaN\n', "line 6, column 'count': the value is missing .NaN."),
         (CLEAN + "8,Oak,inf\n", "line 4, column 'count': inf is not a finite"),
         (CLEAN + "8,Oak,-1\n", "line 4, column 'count': .*-1"),
-        (CLEAN + "8,Oak,n/a\n", "line 4, column 'count': 'n/a' is not a number"),
+        (CLEAN + "8,Oak,two\n", "line 4, column 'count': 'two' is not a number"),
         (CLEAN + '8,Oak,"1,200"\n', "line 4, column 'count': '1,200' could be thousands"),
         ("a;b;count\nx;y;1.200\n", "line 2, column 'count': '1.200' could be thousands"),
         ("a,b\nx,y\na,b\n", "line 3: the header appears again"),
@@ -237,3 +237,35 @@ def test_the_count_is_checked_across_pieces(tmp_path, monkeypatch):
     assert len(read(write(tmp_path / "a.tns", f"sptensor\n2\n1 2\n50000\n{entries}")).rows) == 50_000
     with pytest.raises(InputError, match="announces 50,001 entries, but the file has 50,000"):
         read(write(tmp_path / "a.tns", f"sptensor\n2\n1 2\n50001\n{entries}"))
+
+
+def test_dialects_of_database_shells(tmp_path):
+    text = 'card, "stop"\n----,------\nA, "Mill, ""North"""\n "B","a, ""b"""\nC,"D:\\"\n'
+    rows = [("A", 'Mill, "North"', 1), ("B", 'a, "b"', 1), ("C", "D:\\", 1)]
+    assert read(write(tmp_path / "a.csv", text)).rows == rows
+    with pytest.raises(InputError, match="line 3: a quote is escaped"):
+        read(write(tmp_path / "a.csv", 'card,stop\nA,Quay\nB,"The \\"Mill\\" stop"\n'))
+
+
+@pytest.mark.parametrize(
+    ("mark", "cells"),
+    [(",", ["1,250", "1,000,000.5"]), (".", ["1.250", "1.000.000,5"]), (" ", ["1\xa0250", "1 000 000,5"])],
+)
+def test_thousands_are_read_once_their_mark_is_given(tmp_path, mark, cells):
+    text = "a;b;count\n" + "".join(f"x;y;{cell}\n" for cell in cells)
+    assert [row[2] for row in read(write(tmp_path / "a.csv", text), thousands=mark).rows] == [1250, 1e6 + 0.5]
+    with pytest.raises(InputError, match=r"line 4.*between its thousands"):
+        read(write(tmp_path / "a.csv", f"{text}x;y;1{mark}5\n"), thousands=mark)
+
+
+@pytest.mark.parametrize("name", ["a.tns", "a.txt"])
+def test_coordinates_of_other_tools(tmp_path, name):
+    assert read(write(tmp_path / name, "0 2 5\n1 0 1\n"), first_index=0).rows == [(0, 2, 5), (1, 0, 1)]
+    for text, message in [
+        ("0 2 5\n", "--first-index 0"),
+        ("3\n4 2 2\n1 1 1 5\n", "line 1: .* header of sizes"),
+        ("3 1\n4 2 2\n1 1 1 5\n", "line 1: .* header of sizes"),
+        ("tensor\n2\n1 1\n1.0\n", "dense `tensor` file"),
+    ]:
+        with pytest.raises(InputError, match=message):
+            read(write(tmp_path / name, text))

@@ -47,7 +47,7 @@ class InputFlags:
         _input(
             metavar="A,B,C",
             help="The columns that are modes. COLUMN:hour-of-week (or hour, weekday, date) makes one from "
-            "timestamps. Default: all but the value.",
+            "timestamps, and DATE+TIME:hour-of-week from two columns. Default: all but the value.",
         ),
     ] = None
     value: Annotated[
@@ -56,6 +56,9 @@ class InputFlags:
             metavar="COLUMN", help="Default: the column `value` or `count`; with neither, each row counts 1."
         ),
     ] = None
+    count_rows: Annotated[
+        bool, _input("--count-rows", help="Each row counts 1, whatever the columns are named.")
+    ] = False
     shape: Annotated[
         str | None,
         _input(metavar="AxBxC", help="Sizes that keep unused indices. 0 leaves a mode to its labels."),
@@ -64,16 +67,41 @@ class InputFlags:
         str | None, _input(help="The local clock's zone, such as Europe/Paris, for timestamps with a zone.")
     ] = None
     date_order: Annotated[
-        Literal["dmy", "mdy"] | None, _input(help="How to read 01/02/2024 if the files do not show it.")
+        Literal["dmy", "mdy", "ymd"] | None,
+        _input(help="How to read 01/02/2024 if the files do not show it."),
+    ] = None
+    time_format: Annotated[
+        str | None,
+        _input(
+            metavar="FORMAT",
+            help="How times are written: like '%d%b%Y:%H:%M', or unix, unix-ms, unix-us, unix-ns or excel.",
+        ),
     ] = None
     drop_incomplete: Annotated[
         bool, _input("--drop-incomplete", help="Leave out rows with an empty label, and count them.")
     ] = False
+    missing: Annotated[
+        str | None,
+        _input(metavar="A,B", help="The texts that mean an empty cell. Default: NA, NaN, NULL and the like."),
+    ] = None
+    exact_labels: Annotated[
+        bool, _input("--exact-labels", help="Keep apart labels that are spelled differently, as 7 and 7.0.")
+    ] = False
+    thousands: Annotated[
+        str | None, _input(metavar="MARK", help="What groups the digits of values, as in 1,250.")
+    ] = None
+    columns: Annotated[
+        str | None, _input(metavar="A,B,C", help="The names of all columns, for text without a header.")
+    ] = None
+    first_index: Annotated[
+        int | None, _input(metavar="0|1", help="Where a coordinate file's indices start. Default: 1.")
+    ] = None
 
     def options(self) -> Options:
         values = dataclasses.asdict(self)
-        if self.modes is not None:
-            values["modes"] = self.modes.split(",")
+        for name in ("modes", "missing", "columns"):
+            if values[name] is not None:
+                values[name] = values[name].split(",")
         for name in ("shape", "grid"):
             if values.get(name) is not None:
                 values[name] = _sizes(name, values[name])

@@ -23,7 +23,14 @@ class Options(TypedDict, total=False):
     value: str | None
     shape: Sequence[int] | None
     timezone: str | None
-    date_order: Literal["dmy", "mdy"] | None
+    date_order: Literal["dmy", "mdy", "ymd"] | None
+    time_format: str | None
+    count_rows: bool
+    missing: Sequence[str] | None
+    exact_labels: bool
+    thousands: Literal[",", ".", " ", "'"] | None
+    columns: Sequence[str] | None
+    first_index: Literal[0, 1] | None
     drop_incomplete: bool
     method: Method
     grid: Sequence[int] | None
@@ -68,6 +75,8 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
     for name, least in (("grid", 1), ("shape", 0)):
         if not all(least <= number < 2**63 for number in values.get(name) or ()):
             raise InputError(f"--{name} needs numbers of {least} or more that fit in 63 bits")
+    if values.get("count_rows") and values.get("value"):
+        raise InputError("--count-rows counts each row as 1, so it cannot go with --value")
     if values.get("method") == "tied" and not 0 < (values.get("pull") or 1) <= 1:
         raise InputError("--pull is a fraction of the way for --method tied, so it must be at most 1")
     return values

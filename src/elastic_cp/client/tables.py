@@ -18,6 +18,7 @@ from numpy.typing import ArrayLike
 from elastic_cp.client.options import paths_in
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.arrays import plain_text
 from elastic_cp.tensor.source import RANGES_KEY
 
 _ROWS_A_GROUP = 250_000
@@ -36,6 +37,10 @@ class Coordinates:
     """Of the modes: by default `mode1`, `mode2`, ..."""
 
     def to_arrow(self) -> pa.Table:
+        if np.ma.is_masked(self.indices) or np.ma.is_masked(self.values):
+            raise InputError(
+                "some entries are masked, and a cell cannot be missing; one left out counts as 0"
+            )
         indices, values = np.asarray(self.indices), np.asarray(self.values).ravel()
         if not values.size:
             raise InputError("the input has no entries")
@@ -86,9 +91,9 @@ def _as_table(data: Any) -> pa.Table:
         if _is_a(data, "pandas", "DataFrame"):
             return _from_pandas(data)
         if isinstance(data, Mapping):
-            return pa.table(dict(data))
+            return pa.table({name: _column(cells) for name, cells in data.items()})
         if hasattr(data, "__arrow_c_stream__"):
-            return pa.table(data)
+            return _writable(pa.table(data))
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
         cause = "; ".join(map(str, error.args))
         raise InputError(f"the data cannot be made into a table: {cause}") from error
@@ -98,15 +103,65 @@ def _as_table(data: Any) -> pa.Table:
     )
 
 
+def _writable(table: pa.Table) -> pa.Table:
+    """Parquet cannot be written from coded string views, which is what Polars gives for a category."""
+    for position, field in enumerate(table.schema):
+        if pa.types.is_dictionary(field.type) and pa.types.is_string_view(field.type.value_type):
+            chunks = list(map(plain_text, table.column(position).chunks))
+            kind = pa.dictionary(field.type.index_type, pa.string())
+            table = table.set_column(position, field.name, pa.chunked_array(chunks, kind))
+    return table
+
+
+def _column(cells: Any) -> Any:
+    """Python objects of several types, such as 611 beside 'TRAM1', become text."""
+    if isinstance(cells, pa.Array | pa.ChunkedArray):
+        return cells
+    try:
+        return pa.array(cells)
+    except (pa.ArrowInvalid, pa.ArrowTypeError, OverflowError):
+        if isinstance(cells, np.ndarray) and cells.ndim != 1:
+            raise
+        return pa.array([None if cell is None else str(cell) for cell in cells], pa.string())
+
+
 def _from_pandas(frame: Any) -> pa.Table:
-    # A named index holds labels, as after a groupby. An unnamed one only numbers the rows.
-    if named := [name for name in frame.index.names if name is not None and name not in frame.columns]:
-        frame = frame.reset_index(named)
-    # Arrow would keep a period as a bare ordinal, and an interval as a pair of numbers.
-    frame = frame.copy(deep=False)
-    for name in [name for name, kind in frame.dtypes.items() if _holds_spans(kind)]:
-        frame[name] = frame[name].astype("category").cat.rename_categories(str)
-    return pa.Table.from_pandas(frame, preserve_index=False)
+    """The index comes first, as after a groupby. The reader knows a level without a name of its own."""
+    levels, ahead = frame.index, {}
+    frame = frame.reset_index(drop=True)
+    only_numbers_rows = levels.names == [None] and levels.dtype.kind in "iu"
+    for number, name in enumerate([] if only_numbers_rows else levels.names):
+        cells = levels.get_level_values(number).to_series(index=frame.index)
+        if name is not None and name not in frame.columns and name not in ahead:
+            ahead[name] = cells
+        elif name is None or name not in frame.columns or not cells.equals(frame[name]):
+            ahead[f"__index_level_{number}__"] = cells
+    for position, (name, cells) in enumerate(ahead.items()):
+        frame.insert(position, name, cells)
+    for name, kind in frame.dtypes.items():
+        # Arrow would keep a period as a bare ordinal, and an interval as a pair of numbers.
+        if _holds_spans(kind):
+            frame[name] = frame[name].astype("category").cat.rename_categories(str)
+        elif _holds_objects(kind) and not _converts(frame[name]):
+            frame[name] = frame[name].astype(object).map(str, na_action="ignore")
+    table = pa.Table.from_pandas(frame, preserve_index=False)
+    axes = [{"name": str(name)} for name in frame.columns.names if name is not None]
+    described = {"index_columns": list(map(str, ahead)), "column_indexes": axes}
+    return table.replace_schema_metadata({"pandas": json.dumps(table.schema.pandas_metadata | described)})
+
+
+def _holds_objects(kind: Any) -> bool:
+    return bool(
+        (kind.categories.dtype if _is_a(kind, "pandas", "CategoricalDtype") else kind) == np.dtype("O")
+    )
+
+
+def _converts(cells: Any) -> bool:
+    try:
+        pa.array(cells, from_pandas=True)
+    except (pa.ArrowException, OverflowError):
+        return False
+    return True
 
 
 def _holds_spans(kind: Any) -> bool:

@@ -50,3 +50,30 @@ def is_text(kind: pa.DataType) -> bool:
 
 def decoded(array: pa.Array) -> pa.Array:
     return array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
+
+
+def is_bytes(kind: pa.DataType) -> bool:
+    tests = (pa.types.is_binary, pa.types.is_large_binary, pa.types.is_fixed_size_binary)
+    return any(test(kind) for test in (*tests, pa.types.is_binary_view))
+
+
+def plain_text(array: pa.Array) -> pa.Array:
+    """Arrow has three types of string, and only one works with all its functions."""
+    if pa.types.is_dictionary(array.type) and is_text(array.type.value_type):
+        return pa.DictionaryArray.from_arrays(array.indices, plain_text(array.dictionary), safe=False)
+    return array.cast(pa.string()) if is_text(array.type) else array
+
+
+def as_hex(array: pa.Array, dashes_at: Sequence[int] = ()) -> pa.Array:
+    """Bytes as lower-case digits. `dashes_at` is for cells of one length."""
+    array = array.cast(pa.binary())
+    if not len(array):
+        return text_array([])
+    _, offset_buffer, data = array.buffers()
+    offsets = 2 * np.frombuffer(offset_buffer, np.int32, len(array) + 1, 4 * array.offset)
+    digits = pa.py_buffer(memoryview(data or b"").hex().encode())
+    valid = array.is_valid().buffers()[1] if array.null_count else None
+    texts = pa.StringArray.from_buffers(len(array), pa.py_buffer(offsets), digits, valid)
+    for at in reversed(dashes_at):
+        texts = pc.binary_replace_slice(texts, at, at, "-")
+    return texts

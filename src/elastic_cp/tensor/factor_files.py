@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.spellings import loosely
 
 LABEL = "label"
 GROUP_ROWS = 1 << 17
@@ -23,9 +24,16 @@ class EarlierRows(msgspec.Struct, frozen=True):
     rows: np.ndarray
 
     def fill(self, rows: Array, labels: Labels) -> None:
-        """Copies the earlier row of each label that has one."""
+        """Copies the earlier row of each label that has one, also under another type or spelling."""
         positions = labels.positions_in(self.labels)
+        new = np.flatnonzero(positions < 0)
+        if len(new) and (labels.text is not None or self.labels.text is not None):
+            positions[new] = _loosely(labels.take(new)).positions_in(_loosely(self.labels))
         rows[positions >= 0] = self.rows[positions[positions >= 0]]
+
+
+def _loosely(labels: Labels) -> Labels:
+    return Labels.from_arrow(loosely(labels.to_arrow()))
 
 
 def mode_folder(name: str) -> str:

@@ -1,13 +1,20 @@
 """Input files and their entries, as the readers describe them."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
-DateOrder = Literal["dmy", "mdy"]
+DateOrder = Literal["dmy", "mdy", "ymd"]
+Partitions = tuple[tuple[str, str], ...]
+"""The columns that a file has from folders named like `fare=pass`, each with its one cell."""
+
+MOST_MODES = 8
+MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "null", "None", "\\N")
+"""What R, spreadsheets, pandas and databases write for a missing cell."""
 
 RANGES_KEY = b"elastic_cp.ranges"
 """Parquet schema metadata that keeps unused indices: JSON of `{column: [first label, count]}`."""
@@ -24,6 +31,35 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     drop_incomplete: bool = False
     date_order: DateOrder | None = None
     """How to read 01/02/2024, where the files do not show it."""
+    count_rows: bool = False
+    time_format: str | None = None
+    missing: tuple[str, ...] | None = None
+    """Replaces MISSING."""
+    exact_labels: bool = False
+    thousands: str | None = None
+    columns: tuple[str, ...] | None = None
+    """The names for delimited text that has no header."""
+    first_index: int | None = None
+    reader_edition: int = 1
+    """A job or a result is always read again by the rules that it was made under. Those without this field
+    are of edition 1, and CHANGELOG.md lists what edition 2 reads differently."""
+
+    @staticmethod
+    def for_new_job(values: Mapping[str, Any]) -> "InputOptions":
+        return msgspec.convert({**values, "reader_edition": 2}, InputOptions)
+
+    @property
+    def first_edition(self) -> bool:
+        return self.reader_edition == 1
+
+    @property
+    def labels_as_written(self) -> bool:
+        return self.exact_labels or self.first_edition
+
+    @property
+    def markers(self) -> tuple[str, ...]:
+        """The texts that stand for a missing cell."""
+        return self.missing if self.missing is not None else () if self.first_edition else MISSING
 
 
 class InputFile(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,6 +74,7 @@ class InputFile(msgspec.Struct, frozen=True, kw_only=True):
     """Exact for Parquet, an estimate for text."""
     likeness: str = ""
     """Equal for files that may hold the same bytes once decompressed."""
+    partitions: Partitions = ()
 
 
 class Unrepeated(msgspec.Struct, frozen=True, kw_only=True):
@@ -45,6 +82,26 @@ class Unrepeated(msgspec.Struct, frozen=True, kw_only=True):
 
     rows: int
     smallest: tuple[str, ...]
+
+
+class Digits(msgspec.Struct, frozen=True):
+    """Of the labels that are whole numbers."""
+
+    fewest: int
+    most: int
+    padded: bool
+    """Whether some begin with an idle zero."""
+
+
+class Evidence(msgspec.Struct, frozen=True, kw_only=True):
+    """What one file shows of a mode, which only all files together can weigh."""
+
+    blank: bool = False
+    """The column is all empty, so its type says nothing."""
+    digits: Digits | None = None
+    fractions: tuple[str, ...] = ()
+    """Some of the labels like `4120.10`."""
+    unrepeated: Unrepeated | None = None
 
 
 class Mode(msgspec.Struct, frozen=True, kw_only=True):
@@ -60,20 +117,37 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     time_part: str | None = None
     """What is taken from a column of timestamps, such as `hour-of-week`."""
     date_order: DateOrder | None = None
-    number_style: Literal["7", "7.0"] | None = None
-    """How one text file writes labels that are all whole numbers."""
-    unrepeated: Unrepeated | None = None
-    """Like `number_style`, evidence from one file, which `merge_schemas` weighs and removes."""
+    clock_column: str | None = None
+    """The column of times of day, where `column` has only the dates."""
+    undated: bool = False
+    """The column has only times of day."""
+    as_hex: bool = False
+    """The labels are bytes that are not text."""
+    evidence: Evidence | None = None
+    """`merge_schemas` removes it."""
 
     @property
     def source(self) -> str:
         return self.column or self.name
+
+    @property
+    def sources(self) -> tuple[str, ...]:
+        return (self.source, self.clock_column) if self.clock_column else (self.source,)
 
 
 class Schema(msgspec.Struct, frozen=True, kw_only=True):
     modes: tuple[Mode, ...]
     value: str | None
     """The column of values. Without one, each row counts 1."""
+    doubt: str | None = None
+    """Why one file's defaults are probably not what the user means. `merge_schemas` refuses with it."""
+    opening: str | None = None
+    """A hash of one file's first entries, which is the same in any format."""
+
+    @property
+    def dated_mode(self) -> Mode | None:
+        """The first mode whose column tells a row's date."""
+        return next((mode for mode in self.modes if mode.time_part and not mode.undated), None)
 
 
 @dataclass(frozen=True)

@@ -91,7 +91,7 @@ class Cluster:
         with as_paths(data) as paths:
             spec = Spec(
                 inputs=tuple(paths),
-                options=msgspec.convert(values, InputOptions),
+                options=InputOptions.for_new_job(values),
                 settings=settings,
                 grid=tuple(values["grid"]) if values.get("grid") else None,
                 partition=values.get("partition", "hash"),

@@ -2,8 +2,6 @@
 
 from typing import Any, Unpack
 
-import msgspec
-
 from elastic_cp.client.options import Options, checked
 from elastic_cp.client.tables import as_paths
 from elastic_cp.tensor.input import inspection
@@ -15,5 +13,5 @@ def inspect(data: Any, rank: int = 32, **options: Unpack[Options]) -> Inspection
     """What `fit` would see in `data`, found on this machine. It raises the errors that `fit` would."""
     values = checked(rank, options)
     with as_paths(data) as paths:
-        input_options, loss = msgspec.convert(values, InputOptions), values.get("loss", "poisson")
+        input_options, loss = InputOptions.for_new_job(values), values.get("loss", "poisson")
         return inspection.inspect(paths, input_options, rank, loss)

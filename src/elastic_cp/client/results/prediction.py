@@ -9,6 +9,7 @@ from elastic_cp.client.results.factor import PART_NUMBERS, Factor
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import decoded, plain_text
 
 
 class RowsByLabel:
@@ -27,7 +28,7 @@ class RowsByLabel:
         if column.null_count:
             raise InputError(f"the column {self._mode!r} has an empty label")
         try:
-            labels = column.combine_chunks().cast(self._label_type)
+            labels = decoded(plain_text(column.combine_chunks())).cast(self._label_type)
         except pa.ArrowException as error:
             raise InputError(
                 f"the labels of {self._mode!r} are of type {self._label_type}: {error}"

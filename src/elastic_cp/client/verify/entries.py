@@ -21,8 +21,9 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.recompute import EntrySums
 from elastic_cp.tensor.arrays import is_text
 from elastic_cp.tensor.factor_files import LABEL
-from elastic_cp.tensor.input.reading import merge_schemas, read_piece, read_schema
-from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
+from elastic_cp.tensor.input.files import local_files
+from elastic_cp.tensor.input.reading import read_piece, read_schemas
+from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode
 
 _SHARE_OF_MEMORY = 0.25
 
@@ -40,9 +41,7 @@ class Input:
         self.pieces = [(file, piece) for file in files for piece in range(file.pieces)]
         self.rows = sum(file.rows for file in files)
         self._options = msgspec.convert(result.summary.options, InputOptions)
-        schemas = pool.map(read_schema, files, [self._options] * len(files))
-        found = [(file, _unjudged(schema)) for file, schema in zip(files, schemas, strict=True) if schema]
-        schema = merge_schemas(found)
+        schema = read_schemas(files, self._options, pool, fitted=result.modes)
         by_name = {mode.name: mode for mode in schema.modes}
         if by_name.keys() != set(result.modes):
             raise InputError(
@@ -54,9 +53,9 @@ class Input:
         return read_piece(*piece, self.schema, self._options, self.loss.first_bad)
 
 
-def _unjudged(schema: Schema) -> Schema:
-    """A column can be nearly unique in some of the files, and not in all that the job read."""
-    return replace(schema, modes=tuple(replace(mode, unrepeated=None) for mode in schema.modes))
+def files_of(result: ResultFolder, paths: Sequence[str]) -> list[InputFile]:
+    """Listed as the result's job listed them."""
+    return local_files(paths, by_suffix=msgspec.convert(result.summary.options, InputOptions).first_edition)
 
 
 def _as_fitted(mode: Mode, result: ResultFolder) -> Mode:

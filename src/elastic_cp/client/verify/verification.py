@@ -11,12 +11,11 @@ from elastic_cp.client.options import Location
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.tables import as_paths
-from elastic_cp.client.verify.entries import Entries, Input, OnStep
+from elastic_cp.client.verify.entries import Entries, Input, OnStep, files_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.recompute import Recomputation
-from elastic_cp.tensor.input.files import local_files
 
 TOLERANCE = 1e-6
 FIT_TOLERANCE = 1e-5
@@ -54,7 +53,7 @@ def verify(
     tell = on_step or (lambda step, done: None)
     with as_paths(data) as paths, resources.thread_pool() as pool:
         tell("reading the factors", 0.0)
-        source = Input(result, local_files(paths), pool)
+        source = Input(result, files_of(result, paths), pool)
         entries = pool.submit(lambda: Entries(source, [result.labels(mode) for mode in result.modes]))
         recomputation = recomputation_of(result, pool)
         entries.result().add_to(recomputation, memory_bytes, tell)

@@ -20,14 +20,21 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
 from elastic_cp.client.results.summary import Fingerprint, Summary
 from elastic_cp.client.tables import as_paths
-from elastic_cp.client.verify.entries import Entries, Input, OnStep, Piece, comparable, unknown_label
+from elastic_cp.client.verify.entries import (
+    Entries,
+    Input,
+    OnStep,
+    Piece,
+    comparable,
+    files_of,
+    unknown_label,
+)
 from elastic_cp.client.verify.part_files import Margin, Part, check_coverage, check_replaceable
 from elastic_cp.client.verify.verification import Verification, judge, recomputation_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.recompute import EntrySums
-from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.source import Mode
 
 
@@ -47,7 +54,7 @@ def save_part(
     tell = on_step or (lambda step, done: None)
     check_replaceable(Path(out))
     with as_paths(data) as paths, resources.thread_pool() as pool:
-        files = local_files(paths)
+        files = files_of(result, paths)
         fingerprints = msgspec.convert(files, list[Fingerprint], from_attributes=True)
         part = Part(job=result.summary.job, version=result.summary.version, files=fingerprints)
         if any(file.rows for file in files):

@@ -15,7 +15,7 @@ from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.tensor import factor_files
 from elastic_cp.tensor.dictionary import Dictionary
-from elastic_cp.tensor.input import files
+from elastic_cp.tensor.input import search
 
 UNFINISHED = "unfinished"
 RESULT = "result"
@@ -58,7 +58,7 @@ class Renderer:
             return False
 
         def write() -> None:
-            files.check_allowed(staging, self._host.data_folders)
+            search.check_allowed(staging, self._host.data_folders)
             write_staged(Path(staging), path, data)
 
         try:

@@ -13,7 +13,7 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, View, some
-from elastic_cp.tensor.input import files
+from elastic_cp.tensor.input import search
 from elastic_cp.tensor.source import InputFile
 
 MOST_TRIED_FILES = 8
@@ -23,7 +23,7 @@ def note_reported(view: View) -> None:
     """Takes from the answers to `Open` what concerns this job's input."""
     patterns = [upload.name for upload in view.writer.record.uploads] or view.spec.inputs
     for node, opened in view.opened.items():
-        if paths := files.matching(patterns, opened.hung_reads):
+        if paths := search.matching(patterns, opened.hung_reads):
             view.hung.setdefault(node.machine, set()).update(paths)
 
 

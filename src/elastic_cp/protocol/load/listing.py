@@ -15,7 +15,7 @@ from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, Stall, View, some
 from elastic_cp.protocol.load import hung_reads
-from elastic_cp.tensor.input import files, reading
+from elastic_cp.tensor.input import files, reading, search
 from elastic_cp.tensor.source import InputFile, Schema
 
 OUTSIDER_TIMEOUT_S = 30.0
@@ -138,7 +138,7 @@ async def _list(view: View) -> list[Source]:
     unmatched = [
         pattern
         for pattern in view.spec.inputs
-        if pattern not in copies and not any(files.matches(pattern, path) for path in copies)
+        if pattern not in copies and not any(search.matches(pattern, path) for path in copies)
     ]
     # Where several machines answer and all see the very same files, they lie on a shared path.
     shared = len(listings) > 1 and not unmatched and all(source.machines is None for source in sources)

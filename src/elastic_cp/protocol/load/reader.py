@@ -2,9 +2,11 @@
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
@@ -14,7 +16,7 @@ from elastic_cp.protocol.core.ports import Host, Refused
 from elastic_cp.protocol.core.records import Source, Stored
 from elastic_cp.protocol.core.watchdog import OnStep, Overdue, Watchdog
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.tensor.input import files, reading
+from elastic_cp.tensor.input import files, reading, search, small_files
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
 
 T = TypeVar("T")
@@ -58,7 +60,7 @@ class Reader:
 
     async def list_inputs(self, request: m.ListInputs) -> list[InputFile]:
         patterns, allowed = request.patterns, self._host.data_folders
-        if hung := files.matching(patterns, self.hung()):
+        if hung := search.matching(patterns, self.hung()):
             raise self._hangs(hung[0])
         return await self.watched("the input", lambda on_step: files.list_files(patterns, allowed, on_step))
 
@@ -68,11 +70,19 @@ class Reader:
             with self._opened(source) as file:
                 return reading.read_schema(file, request.options)
 
+        def schemas(on_step: OnStep) -> Iterator[Schema | None]:
+            for run in small_files.runs(request.sources, _joinable):
+                on_step(run[0].name)
+                if (own := self._joined(run)) and (
+                    schema := reading.read_joined_schema(own, request.options)
+                ):
+                    yield from [schema, *[None] * (len(run) - 1)]
+                else:
+                    yield from (schema_of(source, on_step) for source in run)
+
         for source in request.sources:
             await self.check_upload(source)
-        return await self.watched(
-            "the input", lambda on_step: [schema_of(source, on_step) for source in request.sources]
-        )
+        return await self.watched("the input", lambda on_step: list(schemas(on_step)))
 
     async def hash_input(self, request: m.HashInput) -> str:
         path = request.source.name
@@ -95,12 +105,40 @@ class Reader:
         with self._opened(source) as file:
             yield from reading.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
 
+    def readings(
+        self, pieces: Sequence[tuple[Source, int]], schema: Schema, options: InputOptions, loss: str
+    ) -> Iterator[tuple[str, Iterator[Batch]]]:
+        """`batches` for each piece or each run of small files, with the name of its first file."""
+
+        def of_run(run: Sequence[tuple[Source, int]]) -> Iterator[Batch]:
+            own = self._joined([source for source, _ in run])
+            if own and (joined := reading.read_joined(own, schema, options, loss_named(loss).first_bad)):
+                yield from joined
+                return
+            for source, piece in run:
+                yield from self.batches(source, piece, schema, options, loss)
+
+        for run in small_files.runs(pieces, lambda piece: _joinable(piece[0])):
+            yield run[0][0].name, of_run(run)
+
+    def _joined(self, run: Sequence[Source]) -> list[InputFile]:
+        """A run's files on this machine. None of them if they should be opened one by one."""
+        if len(run) == 1:
+            return []
+        check = files.allowed_checker(self._host.data_folders)
+        try:
+            for source in run:
+                check(source.file.path)
+        except InputError:
+            return []
+        return [source.seen_from(self._host.me.machine) for source in run]
+
     @contextlib.contextmanager
     def _opened(self, source: Source) -> Iterator[InputFile]:
         """The source as a file of this machine. Errors name it as the user knows it."""
         if source.upload is None:
             try:
-                files.check_allowed(source.file.path, self._host.data_folders)
+                search.check_allowed(source.file.path, self._host.data_folders)
                 yield source.seen_from(self._host.me.machine)
             except InputError as error:
                 if not self._is_there(source.file.path):  # The fault may be this machine's alone.
@@ -111,7 +149,7 @@ class Reader:
         try:
             if not (found := files.list_files([path], None)):
                 raise InputError(f"{path}: the file has vanished")
-            yield found[0]
+            yield replace(found[0], partitions=source.file.partitions)
         except InputError as error:
             if not _is_sound(path, source.upload.stored):
                 raise Refused(
@@ -127,6 +165,10 @@ class Reader:
             return bool(files.list_files([path], self._host.data_folders))
         except InputError:
             return False
+
+
+def _joinable(source: Source) -> InputFile | None:
+    return None if source.upload else source.file
 
 
 def _is_sound(path: str, stored: Stored) -> bool:

@@ -100,8 +100,8 @@ def inspect(
     with resources.thread_pool(min(cores, _MOST_THREADS)) as pool:
         _refuse_twins(files, pool)
         schema = read_schemas(files, options, pool)
-        pieces = [(file, piece) for file in files if file.rows for piece in range(file.pieces)]
-        share = min(1, rows_read / sum(file.rows for file in files))
+        pieces = [(file, piece) for file in files for piece in range(file.pieces)]
+        share = min(1, rows_read / max(1, sum(file.rows for file in files)))
         chosen = np.linspace(0, len(pieces), math.ceil(len(pieces) * share), endpoint=False).astype(int)
         census = _Census(schema, options, first_bad, rows_read)
         list(pool.map(lambda index: census.read(*pieces[index]), chosen))
@@ -170,7 +170,7 @@ class _Census:
     def __init__(self, schema: Schema, options: InputOptions, first_bad: FirstBad, rows_a_piece: int) -> None:
         self._schema, self._options, self._first_bad = schema, options, first_bad
         self._rows_a_piece = rows_a_piece
-        timed = [mode for mode in schema.modes if mode.time_part][:1]
+        timed = [schema.dated_mode] if schema.dated_mode else []
         days = [replace(mode, kind="text", time_part="date", declared=None) for mode in timed]
         self._with_days = replace(schema, modes=(*schema.modes, *days))
         self._counts = [_LabelCounts() for _ in self._with_days.modes]
@@ -257,7 +257,7 @@ class _Census:
         )
 
     def _was_read(self, file: InputFile) -> bool:
-        return not file.rows or self._pieces[file.path] == file.pieces
+        return self._pieces[file.path] == file.pieces
 
     def _file_facts(self, file: InputFile) -> FileFacts:
         read = self._was_read(file)

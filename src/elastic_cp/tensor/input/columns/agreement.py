@@ -1,41 +1,84 @@
 """One schema from what each file says, or an error that names two files that disagree."""
 
+import os
 from collections.abc import Sequence
 from itertools import islice
 
+from msgspec.structs import replace
+
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input.columns.choice import REPEAT_SHARE
-from elastic_cp.tensor.source import InputFile, Mode, Schema
+from elastic_cp.tensor.input.columns.cells import TWO_SPELLINGS
+from elastic_cp.tensor.input.columns.doubts import advice
+from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
+from elastic_cp.tensor.input.formats import suffix_of
+from elastic_cp.tensor.source import Evidence, InputFile, Mode, Schema
+from elastic_cp.tensor.spellings import same_number
+
+Found = Sequence[tuple[InputFile, Schema]]
+_Views = list[tuple[InputFile, Mode]]
+"""One mode, as each file has it."""
 
 _ROWS_TO_JUDGE = 100
 _ROWS_TO_JUDGE_WITH_VALUES = 10_000
 
 
-def merge_schemas(found: Sequence[tuple[InputFile, Schema]]) -> Schema:
-    """One schema for all files, with the first file's order of modes.
+def merge_schemas(found: Found, fitted: Sequence[str] | None = None) -> Schema:
+    """One schema for all files, with the first file's order and spelling of the modes.
 
-    Nearly unique columns are refused here, since only all files together can tell a trip's number from a
-    rider who travels once a day.
+    `fitted` has the names of a result's modes, where the files are read as its job read them. Whatever a new
+    job would ask about has been settled then, and these may be only some of the files.
     """
     if not found:
         raise InputError("the input has no entries")
     first_file, first = found[0]
     for file, schema in found:
+        if schema.doubt and fitted is None:
+            raise InputError(schema.doubt)
         if _columns(schema) != _columns(first):
             raise InputError(
                 f"{first_file.path} and {file.path} have different columns: "
                 f"{_describe(first)} against {_describe(schema)}"
             )
+    if fitted is None:
+        _refuse_conversions(found)
     modes = []
     for mode in first.modes:
-        views = [(file, next(m for m in schema.modes if m.name == mode.name)) for file, schema in found]
-        _refuse_nearly_unique(views, first)
-        modes.append(_merge_mode(views))
+        views = [(file, _alike(mode.name, {m.name: m for m in schema.modes})) for file, schema in found]
+        views = [view for view in views if not _evidence(view[1]).blank] or views
+        if fitted is None:
+            _refuse_nearly_unique(views, first)
+            _refuse_two_spellings(views)
+        names = [name for name in fitted or () if name.lower() == mode.name.lower()]
+        name = names[0] if len(names) == 1 else mode.name
+        modes.append(replace(_merge_mode(views), name=name, column=mode.column))
     return Schema(modes=tuple(modes), value=first.value)
 
 
-def _refuse_nearly_unique(views: list[tuple[InputFile, Mode]], schema: Schema) -> None:
-    evidence = [mode.unrepeated for _, mode in views if mode.unrepeated is not None]
+def _alike(name: str, modes: dict[str, Mode]) -> Mode:
+    return modes.get(name) or next(mode for own, mode in modes.items() if own.lower() == name.lower())
+
+
+def _evidence(mode: Mode) -> Evidence:
+    return mode.evidence or Evidence()
+
+
+def _refuse_conversions(found: Found) -> None:
+    """Two formats of one table have the same name in one folder, or open with the same entries."""
+    seen: dict[object, InputFile] = {}
+    for file, schema in found:
+        suffix = suffix_of(file.path)
+        stem = file.path[: file.path.lower().rindex(suffix)] if suffix else file.path
+        for key in [stem, *([(schema.opening, file.partitions)] if schema.opening else [])]:
+            if suffix_of((other := seen.setdefault(key, file)).path) != suffix:
+                raise InputError(
+                    f"{other.path} and {file.path} look like one table in two formats, whose entries would "
+                    f"count twice; name one kind, as in '{os.path.dirname(file.path)}/*{suffix}'"
+                )
+
+
+def _refuse_nearly_unique(views: _Views, schema: Schema) -> None:
+    """Only all files together can tell a trip's number from a rider who travels once a day."""
+    evidence = [found for _, mode in views if (found := _evidence(mode).unrepeated)]
     enough = _ROWS_TO_JUDGE if schema.value is None else _ROWS_TO_JUDGE_WITH_VALUES
     if len(evidence) < len(views) or sum(found.rows for found in evidence) < enough:
         return
@@ -44,15 +87,32 @@ def _refuse_nearly_unique(views: list[tuple[InputFile, Mode]], schema: Schema) -
     if len(set(witnesses)) < (1 - REPEAT_SHARE) * len(witnesses):
         return
     file, mode = views[0]
-    others = ",".join(other.source for other in schema.modes if other.name != mode.name)
+    others = advice([other.source for other in schema.modes if other.name.lower() != mode.name.lower()])
     raise InputError(
         f"{file.path}: column {mode.source!r} is nearly unique by row, so it has no pattern to find. "
-        f"Leave it out with --modes {others}; or name it in --modes to keep it, or in --value"
+        f"Leave it out with {others}; or name it in --modes to keep it, or in --value"
     )
 
 
-def _columns(schema: Schema) -> tuple[set[tuple[str, str]], str | None]:
-    return {(mode.name, mode.source) for mode in schema.modes}, schema.value
+def _refuse_two_spellings(views: _Views) -> None:
+    column = views[0][1].source
+    homes = {label: file.path for file, mode in reversed(views) for label in _evidence(mode).fractions}
+    if pair := same_number(homes):
+        places = " and ".join(sorted({homes[label] for label in pair}))
+        raise InputError(f"{places}, column {column!r}: {pair[0]!r} and {pair[1]!r} {TWO_SPELLINGS}")
+    digits = [(file, found) for file, mode in views if (found := _evidence(mode).digits)]
+    for one, width in [(file, own.most) for file, own in digits if own.padded and own.fewest == own.most][:1]:
+        for other, own in digits:
+            if own.fewest < width and not own.padded:
+                raise InputError(
+                    f"{one.path} and {other.path}, column {column!r}: ids with leading zeros in the first, "
+                    f"and shorter ones without in the second, {TWO_SPELLINGS}"
+                )
+
+
+def _columns(schema: Schema) -> tuple[list[tuple[str, str]], str]:
+    modes = sorted((mode.name.lower(), mode.source.lower()) for mode in schema.modes)
+    return modes, (schema.value or "").lower()
 
 
 def _describe(schema: Schema) -> str:
@@ -60,7 +120,7 @@ def _describe(schema: Schema) -> str:
     return f"({', '.join(mode.source for mode in schema.modes)}; {value})"
 
 
-def _merge_mode(views: list[tuple[InputFile, Mode]]) -> Mode:
+def _merge_mode(views: _Views) -> Mode:
     def agreed(what: str, stated: list[tuple[InputFile, object]]) -> None:
         stated = [(file, fact) for file, fact in stated if fact is not None]
         for file, fact in islice(stated, 1, None):
@@ -71,11 +131,10 @@ def _merge_mode(views: list[tuple[InputFile, Mode]]) -> Mode:
                 )
 
     modes = [mode for _, mode in views]
-    families = {"auto": None, "string": "text", "date32": "dates", "bool": "booleans"}
-    agreed("type", [(file, families.get(mode.label_type, "integers")) for file, mode in views])
+    families = {"auto": None, "date32": "dates", "bool": "booleans"}
+    agreed("type", [(file, families.get(mode.label_type, "integers or text")) for file, mode in views])
     agreed("first index and size", [(file, mode.declared) for file, mode in views])
     agreed("order of day and month", [(file, mode.date_order) for file, mode in views])
-    agreed("way to write labels", [(file, mode.number_style) for file, mode in views])
     declared = next((mode.declared for mode in modes if mode.declared), None)
     types = {mode.label_type for mode in modes}
     integers = declared or all(mode.kind == "integer" for mode in modes)
@@ -85,12 +144,13 @@ def _merge_mode(views: list[tuple[InputFile, Mode]]) -> Mode:
         label_type = "int64"
     else:
         label_type = "string" if "string" in types else "auto"
-    return Mode(
-        name=modes[0].name,
+    return replace(
+        modes[0],
         kind="integer" if integers else "text",
         label_type=label_type,
         declared=declared,
-        column=modes[0].column,
         time_part=modes[0].time_part if all(mode.time_part for mode in modes) else None,
         date_order=next((mode.date_order for mode in modes if mode.date_order), None),
+        as_hex=any(mode.as_hex for mode in modes),
+        evidence=None,
     )

@@ -1,13 +1,23 @@
 """From a column as its file holds it to labels and values. A cell that cannot be one raises `BadCell`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text
+from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
+from elastic_cp.tensor.spellings import (
+    WITH_EXPONENT,
+    fractions_in,
+    lengths_and_first_bytes,
+    may_hold_floats,
+    same_number,
+    with_whole_numbers,
+    words_of,
+)
 
+TWO_SPELLINGS = "may be the same ids; write them alike, or say --exact-labels to keep them apart"
 _LARGEST_EXACT = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): 2**53}
 _SHOWN_CHARACTERS = 60
 _THOUSANDS = r"^[-+]?[1-9][0-9]{0,2}(%s[0-9]{3})+$"
@@ -32,18 +42,15 @@ def refuse(column: pa.Array, bad: np.ndarray, complaint: str) -> None:
         raise bad_cell(column, int(bad.argmax()), complaint)
 
 
-def empty_cells(column: pa.Array, *, nan_is_empty: bool) -> np.ndarray | None:
-    """Which cells are empty, or None if none is."""
+def empty_cells(column: pa.Array, markers: Sequence[str], *, nan_is_empty: bool) -> np.ndarray | None:
+    """Which cells are empty or hold a marker, or None if none does."""
     if pa.types.is_dictionary(column.type):
-        if not column.null_count and empty_cells(column.dictionary, nan_is_empty=nan_is_empty) is None:
+        among_words = empty_cells(column.dictionary, markers, nan_is_empty=nan_is_empty)
+        if not column.null_count and among_words is None:
             return None
         column = decoded(column)
     if is_text(column.type):
-        lengths = pc.binary_length(column)
-        if not column.null_count:
-            empty: np.ndarray = as_numpy(lengths) == 0
-        else:
-            empty = as_numpy(pc.or_kleene(lengths.is_null(), pc.invert(lengths.cast(pa.bool_()))))
+        empty = _among(column, ["", *markers])
     elif nan_is_empty and pa.types.is_floating(column.type):
         empty = as_numpy(column.cast(pa.float64()).is_null(nan_is_null=True))
     elif column.null_count:
@@ -51,6 +58,19 @@ def empty_cells(column: pa.Array, *, nan_is_empty: bool) -> np.ndarray | None:
     else:
         return None
     return empty if empty.any() else None
+
+
+def _among(texts: pa.Array, words: Sequence[str]) -> np.ndarray:
+    """Nulls count too. Only cells of a likely length and first byte are looked up, which is slow."""
+    nulls = as_numpy(texts.is_null()) if texts.null_count else False
+    starts = np.zeros(256, np.bool_)
+    starts[[word.encode()[0] for word in words if word]] = True
+    lengths, firsts = lengths_and_first_bytes(texts)
+    found: np.ndarray = (lengths == 0) | nulls
+    suspects = np.flatnonzero(starts.take(firsts) & (lengths <= max(len(word.encode()) for word in words)))
+    if len(suspects):
+        found[suspects] |= as_numpy(pc.is_in(texts.take(as_arrow(suspects)), text_array(words)))
+    return found
 
 
 def integer_labels(column: pa.Array) -> pa.Array:
@@ -70,7 +90,7 @@ def integer_labels(column: pa.Array) -> pa.Array:
     return _cast(column, pa.int64(), complaint)
 
 
-def text_labels(column: pa.Array) -> pa.Array:
+def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:
     """Strings, or a dictionary of strings that are all in use."""
     if pa.types.is_dictionary(column.type) and is_text(column.type.value_type):
         codes = as_numpy(column.indices)
@@ -82,13 +102,33 @@ def text_labels(column: pa.Array) -> pa.Array:
     column = decoded(column)
     if pa.types.is_floating(column.type):
         column = integer_labels(column)
+    if is_bytes(column.type):
+        column = as_hex(column) if hexadecimal else column.cast(pa.binary())
     return _cast(column, pa.string(), "is not UTF-8 text")
+
+
+def one_spelling(texts: pa.Array) -> pa.Array:
+    """Undoes what floating point did to ids, and refuses those that it has spoilt."""
+    if not may_hold_floats(texts := with_whole_numbers(texts)):
+        return texts
+    if pc.any(pc.match_substring_regex(pc.unique(words_of(texts)), WITH_EXPONENT)).as_py():
+        cause = (
+            "looks like an id that a spreadsheet has rounded; export it again as text, or say --exact-labels"
+        )
+        refuse(texts := decoded(texts), as_numpy(pc.match_substring_regex(texts, WITH_EXPONENT)), cause)
+    if pair := same_number(fractions_in(texts)):
+        row = decoded(texts).to_pylist().index(pair[1])
+        raise BadCell(row, f"{pair[0]!r} and {pair[1]!r} {TWO_SPELLINGS}")
+    return texts
 
 
 def check_range(labels: pa.Array, first: int, count: int | None) -> None:
     indices = as_numpy(labels)
     if indices.min() < first and count is None:
-        refuse(labels, indices < first, f"is not a valid index: this format counts from {first}")
+        cause = (
+            f"is not a valid index: this format counts from {first}; say --first-index 0 if the file does not"
+        )
+        refuse(labels, indices < first, cause)
     if count is not None and (indices.min() < first or indices.max() >= first + count):
         outside = (indices < first) | (indices >= first + count)
         refuse(
@@ -96,10 +136,14 @@ def check_range(labels: pa.Array, first: int, count: int | None) -> None:
         )
 
 
-def values(column: pa.Array, *, decimal_comma_likely: bool) -> np.ndarray:
+def values(column: pa.Array, thousands: str | None, *, decimal_comma_likely: bool) -> np.ndarray:
     column = decoded(column)
     if is_text(column.type):
-        column = _parse_numbers(column, decimal_comma_likely)
+        column = (
+            _parse_numbers(column, decimal_comma_likely)
+            if thousands is None
+            else _ungrouped(column, thousands)
+        )
     elif pa.types.is_boolean(column.type):
         column = column.cast(pa.uint8())
     elif pa.types.is_decimal(column.type) or pa.types.is_float16(column.type):
@@ -132,15 +176,29 @@ def _parse_numbers(texts: pa.Array, decimal_comma_likely: bool) -> pa.Array:
         raise bad_cell(texts, row, "is not a number; write values plainly, like 1234.5") from None
 
 
+def _ungrouped(texts: pa.Array, mark: str) -> pa.Array:
+    """The user has said which mark groups the digits, so the other one is the decimal mark."""
+    marks = r"\p{Zs}" if mark == " " else f"[{mark}]"
+    grouped = as_numpy(
+        pc.match_substring_regex(
+            texts, rf"^[-+]?[0-9]{{1,3}}({marks}[0-9]{{2,3}})*{marks}[0-9]{{3}}([.,][0-9]*)?$"
+        )
+    )
+    marked = as_numpy(pc.match_substring_regex(texts, marks))
+    refuse(texts, marked & ~grouped, f"is not a number with {mark!r} between its thousands")
+    plain = pc.replace_substring(pc.replace_substring_regex(texts, marks, ""), ",", ".")
+    return _parse_numbers(plain, decimal_comma_likely=False)
+
+
 def _refuse_thousands(texts: pa.Array, mark: str) -> None:
     """1,234 is a fraction only where other cells show that the mark is a decimal one."""
     marked = as_numpy(pc.match_substring(texts, mark))
     if marked.any():
         grouped = as_numpy(pc.match_substring_regex(texts, _THOUSANDS % f"[{mark}]"))
         if (grouped == marked).all():
-            refuse(
-                texts, grouped, "could be thousands or a fraction; save numbers without thousands separators"
-            )
+            other = "," if mark == "." else "."
+            advice = f"say --thousands '{mark}' if it is thousands, or --thousands '{other}' if not"
+            refuse(texts, grouped, f"could be thousands or a fraction; {advice}")
 
 
 def _cast(column: pa.Array, kind: pa.DataType, complaint: str) -> pa.Array:

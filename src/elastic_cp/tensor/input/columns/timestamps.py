@@ -1,7 +1,7 @@
 """Modes made from timestamps, by the local clock."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
@@ -11,9 +11,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text
-from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse
-from elastic_cp.tensor.source import DateOrder
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
+from elastic_cp.tensor.input.columns import time_spellings as spellings
+from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse, values
+from elastic_cp.tensor.input.columns.time_spellings import STAMP, TIME_OF_DAY, Spelling, day_number, is_day
+from elastic_cp.tensor.source import DateOrder, InputOptions
 
 TIME_PARTS = {"hour-of-week": 168, "hour": 24, "weekday": 7, "date": None}
 """Each with its number of labels, where that is fixed."""
@@ -24,43 +26,46 @@ _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _EPOCH_WEEKDAY = 3
 _DAYS_ALLOWED = range((date(2, 1, 1) - _EPOCH.date()).days, (date(9999, 1, 1) - _EPOCH.date()).days)
 
-_STAMP = (
-    r"(?i)^(?P<day>.+?)"
-    r"(?:(?:T|,? +)(?P<hour>[01]?[0-9]|2[0-3]):(?P<minute>[0-5][0-9])(?::(?:[0-5][0-9]|60)(?:[.,][0-9]+)?)?"
-    r"[ \x{202f}]*(?P<half>[AP]M)? *(?P<zone>Z|UTC|GMT|[-+][01][0-9](?::?[0-5][0-9])?)?)?$"
-)
-_DAY_OR_MONTH_FIRST = re.compile(r"([0-9]{1,2})[-/]([0-9]{1,2})[-/]([0-9]{4}|[0-9]{2})")
-_DAY_FORMATS = (
-    *("%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d.%m.%Y", "%d.%m.%y"),
-    *("%d-%b-%Y", "%d-%b-%y", "%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y", "%b %d %Y"),
-    *("%a, %d %b %Y", "%A, %B %d, %Y", "%A, %d %B %Y"),
-)
-_NOT_A_TIME = "is not a date and time; write it like 2024-01-31 08:15"
+_EXCEL_EPOCH_DAYS = 25569
+_EARLIEST_UNIX_S = 10**8
+"""In 1973. Seconds that are read as milliseconds fall before it."""
+_SAY_HOW = "write it like 2024-01-31 08:15, or say how it is written with --time-format"
+_NOT_A_TIME = f"is not a date and time; {_SAY_HOW}"
+
+_Seconds = tuple[np.ndarray, bool]
+"""Seconds since 1970, and whether they are UTC's rather than the local clock's."""
 
 
-def zone_named(name: str) -> ZoneInfo:
-    try:
-        return ZoneInfo(name)
-    except (ZoneInfoNotFoundError, ValueError, OSError):
+def check_time_options(options: InputOptions) -> None:
+    if options.timezone is not None and _zone(options.timezone) is None:
         raise InputError(
-            f"--timezone {name}: unknown zone; use a name such as Europe/London or UTC"
-        ) from None
+            f"--timezone {options.timezone}: unknown zone; use a name such as Europe/London or UTC"
+        )
+    if options.time_format not in (None, *spellings.NUMBER_FORMATS):
+        spellings.spelling_of(options.time_format)
 
 
-def time_labels(column: pa.Array, part: str, timezone: str | None, order: DateOrder | None) -> pa.Array:
+def with_clock(dates: pa.Array, clock: pa.Array) -> pa.Array:
+    """Two columns as the text of one. A database's dates often carry a midnight of their own."""
+    coded = decoded(dates).dictionary_encode()
+    midnight = r"[ T](00:00(:00(\.0+)?)?Z?|12:00(:00)? AM)$"
+    days = pc.replace_substring_regex(coded.dictionary.cast(pa.string()), midnight, "")
+    return _joined([days.take(coded.indices), decoded(clock).cast(pa.string())])
+
+
+def time_labels(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> pa.Array:
     """Integers, from Monday 00:00 as 0; or for `date`, a dictionary of ISO dates."""
-    column = decoded(column)
-    seconds, zoned = _seconds(column, order, needs_time=part in ("hour", "hour-of-week"))
+    seconds, zoned = _seconds(decoded(column), part, order, options)
     if seconds.min() < _DAYS_ALLOWED.start * _DAY_S or seconds.max() >= _DAYS_ALLOWED.stop * _DAY_S:
         days = seconds // _DAY_S
         outside = (days < _DAYS_ALLOWED.start) | (days >= _DAYS_ALLOWED.stop)
         raise BadCell(int(outside.argmax()), "the year is outside 2 to 9998")
     if zoned:
-        if timezone is None:
+        if options.timezone is None:
             raise BadCell(
                 0, "the timestamps carry a zone; name the local one, as in --timezone Europe/London"
             )
-        seconds = seconds + _offsets(seconds, zone_named(timezone))
+        seconds = seconds + _offsets(seconds, ZoneInfo(options.timezone))
     if part == "date":
         coded = as_arrow((seconds // _DAY_S).astype(np.int32)).dictionary_encode()
         return pa.DictionaryArray.from_arrays(
@@ -77,49 +82,102 @@ def holds_timestamps(column: pa.Array) -> bool:
     column = decoded(column[:100]).drop_null()
     if not is_text(column.type):
         return bool(pa.types.is_timestamp(column.type))
-    cells = [cell for cell in pc.extract_regex(column, _STAMP).to_pylist() if cell]
-    return bool(cells and cells[0]["hour"]) and _is_day(cells[0]["day"])
+    cells = [cell for cell in pc.extract_regex(column, STAMP.pattern).to_pylist() if cell]
+    return bool(cells and cells[0]["hour"]) and is_day(cells[0]["day"])
 
 
 def holds_dates(texts: pa.Array) -> bool:
     """Whether the first cells are all dates. Without a full year or a month's name they could be codes."""
     cells = set(filter(None, texts[:100].to_pylist()))
     return bool(cells) and all(
-        re.search(r"\b[12][0-9]{3}\b|[A-Za-z]{3}", cell) and _is_day(cell) for cell in cells
+        re.search(r"\b[12][0-9]{3}\b|[A-Za-z]{3}", cell) and is_day(cell) for cell in cells
     )
 
 
-def _is_day(text: str) -> bool:
-    return any(_day_number(text, order) is not None for order in ("dmy", "mdy"))
+def lacks_dates(cells: pa.Array, options: InputOptions) -> bool:
+    """Whether the first cell is only a time of day."""
+    if options.time_format not in (None, *spellings.NUMBER_FORMATS) and len(cells):
+        spelling = spellings.spelling_of(options.time_format)
+        if not spelling.day_groups and not pa.types.is_temporal(cells.type):
+            return _matches(cells[:1].cast(pa.string()), spelling.pattern)
+    clock = pa.types.is_time(cells.type) or pa.types.is_duration(cells.type)
+    return bool(clock) or (len(cells) > 0 and _matches(cells, TIME_OF_DAY.pattern))
 
 
-def shown_date_order(column: pa.Array) -> DateOrder | None:
-    """Whether days or months come first, if a day above 12 shows it."""
-    if is_text((column := decoded(column)).type):
-        for order, pattern in (
-            ("dmy", r"^(1[3-9]|[23]\d)[-/]\d\d?[-/]"),
-            ("mdy", r"^\d\d?[-/](1[3-9]|[23]\d)[-/]"),
-        ):
-            if pc.any(pc.match_substring_regex(column, pattern)).as_py():
-                return "dmy" if order == "dmy" else "mdy"
+def shown_date_order(
+    first: pa.Array, all_cells: Iterable[pa.Array], options: InputOptions
+) -> DateOrder | None:
+    """The order of day, month and year, if the dates exist under only one."""
+    if not is_text(first.type) or options.time_format or not _numeric_days(first[:100]):
+        return None
+    possible = _orders(options)
+    for cells in all_cells:
+        if len(possible := spellings.possible_orders(_numeric_days(cells), possible)) == 1:
+            return possible[0]
     return None
 
 
-def _seconds(column: pa.Array, order: DateOrder | None, *, needs_time: bool) -> tuple[np.ndarray, bool]:
-    """Seconds since 1970, and whether they are UTC's rather than the local clock's."""
-    if is_text(column.type):
-        if needs_time:
-            refuse(column, as_numpy(pc.binary_length(column)) <= len("2024-01-31"), _NOT_A_TIME)
-        stamps = _iso(column)
-        if stamps is None:
-            return _spelled_seconds(column, order, needs_time)
-        column = stamps
-    elif pa.types.is_date(column.type) and not needs_time:
+def _numeric_days(texts: pa.Array) -> list[str]:
+    starts = pc.unique(pc.utf8_slice_codeunits(texts, 0, len("01/02/2024"))).drop_null().to_pylist()
+    return [found[0] for start in starts if (found := re.match(spellings.NUMERIC_DAY, start))]
+
+
+def _orders(options: InputOptions) -> list[DateOrder]:
+    return [order for order in spellings.ORDERS if order != "ymd" or not options.first_edition]
+
+
+def _seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> _Seconds:
+    kind, needs_time = column.type, part in ("hour", "hour-of-week")
+    numeric = pa.types.is_integer(kind) or pa.types.is_floating(kind) or pa.types.is_decimal(kind)
+    if options.time_format in spellings.NUMBER_FORMATS and (numeric or _matches(column, r"^[0-9.,e+]+$")):
+        return _counted_seconds(column, options.time_format)
+    if numeric or is_text(kind):
+        return _text_seconds(column.cast(pa.string()), part, order, options)
+    if pa.types.is_date(kind) and not needs_time:
         column = column.cast(pa.timestamp("s"))
-    if not pa.types.is_timestamp(column.type):
-        raise BadCell(0, f"the column holds {column.type}, not dates with times of day")
-    ticks = as_numpy(column.view(pa.int64()))
-    return ticks // _TICKS_A_SECOND[column.type.unit], column.type.tz is not None
+    clock = pa.types.is_time(kind) or pa.types.is_duration(kind)
+    if not pa.types.is_timestamp(column.type) and not (clock and part == "hour"):
+        raise BadCell(0, f"the column holds {kind}, not dates with times of day; {_join(part)}")
+    ticks = as_numpy(column.view(pa.int64() if column.type.bit_width == 64 else pa.int32()))
+    seconds = ticks.astype(np.int64, copy=False) // _TICKS_A_SECOND[column.type.unit]
+    return seconds, not clock and column.type.tz is not None
+
+
+def _join(part: str) -> str:
+    return f"--modes can join a column of dates and one of times, as in date+time:{part}"
+
+
+def _matches(column: pa.Array, pattern: str) -> bool:
+    return is_text(column.type) and bool(pc.match_substring_regex(column[:1], pattern)[0].as_py())
+
+
+def _counted_seconds(column: pa.Array, unit: str) -> _Seconds:
+    numbers = values(column, None, decimal_comma_likely=False)
+    if unit == "excel":
+        seconds = np.round((numbers.astype(np.float64) - _EXCEL_EPOCH_DAYS) * _DAY_S)
+    else:
+        seconds = numbers // np.int64(spellings.UNIX_TICKS_A_SECOND[unit])
+        refuse(column, seconds < _EARLIEST_UNIX_S, f"is before 1973 as {unit}; is --time-format right?")
+    return seconds.clip(-(2**53), 2**53).astype(np.int64), unit != "excel"
+
+
+def _text_seconds(texts: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> _Seconds:
+    """A format that is given serves every column that it fits. The others must need no order."""
+    given, spelling, complaint = options.time_format, STAMP, _NOT_A_TIME
+    if given and given not in spellings.NUMBER_FORMATS:
+        spelling, complaint = spellings.spelling_of(given), f"does not fit --time-format {given!r}"
+    if spelling is STAMP or not _matches(texts, spelling.pattern):
+        if _matches(texts, TIME_OF_DAY.pattern):
+            spelling = TIME_OF_DAY
+        elif (stamps := _iso(texts)) is not None:
+            if part in ("hour", "hour-of-week"):
+                dates = as_numpy(pc.binary_length(texts)) <= len("2024-01-31")
+                refuse(texts, dates, f"is not a date and time; {_join(part)}")
+            return _seconds(stamps, part, order, options)
+    if not spelling.day_groups and part != "hour":
+        raise bad_cell(texts, 0, f"has no date; {_join(part)}")
+    orders = [order] if order else _orders(options)
+    return _spelled_seconds(texts, spelling, orders, part in ("hour", "hour-of-week"), complaint)
 
 
 def _iso(texts: pa.Array) -> pa.Array | None:
@@ -131,59 +189,72 @@ def _iso(texts: pa.Array) -> pa.Array | None:
     return None
 
 
-def _spelled_seconds(texts: pa.Array, order: DateOrder | None, needs_time: bool) -> tuple[np.ndarray, bool]:
+def _spelled_seconds(
+    texts: pa.Array, spelling: Spelling, orders: list[DateOrder], needs_time: bool, complaint: str
+) -> _Seconds:
     """Splits each distinct cell into fields, which have so few distinct values that Python can read them."""
     coded = texts.dictionary_encode()
     codes = as_numpy(coded.indices)
-    fields = pc.extract_regex(coded.dictionary, _STAMP)
-    refuse(texts, as_numpy(fields.is_null())[codes], _NOT_A_TIME)
-    order = order or shown_date_order(coded.dictionary)
+    found = pc.extract_regex(coded.dictionary, spelling.pattern)
+    refuse(texts, as_numpy(found.is_null())[codes], complaint)
+    fields = {name: found.field(name).dictionary_encode() for name in ("hour", "minute", "half", "zone")}
 
-    def read(name: str, meaning: Callable[[str], int | None], complaint: str = _NOT_A_TIME) -> np.ndarray:
-        field = fields.field(name).dictionary_encode()
-        meanings = np.array([meaning(text) for text in field.dictionary.to_pylist()], np.float64)
-        numbers = meanings[as_numpy(field.indices)][codes]
+    def read(name: str, meaning: Callable[[str], int | None], complaint: str = complaint) -> np.ndarray:
+        meanings = np.array([meaning(text) for text in fields[name].dictionary.to_pylist()], np.float64)
+        numbers = meanings[as_numpy(fields[name].indices)][codes]
         refuse(texts, np.isnan(numbers), complaint)
         result: np.ndarray = numbers.astype(np.int64)
         return result
 
-    if order is None:
-        unclear = read("day", lambda day: _day_number(day, "dmy") != _day_number(day, "mdy"))
-        refuse(
-            texts,
-            unclear > 0,
-            "could have the day or the month first; say which with --date-order dmy or mdy",
-        )
-    days = read("day", lambda day: _day_number(day, order or "dmy"))
     hours = read("hour", lambda hour: int(hour) if hour else None if needs_time else 0)
-    minutes = read("minute", lambda minute: int(minute or 0))
     half = read("half", lambda half: ("", "AM", "PM").index(half.upper()))
-    refuse(texts, (half > 0) & (hours > 12), _NOT_A_TIME)
+    refuse(texts, (half > 0) & (hours > 12), complaint)
     hours = np.where(half > 0, hours % 12 + 12 * (half - 1), hours)
+    seconds = hours * _HOUR_S + read("minute", lambda minute: int(minute or 0)) * 60
+    if spelling.day_groups:
+        fields["day"] = _joined([found.field(name) for name in spelling.day_groups]).dictionary_encode()
+        if not spelling.day_format and len(orders) > 1:
+            orders = spellings.possible_orders(fields["day"].dictionary.to_pylist(), orders)
+            unclear = f"could be in more than one order; say which with --date-order {' or '.join(orders)}"
+            read("day", lambda day: 0 if len({day_number(day, o) for o in orders}) == 1 else None, unclear)
+        seconds += read("day", lambda day: day_number(day, orders[0], spelling.day_format)) * _DAY_S
     zoned = read("zone", bool)
     if zoned.min() != zoned.max():
         raise bad_cell(texts, int((zoned != zoned[0]).argmax()), "mixes timestamps with and without a zone")
-    return days * _DAY_S + hours * _HOUR_S + minutes * 60 - read("zone", _zone_seconds), bool(zoned[0])
+    if zoned[0]:
+        if not spelling.day_groups:
+            raise bad_cell(texts, 0, f"has a zone, but no date; {_join('hour')}")
+        seconds -= read("zone", _zone_seconds, "names an unknown zone")
+        for code, name in enumerate(fields["zone"].dictionary.to_pylist()):
+            if "/" in name:
+                rows = np.flatnonzero(as_numpy(fields["zone"].indices)[codes] == code)
+                seconds[rows] = _as_utc(seconds[rows], ZoneInfo(name))
+    return seconds, bool(zoned[0])
 
 
-def _day_number(text: str, order: str) -> int | None:
-    formats: tuple[str, ...] = _DAY_FORMATS
-    if found := _DAY_OR_MONTH_FIRST.fullmatch(text):
-        text = "/".join(found.groups())
-        formats = (("%d/%m/" if order == "dmy" else "%m/%d/") + ("%Y" if len(found[3]) == 4 else "%y"),)
-    elif re.fullmatch("[0-9]{8}", text):
-        formats = ("%Y%m%d",)
-    for spelling in formats:
-        with suppress(ValueError):
-            return (datetime.strptime(text, spelling).date() - _EPOCH.date()).days
+def _joined(columns: list[pa.Array]) -> pa.Array:
+    return columns[0] if len(columns) == 1 else pc.binary_join_element_wise(*columns, text_array([" "])[0])
+
+
+def _zone(name: str) -> ZoneInfo | None:
+    with suppress(ZoneInfoNotFoundError, ValueError, OSError):
+        return ZoneInfo(name)
     return None
 
 
-def _zone_seconds(zone: str) -> int:
+def _zone_seconds(zone: str) -> int | None:
+    """0 for a zone's name, whose offset depends on the day."""
     if not zone.startswith(("+", "-")):
-        return 0
+        return 0 if "/" not in zone or _zone(zone) else None
     digits = zone[1:].replace(":", "")
     return int(zone[0] + "1") * (int(digits[:2]) * _HOUR_S + int(digits[2:] or 0) * 60)
+
+
+def _as_utc(local_seconds: np.ndarray, zone: ZoneInfo) -> np.ndarray:
+    """Of an hour that occurs twice, either may be taken."""
+    near = local_seconds.clip((_DAYS_ALLOWED.start + 1) * _DAY_S, (_DAYS_ALLOWED.stop - 1) * _DAY_S)
+    utc_seconds: np.ndarray = local_seconds - _offsets(near - _offsets(near, zone), zone)
+    return utc_seconds
 
 
 def _offsets(utc_seconds: np.ndarray, zone: ZoneInfo) -> np.ndarray:

@@ -1,26 +1,23 @@
-"""The file formats, chosen by a file's suffix."""
+"""The file formats. Parquet is known by its content, and text by its suffix."""
 
 import os
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input.formats.coordinates import CoordinateTable, has_sptensor_header
+from elastic_cp.tensor.input.formats.coordinates import CoordinateTable, holds_coordinates
 from elastic_cp.tensor.input.formats.delimited import DelimitedTable
-from elastic_cp.tensor.input.formats.lines import codec_of
+from elastic_cp.tensor.input.formats.lines import PARQUET_MAGIC, TextFile, codec_of, first_bytes
 from elastic_cp.tensor.input.formats.parquet import ParquetTable
 from elastic_cp.tensor.input.formats.table import Table
+from elastic_cp.tensor.source import InputOptions
 
-_FORMATS: dict[str, type[ParquetTable | DelimitedTable | CoordinateTable]] = {
-    ".parquet": ParquetTable,
-    ".parq": ParquetTable,
-    ".pq": ParquetTable,
-    ".csv": DelimitedTable,
-    ".tsv": DelimitedTable,
-    ".tns": CoordinateTable,
-    ".sptensor": CoordinateTable,
-}
-_PLAIN_TEXT = (".txt", ".dat")
-"""Read only when asked for by name, since a folder's README.txt is no table."""
-_UNREAD_ARCHIVES = (".xz", ".zip", ".lz4", ".7z")
+DELIMITED = (".csv", ".tsv")
+_PARQUET = (".parquet", ".parq", ".pq")
+_COORDINATES = (".tns", ".sptensor")
+TABLE_SUFFIXES = (*_PARQUET, *DELIMITED, *_COORDINATES)
+PLAIN_TEXT = (".txt", ".dat")
+_UNREAD_ARCHIVES = (".xz", ".zip", ".lz4", ".7z", ".tar", ".tgz", ".rar")
+_LEAVE_OUT = "If it is not input, name the files that are, as in 'FOLDER/*.parquet'"
+_LINES_OF_A_HEADING = 8
 
 
 def suffix_of(path: str) -> str:
@@ -31,19 +28,47 @@ def suffix_of(path: str) -> str:
     return os.path.splitext(name)[1]
 
 
-def is_table(path: str, pattern: str) -> bool:
-    """Whether a file that a folder or a glob turned up is meant as input."""
-    suffix = suffix_of(path)
-    return suffix in _FORMATS or (suffix in _PLAIN_TEXT and suffix == suffix_of(pattern))
+def open_table(path: str, options: InputOptions, content: bytes | None = None) -> Table:
+    """`content` is that of a file that has been read already, as stored."""
+    if (text := _text_in(path, content)) is None:
+        return ParquetTable(path, options)
+    return CoordinateTable(text, options) if _is_coordinates(text) else DelimitedTable(text, options)
 
 
-def open_table(path: str) -> Table:
-    suffix = suffix_of(path)
-    if path.lower().endswith(_UNREAD_ARCHIVES):
-        raise InputError(f"{path}: unpack it first; only .gz, .bz2 and .zst files are read compressed")
-    if suffix in _PLAIN_TEXT:
-        return CoordinateTable(path) if has_sptensor_header(path) else DelimitedTable(path)
-    if suffix not in _FORMATS:
-        known = ", ".join([*_FORMATS, *_PLAIN_TEXT])
-        raise InputError(f"{path}: the format is chosen by the name, which must end in one of {known}")
-    return _FORMATS[suffix](path)
+def extent(path: str, options: InputOptions, content: bytes | None = None) -> tuple[int, int]:
+    """A file's rows and pieces. Where delimited text has its header depends on options, and hardly counts."""
+    table: Table
+    if (text := _text_in(path, content)) is None:
+        table = ParquetTable(path, options)
+    elif _is_coordinates(text):
+        table = CoordinateTable(text, options)
+    elif (lines := text.estimate_rows(0)) > _LINES_OF_A_HEADING:
+        return lines - 1, text.pieces
+    else:
+        try:
+            table = DelimitedTable(text, options)
+        except InputError:
+            return lines, text.pieces
+    return table.rows, table.pieces
+
+
+def _text_in(path: str, content: bytes | None) -> TextFile | None:
+    """None for Parquet."""
+    suffix, packed = suffix_of(path), path.lower().endswith(_UNREAD_ARCHIVES)
+    if (suffix in _PARQUET and not packed) or (start := first_bytes(path, content)) == PARQUET_MAGIC:
+        return None
+    if packed:
+        raise InputError(
+            f"{path}: unpack it first; only .gz, .bz2 and .zst files are read compressed. {_LEAVE_OUT}"
+        )
+    if suffix not in (known := (*DELIMITED, *_COORDINATES, *PLAIN_TEXT)) and start:
+        raise InputError(
+            f"{path}: not Parquet, and the name of a text file must end in one of {', '.join(known)}. "
+            f"{_LEAVE_OUT}"
+        )
+    return TextFile.of(path, content)
+
+
+def _is_coordinates(text: TextFile) -> bool:
+    suffix = suffix_of(text.path)
+    return suffix in _COORDINATES or (suffix in PLAIN_TEXT and holds_coordinates(text))

@@ -14,10 +14,12 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.input.formats.lines import TextFile, parse_block
 from elastic_cp.tensor.input.formats.table import Chunk, Table
+from elastic_cp.tensor.source import InputOptions
 
 _COMMENT = re.compile(r"(?:#|//)[^\r\n]*")
 _COMMENT_BYTES = re.compile(_COMMENT.pattern.encode())
 _FIRST_INDEX = {"indices-start-at-zero": 0, "indices-start-at-one": 1}
+_DENSE = ("tensor", "ktensor", "ttensor", "matrix")
 _ONE_KIND_OF_SPACE = bytes.maketrans(b"\t\v\f\r", b"   \n")
 _SPACE, _NEWLINE = b" \n"
 
@@ -25,20 +27,24 @@ _Line = tuple[list[str], int]
 """A line's words, and the offset of its end."""
 
 
-def has_sptensor_header(path: str) -> bool:
-    words, _ = next(_first_lines(TextFile(path)), ([], 0))
-    return words[:1] == ["sptensor"]
+def holds_coordinates(text: TextFile) -> bool:
+    """Whether a file whose suffix does not say begins with a header word, or with numbers between spaces."""
+    lines = _first_lines(text)
+    words, end = next(lines, ([""], 0))
+    if words[0] == "sptensor" or (len(words) == 1 and words[0] in _DENSE):
+        return True
+    return b"\t" not in text.head[:end] and all(re.fullmatch(r"[-+]?[0-9][-+.0-9eE]*", w) for w in words)
 
 
 class CoordinateTable(Table):
-    def __init__(self, path: str) -> None:
-        super().__init__(path)
-        self._text = TextFile(path)
+    def __init__(self, text: TextFile, options: InputOptions) -> None:
+        super().__init__(path := text.path)
+        self._text = text
         self._sizes: list[int] = []
         self._count: int | None = None
-        self._stated_first: int | None = None
+        self._stated_first = options.first_index
         self._start = 0
-        self.first_index = 1
+        self.first_index = 1 if options.first_index is None else options.first_index
         lines = _first_lines(self._text)
         words, end = next(lines, ([], 0))
         if words[:1] == ["sptensor"]:
@@ -48,6 +54,7 @@ class CoordinateTable(Table):
         else:
             if not words and not self._text.is_short:
                 raise InputError(f"{path}: no entries among the first 256 KiB of comments")
+            self._refuse_other_headers([(words, end), *islice(lines, 2)])
             self._start = _start_of_line(self._text, end)
             order = len(words) - 1
         self.types = {f"mode{number}": pa.int64() for number in range(1, order + 1)}
@@ -56,6 +63,18 @@ class CoordinateTable(Table):
         if self._count is not None:
             self.rows = self._count or self.rows
         self.pieces = self._text.pieces
+
+    def _refuse_other_headers(self, lines: list[_Line]) -> None:
+        (first, end), widths = lines[0], [len(words) for words, _ in lines]
+        if len(first) == 1 and first[0] in _DENSE:
+            cause = f"this is a dense `{first[0]}` file, and only `sptensor` is read"
+            raise self._text.error(end - 1, 0, cause)
+        if len(widths) == 3 and widths[0] <= 2 and widths[0] < widths[2]:
+            cause = (
+                "this looks like a header of sizes, which FROSTT files do not have; "
+                "remove it, and give the sizes with --shape"
+            )
+            raise self._text.error(end - 1, 0, cause)
 
     def _read_header(self, flags: list[str], end: int, lines: Iterator[_Line]) -> None:
         for flag in flags:

@@ -16,13 +16,22 @@ import pyarrow.csv as arrow_csv
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
-from elastic_cp.tensor.input.formats.lines import LONGEST_RECORD_BYTES, TextFile, parse_block
+from elastic_cp.tensor.input.formats.lines import BOM, LONGEST_RECORD_BYTES, TextFile, parse_block
 from elastic_cp.tensor.input.formats.table import Chunk, Table
+from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.spellings import trimmed
 
-UNNAMED = "(unnamed {})"
+_UNNAMED = "(unnamed {})"
+NAME_THE_COLUMNS = "add a row of column names, or give the names with --columns"
+_RULE = re.compile(r"\s*[-=]{2,}(\s*[\t;,|+]\s*[-=]+)+\s*")
+"""Database shells draw one below the header."""
 _DELIMITERS = "\t;,|"
 _LINES_LOOKED_AT = 100
 _NOT_CLOSED = "a quote is never closed, or the file is cut off"
+
+
+def is_unnamed(name: str) -> bool:
+    return name.startswith(_UNNAMED.partition("{")[0])
 
 
 class _Record(NamedTuple):
@@ -37,28 +46,57 @@ class _Record(NamedTuple):
 
 
 class DelimitedTable(Table):
-    typed = False
+    heading = b""
+    """All that comes before the first row of data."""
 
-    def __init__(self, path: str) -> None:
-        super().__init__(path)
-        self._text = TextFile(path)
+    def __init__(self, text: TextFile, options: InputOptions) -> None:
+        super().__init__(text.path)
+        self._text, self._plain_quotes = text, options.first_edition
         self.types, self.rows, self.pieces = {}, 0, 1
-        lines = list(islice(self._text.first_lines(), 3 * _LINES_LOOKED_AT))
+        lines = list(islice(text.first_lines(), 3 * _LINES_LOOKED_AT))
         self._delimiter, header = self._find_header([line for line, _ in lines])
         if header is None:
             return
-        self._start = lines[header.end - 1][1]
         self._header_text = "".join(line for line, _ in lines[header.start : header.end]).encode()
         self._names = [
-            field.strip() or UNNAMED.format(position) for position, field in enumerate(header.fields, 1)
+            field.strip() or _UNNAMED.format(position) for position, field in enumerate(header.fields, 1)
         ]
+        first_row = header.end
+        if options.columns and not self._is_headed_by(options.columns, header):
+            first_row, self._header_text = header.start, b""
+        elif lines[first_row:] and not options.first_edition and _RULE.fullmatch(lines[first_row][0]):
+            first_row += 1
+        self._names = list(options.columns or self._names)
         name, times = Counter(self._names).most_common(1)[0]
         if times > 1:
-            cause = f"two columns are named {name!r}; the first row must name the columns"
-            raise self._text.error(0, header.start, cause)
+            cause = f"two columns are named {name!r}; {NAME_THE_COLUMNS}"
+            raise text.error(0, header.start, cause)
+        self._start = lines[first_row - 1][1] if first_row else 0
+        self.heading = text.head[: self._start]
         self.types = dict.fromkeys(self._names, pa.string())
-        self.rows, self.pieces = self._text.estimate_rows(self._start), self._text.pieces
+        self.untyped = self._names
+        self.rows, self.pieces = text.estimate_rows(self._start), text.pieces
         self.decimal_comma_likely = self._delimiter == ";"
+        if first_row == 0 and text.head.startswith(BOM):
+            self._start = len(BOM)
+
+    def _is_headed_by(self, names: Sequence[str], first: _Record) -> bool:
+        if len(names) != len(first.fields):
+            cause = f"{len(first.fields)} fields, but --columns has {len(names)} names"
+            raise self._text.error(0, first.start, cause)
+        return [name.lower() for name in names] == [name.lower() for name in self._names]
+
+    def _records(self, lines: Iterable[str], delimiter: str) -> Iterator[_Record]:
+        """Those that are not empty."""
+        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=not self._plain_quotes)
+        start = 0
+        try:
+            for fields in reader:
+                if "".join(fields).strip():
+                    yield _Record(fields, start, reader.line_num)
+                start = reader.line_num
+        except csv.Error:
+            yield _Record(["a field too long for the csv module"], start, reader.line_num)
 
     def _find_header(self, lines: list[str]) -> tuple[str, _Record | None]:
         """The delimiter that cuts most rows alike, and the first row that is not a title."""
@@ -68,11 +106,10 @@ class DelimitedTable(Table):
             width, times = (widths.most_common(1) or [(1, 0)])[0]
             return width > 1, times, width
 
-        records = {
-            delimiter: list(islice((r for r in _records(lines, delimiter) if r.filled), _LINES_LOOKED_AT))
-            for delimiter in _DELIMITERS
-        }
-        delimiter = max(_DELIMITERS, key=regularity)
+        text = "".join(lines)
+        present = [delimiter for delimiter in _DELIMITERS if delimiter in text] or [","]
+        records = {d: list(islice(self._records(lines, d), _LINES_LOOKED_AT)) for d in present}
+        delimiter = max(present, key=regularity)
         header = _below_titles(records[delimiter])
         if header is None and (records[delimiter] or not self._text.is_short):
             raise InputError(
@@ -117,6 +154,7 @@ class DelimitedTable(Table):
 
     def _parse(self, offset: int, block: bytes, names: Sequence[str]) -> dict[str, pa.Array]:
         quoted = b'"' in block
+        text = self._usual_quotes(offset, block) if quoted and not self._plain_quotes else block
         syntax = arrow_csv.ParseOptions(
             delimiter=self._delimiter,
             quote_char='"' if quoted else False,
@@ -129,12 +167,26 @@ class DelimitedTable(Table):
         try:
             if not block.isascii():
                 self._text.decode(block, offset)
-            columns = parse_block(block + extra.encode() if quoted else block, self._names, types, syntax)
+            columns = parse_block(text + extra.encode() if quoted else text, self._names, types, syntax)
         except pa.ArrowInvalid as error:
             raise self._ragged(offset, block, str(error)) from None
         if quoted and columns[self._names[-1]][-1:].to_pylist() != ["x"]:
             raise self._ragged(offset, block, _NOT_CLOSED)
-        return {name: _trimmed(columns[name][:-1] if quoted else columns[name]) for name in names}
+        return {name: trimmed(columns[name][:-1] if quoted else columns[name]) for name in names}
+
+    def _usual_quotes(self, offset: int, block: bytes) -> bytes:
+        """Without the spaces before opening quotes, which Arrow would take for the start of a bare cell."""
+        ends = re.escape(self._delimiter).encode() + rb"\r\n"
+        if b"\\" in block:
+            escaped = rb'(?<![^%b]) *"(?:[^"\\]|""|\\[^"])*+\\"(?! *[%b]|"|$)' % (ends, ends)
+            if found := re.search(escaped, block):
+                cause = 'a quote is escaped as \\", and only "" is read; in Spark, write with escape=\'"\''
+                raise self._text.error(offset + found.start(), 0, cause)
+        text = np.frombuffer(block, np.uint8)
+        spaces = np.flatnonzero((text[1:] == ord('"')) & (text[:-1] == ord(" ")))
+        if not len(spaces):
+            return block
+        return re.sub(rb'(?<![^%b]) *("(?:[^"]|"")*+")' % ends, rb"\1", block)
 
     def _skip_if_blank(self, row: arrow_csv.InvalidRow) -> Literal["skip", "error"]:
         return "error" if row.text.strip('" \t' + self._delimiter) else "skip"
@@ -142,10 +194,12 @@ class DelimitedTable(Table):
     def _refuse_second_header(self, offset: int, block: bytes, columns: dict[str, pa.Array]) -> None:
         # Comparing one column is faster than searching the text, and does not hold the GIL.
         name, column = list(columns.items())[-1]
+        if not self._header_text:
+            return
         if name != self._names[0] and not pc.any(pc.equal(column, text_array([name])[0])).as_py():
             return
         at = block.find(self._header_text)
-        while at > 0 and not block.endswith((b"\n", b"\r", b"\xef\xbb\xbf"), 0, at):
+        while at > 0 and not block.endswith((b"\n", b"\r", BOM), 0, at):
             at = block.find(self._header_text, at + 1)
         if at >= 0:
             cause = "the header appears again; pass the files that were joined here separately"
@@ -153,7 +207,7 @@ class DelimitedTable(Table):
 
     def _filled_records(self, offset: int, block: bytes) -> Iterator[_Record]:
         lines = io.StringIO(self._text.decode(block, offset), newline="")
-        return (record for record in _records(lines, self._delimiter) if record.filled)
+        return self._records(lines, self._delimiter)
 
     def _place(self, offset: int, block: bytes, row: int) -> str:
         record = next(islice(self._filled_records(offset, block), row, None))
@@ -169,17 +223,6 @@ class DelimitedTable(Table):
         return self._text.error(offset, line, _NOT_CLOSED if b'"' in block else otherwise)
 
 
-def _records(lines: Iterable[str], delimiter: str) -> Iterator[_Record]:
-    reader = csv.reader(lines, delimiter=delimiter)
-    start = 0
-    try:
-        for fields in reader:
-            yield _Record(fields, start, reader.line_num)
-            start = reader.line_num
-    except csv.Error:
-        yield _Record(["a field too long for the csv module"], start, reader.line_num)
-
-
 def _below_titles(records: list[_Record]) -> _Record | None:
     """The header. A title of one cell is plain to see; a wider one only above a row of words over numbers."""
 
@@ -192,17 +235,6 @@ def _below_titles(records: list[_Record]) -> _Record | None:
     usual = Counter(row.filled for row in rows).most_common(1)[0][0]
     full, *below = dropwhile(lambda row: row.filled != usual, rows)
     return full if not has_numbers(full) and below and all(map(has_numbers, below)) else rows[0]
-
-
-def _trimmed(column: pa.Array) -> pa.Array:
-    """Trimming copies the column, so we first look at each cell's ends for a space or a non-ASCII byte."""
-    _, offset_buffer, text_buffer = column.buffers()
-    if not len(column) or not text_buffer:
-        return column
-    offsets = np.frombuffer(offset_buffer, np.int32, len(column) + 1, 4 * column.offset).astype(np.intp)
-    text = np.frombuffer(text_buffer, np.int8)
-    lowest = min(text.take(ends, mode="clip").min() for ends in (offsets[:-1], offsets[1:] - 1))
-    return column if lowest > ord(" ") else pc.utf8_trim_whitespace(column)
 
 
 def _blank_rows(columns: dict[str, pa.Array]) -> np.ndarray:

@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 
 import pyarrow as pa
 import pyarrow.csv as arrow_csv
@@ -21,7 +21,8 @@ LARGEST_PIECE_BYTES = 1 << 26
 _CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 _USUAL_COMPRESSION = 4
 _LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
-_BOM = b"\xef\xbb\xbf"
+PARQUET_MAGIC = b"PAR1"
+BOM = b"\xef\xbb\xbf"
 
 RecordStart = Callable[[bytes], int | None]
 """Given text from an arbitrary place in a file, the offset of a record's start; None if there is none."""
@@ -31,35 +32,64 @@ def codec_of(path: str) -> str | None:
     return _CODECS.get(os.path.splitext(path)[1].lower())
 
 
+def first_bytes(path: str, content: bytes | None) -> bytes:
+    """As many as PARQUET_MAGIC has."""
+    if content is not None:
+        return content[: len(PARQUET_MAGIC)]
+    with pa.OSFile(path) as raw:
+        return bytes(raw.read(len(PARQUET_MAGIC)))
+
+
 @contextmanager
-def open_bytes(path: str, offset: int = 0) -> Iterator[pa.NativeFile]:
-    """The file's content, decompressed. Only a plain file can be opened at an offset."""
+def open_bytes(path: str, content: bytes | None = None) -> Iterator[pa.NativeFile]:
+    """The file's content, decompressed. Parquet is compressed inside, whatever its name says."""
     try:
-        with pa.OSFile(path) as raw:
-            raw.seek(offset)
-            codec = codec_of(path)
-            yield pa.CompressedInputStream(raw, codec) if codec else raw
+        with pa.OSFile(path) if content is None else pa.BufferReader(content) as raw:
+            packed = (codec := codec_of(path)) and raw.read_at(len(PARQUET_MAGIC), 0) != PARQUET_MAGIC
+            raw.seek(0)
+            yield pa.CompressedInputStream(raw, codec) if packed else raw
     except (pa.ArrowException, OSError) as error:
         raise InputError(f"{path}: cut off, damaged or unreadable ({error})") from None
 
 
+def decompressed(path: str, content: bytes) -> bytes:
+    if not codec_of(path):
+        return content
+    with open_bytes(path, content) as stream:
+        return bytes(stream.read())
+
+
 class TextFile:
-    def __init__(self, path: str) -> None:
-        self.path = path
-        self.size = os.path.getsize(path)
-        with open_bytes(path) as stream:
-            self.head: bytes = stream.read(HEAD_BYTES)
+    def __init__(self, path: str, text: bytes | None = None) -> None:
+        """With `text`, the file is not read, and is one piece."""
+        self.path, self._in_memory = path, text
+        self._compressed = text is None and codec_of(path) is not None
+        if text is None:
+            self.size = os.path.getsize(path)
+            with self._open() as stream:
+                text = stream.read(HEAD_BYTES)
+        else:
+            self.size = len(text)
+        self.head = text[:HEAD_BYTES]
         self.is_short = len(self.head) < HEAD_BYTES
         self.newline = b"\r" if self.head.count(b"\r") > 2 * self.head.count(b"\n") else b"\n"
         if b"\0" in self.head:
             raise InputError(f"{path}: not UTF-8 text (it may be UTF-16, or binary); save it as UTF-8")
-        self.pieces = (
-            1 if codec_of(path) else count_pieces(self.size, SMALLEST_PIECE_BYTES, LARGEST_PIECE_BYTES)
-        )
+        whole = self._compressed or self._in_memory is not None
+        self.pieces = 1 if whole else count_pieces(self.size, SMALLEST_PIECE_BYTES, LARGEST_PIECE_BYTES)
+
+    @staticmethod
+    def of(path: str, content: bytes | None) -> "TextFile":
+        """`content` is as stored. If compressed it is read as a stream, since it may swell without bound."""
+        whole = content is not None and len(content) <= SMALLEST_PIECE_BYTES and not codec_of(path)
+        return TextFile(path, content if whole else None)
+
+    def _open(self) -> AbstractContextManager[pa.NativeFile]:
+        return open_bytes(self.path) if self._in_memory is None else open_bytes("", self._in_memory)
 
     def first_lines(self) -> Iterator[tuple[str, int]]:
         """The whole lines of the head, each with the offset of its end."""
-        end = len(_BOM) if self.head.startswith(_BOM) else 0
+        end = len(BOM) if self.head.startswith(BOM) else 0
         for line in _LINE.finditer(self.head, end):
             if line.end() < len(self.head) or self.is_short:
                 yield self.decode(line[0], line.start()), line.end()
@@ -70,8 +100,8 @@ class TextFile:
         """From the length of the first lines. It is 0 only if nothing but blanks follows `start`."""
         body = self.head[start:]
         if self.is_short:
-            return sum(1 for line in body.splitlines() if line.strip(b" \t,;|"))
-        size = max(self.size * (_USUAL_COMPRESSION if codec_of(self.path) else 1), HEAD_BYTES)
+            return sum(map(bool, body.translate(None, b" \t,;|").splitlines()))
+        size = max(self.size * (_USUAL_COMPRESSION if self._compressed else 1), HEAD_BYTES)
         return max(1, body.count(self.newline) * (size - start) // max(1, len(body)))
 
     def after_newline(self, text: bytes) -> int | None:
@@ -82,10 +112,10 @@ class TextFile:
     ) -> Iterator[tuple[int, bytes]]:
         """A piece's text in blocks of whole records, each with its offset in the content."""
         size = SMALL_BLOCK_BYTES if small else BLOCK_BYTES
-        if codec_of(self.path):
+        if self._compressed:
             yield from self._compressed_blocks(first_record, record_start, size)
             return
-        with open_bytes(self.path) as stream:
+        with self._open() as stream:
 
             def boundary(offset: int) -> int:
                 if offset <= first_record:
@@ -103,7 +133,7 @@ class TextFile:
     def _compressed_blocks(
         self, start: int, record_start: RecordStart, size: int
     ) -> Iterator[tuple[int, bytes]]:
-        with open_bytes(self.path) as stream:
+        with self._open() as stream:
             stream.read(start)
             left = b""
             while body := left + stream.read(size):
@@ -131,7 +161,7 @@ class TextFile:
     def place(self, offset: int, lines_later: int) -> str:
         """Counts lines from the top of the file, which only an error needs."""
         line = 1 + lines_later
-        with open_bytes(self.path) as stream:
+        with self._open() as stream:
             for start in range(0, offset, BLOCK_BYTES):
                 line += stream.read(min(BLOCK_BYTES, offset - start)).count(self.newline)
         return f"line {line:,}"
@@ -145,7 +175,7 @@ def parse_block(
 ) -> dict[str, pa.Array]:
     """The columns named in `types`. No spelling stands for a null."""
     # Arrow would drop a byte-order mark from the start of every block, and refuses an empty one.
-    if not block or block.startswith(_BOM):
+    if not block or block.startswith(BOM):
         block = b"\n" + block
     table = arrow_csv.read_csv(
         pa.BufferReader(block),

@@ -8,33 +8,45 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import is_text
+from elastic_cp.tensor.arrays import is_text, plain_text
+from elastic_cp.tensor.input.formats.parquet_types import INDEX_LEVEL, index_levels, meanings, wide_by
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table, count_pieces
-from elastic_cp.tensor.source import RANGES_KEY
+from elastic_cp.tensor.source import RANGES_KEY, InputOptions
 
 _SMALL_BATCH_ROWS = 1 << 16
 _READ_BUFFER_BYTES = 1 << 20
-_PANDAS_INDEX = "__index_level_"
 _CODED_BYTES_A_ROW = 4
 """A text column that takes less than this is stored as codes, and is cheapest to read as codes."""
 
 
 class ParquetTable(Table):
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, options: InputOptions) -> None:
         super().__init__(path)
+        # Nanoseconds, which Arrow would take, wrap around outside the years 1678 to 2262.
+        self._int96_unit = None if options.first_edition else "us"
         try:
-            with pq.ParquetFile(pa.OSFile(path)) as file:
+            with pq.ParquetFile(pa.OSFile(path), coerce_int96_timestamp_unit=self._int96_unit) as file:
                 self._footer, self._schema = file.metadata, file.schema_arrow
         except (pa.ArrowException, OSError) as error:
             raise InputError(f"{path}: cut off, damaged or not a Parquet file ({error})") from None
         if len(set(self._schema.names)) < len(self._schema):
             raise InputError(f"{path}: two columns have the same name: {', '.join(self._schema.names)}")
-        self.types = {
-            field.name: field.type.value_type if pa.types.is_dictionary(field.type) else field.type
-            for field in self._schema
-            if not field.name.startswith(_PANDAS_INDEX)
-        }
-        self.rows = self._footer.num_rows
+        self._meanings = {} if options.first_edition else meanings(self._footer, self._schema)
+        levels = {} if options.first_edition else index_levels(self._schema)
+        self._stored_names, self.types = {}, {}
+        for field in self._schema:
+            if not INDEX_LEVEL.fullmatch(name := levels.get(field.name, field.name)):
+                kind = self._meanings[field.name].kind if field.name in self._meanings else field.type
+                self._stored_names[name] = field.name
+                self.types[name] = kind.value_type if pa.types.is_dictionary(kind) else kind
+        if axis := wide_by(self._schema):
+            self.doubt = (
+                f"the table has a column for each {axis!r}, where a row for each is needed; "
+                "in pandas, fit its .stack()"
+            )
+        # Some writers leave the footer's own count at 0.
+        self.rows = sum(map(self._rows_in, range(self._footer.num_row_groups)))
+        self.rows = self._footer.num_rows if options.first_edition else self.rows
         wanted = count_pieces(self.rows, smallest=1 << 16, largest=2 * BATCH_ROWS)
         self.pieces = max(1, min(wanted, self._footer.num_row_groups))
 
@@ -57,8 +69,9 @@ class ParquetTable(Table):
         groups = range(piece * total // self.pieces, (piece + 1) * total // self.pieces)
         if not groups:
             return
-        start = sum(self._footer.row_group(group).num_rows for group in range(groups.start))
-        coded = [name for name in names if self._is_coded_text(groups.start, name)]
+        start = sum(map(self._rows_in, range(groups.start)))
+        stored = [self._stored_names[name] for name in names]
+        coded = [self._stored_names[name] for name in names if self._is_coded_text(groups.start, name)]
         try:
             with pa.OSFile(self.path) as stream:
                 file = pq.ParquetFile(
@@ -68,32 +81,35 @@ class ParquetTable(Table):
                     buffer_size=_READ_BUFFER_BYTES,
                     pre_buffer=False,
                     page_checksum_verification=True,
+                    coerce_int96_timestamp_unit=self._int96_unit,
                 )
                 size = _SMALL_BATCH_ROWS if small else BATCH_ROWS
-                for batch in file.iter_batches(size, list(groups), list(names), use_threads=False):
-                    yield Chunk({name: _plain(batch.column(name)) for name in names}, partial(_place, start))
+                for batch in file.iter_batches(size, list(groups), stored, use_threads=False):
+                    yield Chunk({name: self._column(batch, name) for name in names}, partial(_place, start))
                     start += batch.num_rows
         except (pa.ArrowException, OSError) as error:
             raise InputError(f"{self.path}: damaged at or after row {start + 1:,} ({error})") from None
 
+    def _rows_in(self, group: int) -> int:
+        return int(self._footer.row_group(group).num_rows)
+
+    def _column(self, batch: pa.RecordBatch, name: str) -> pa.Array:
+        column = batch.column(stored := self._stored_names[name])
+        return self._meanings[stored].convert(column) if stored in self._meanings else plain_text(column)
+
     def _stored(self, group: int, name: str) -> pq.ColumnChunkMetaData:
         stored = self._footer.row_group(group)
         columns = map(stored.column, range(stored.num_columns))
-        return next(column for column in columns if column.path_in_schema == name)
+        return next(column for column in columns if column.path_in_schema == self._stored_names[name])
 
     def _is_coded_text(self, group: int, name: str) -> bool:
-        if not is_text(self.types[name]):
+        if not is_text(self.types[name]) or self._stored_names[name] in self._meanings:
             return False
         stored = self._stored(group, name)
         return bool(
             stored.has_dictionary_page
             and stored.total_uncompressed_size < _CODED_BYTES_A_ROW * stored.num_values
         )
-
-
-def _plain(column: pa.Array) -> pa.Array:
-    """Arrow has three types of string, and only this one works with all its functions."""
-    return column.cast(pa.string()) if is_text(column.type) else column
 
 
 def _place(start: int, row: int) -> str:

@@ -1,7 +1,7 @@
 """What every format offers: named columns, read in chunks that know where their rows came from."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 
 import pyarrow as pa
@@ -27,14 +27,21 @@ class Table(ABC):
     rows: int
     pieces: int
 
-    typed = True
-    """Whether the file states its types. If not, every column arrives as text."""
+    untyped: Collection[str] = ()
+    """The columns whose type the file does not state. They arrive as text."""
+    doubt: str | None = None
+    """Why the columns should not become modes unless the user names them."""
     first_index: int | None = None
     """In a file of coordinates, the lowest index allowed."""
     decimal_comma_likely = False
 
     def __init__(self, path: str) -> None:
         self.path = path
+
+    @property
+    def stored(self) -> "Table":
+        """With only the columns that are in the file."""
+        return self
 
     @abstractmethod
     def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:

@@ -1,0 +1,117 @@
+"""One batch's rows on their way from a chunk, and the way back to their places in the file."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.arrays import as_arrow, is_bytes, is_text
+from elastic_cp.tensor.input.columns import cells
+from elastic_cp.tensor.input.columns.timestamps import time_labels, with_clock
+from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
+from elastic_cp.tensor.source import Batch, InputOptions, Mode, Schema
+from elastic_cp.tensor.spellings import tidied, words_of
+
+FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
+"""A loss's data check: the position of the first value that it does not allow, and why."""
+
+
+def batches(
+    table: Table, piece: int, schema: Schema, options: InputOptions, first_bad: FirstBad, *, most: int = 0
+) -> Iterator[Batch]:
+    """With `most`, only that many rows from the start of each small chunk."""
+    names = [name for mode in schema.modes for name in mode.sources] + (
+        [schema.value] if schema.value else []
+    )
+    own = {name: table.find(name) for name in names}
+    for chunk in table.chunks(piece, list(dict.fromkeys(own.values())), small=bool(most)):
+        named = Chunk({name: chunk.columns[own[name]][: most or None] for name in names}, chunk.place)
+        for start in range(0, len(named.columns[names[0]]), BATCH_ROWS):
+            yield _Rows(table, named, start, options).batch(schema, first_bad)
+
+
+class _Rows:
+    def __init__(self, table: Table, chunk: Chunk, start: int, options: InputOptions) -> None:
+        self._table, self._chunk, self._start, self._options = table, chunk, start, options
+        self._columns = {name: column[start : start + BATCH_ROWS] for name, column in chunk.columns.items()}
+        self._count = len(next(iter(self._columns.values())))
+        self._kept: np.ndarray | None = None
+
+    def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
+        for name in {mode.source for mode in schema.modes if not mode.time_part}:
+            if is_text(words_of(self._columns[name]).type) and not self._options.labels_as_written:
+                self._columns[name] = tidied(self._columns[name])
+        dropped = self._drop_incomplete(schema.value)
+        if not self._count:
+            nothing = [pa.nulls(0, pa.int64() if m.kind == "integer" else pa.string()) for m in schema.modes]
+            return Batch(nothing, np.empty(0), dropped)
+        return Batch(list(map(self._labels, schema.modes)), self._values(schema.value, first_bad), dropped)
+
+    def _drop_incomplete(self, value: str | None) -> int:
+        gaps = {
+            name: empty
+            for name, column in self._columns.items()
+            if (empty := cells.empty_cells(column, self._options.markers, nan_is_empty=name != value))
+            is not None
+        }
+        if not gaps:
+            return 0
+        if not self._options.drop_incomplete:
+            name = min(gaps, key=lambda name: int(gaps[name].argmax()))
+            row, what = int(gaps[name].argmax()), "value" if name == value else "label"
+            cause = f"the {what} is empty; --drop-incomplete leaves such rows out and counts them"
+            if (marker := self._columns[name][row].as_py()) in self._options.markers:
+                cause = cause.replace("is empty", f"is missing ({marker})")
+                cause += "" if name == value else ". If it is a real label, say --missing ''"
+            raise self._error(row, name, cause)
+        before = self._count
+        self._keep(~np.logical_or.reduce(list(gaps.values())))
+        return before - self._count
+
+    def _keep(self, wanted: np.ndarray) -> None:
+        rows = np.flatnonzero(wanted)
+        self._columns = {name: column.take(as_arrow(rows)) for name, column in self._columns.items()}
+        self._kept, self._count = rows if self._kept is None else self._kept[rows], len(rows)
+
+    def _labels(self, mode: Mode) -> pa.Array:
+        with self._column(mode.source) as column:
+            if mode.time_part is not None:
+                if mode.clock_column:
+                    column = with_clock(column, self._columns[mode.clock_column])
+                return time_labels(column, mode.time_part, mode.date_order, self._options)
+            first_index = self._table.first_index
+            if mode.kind == "integer" or first_index is not None:
+                column = cells.integer_labels(column)
+            if mode.declared is not None:
+                cells.check_range(column, *mode.declared)
+            elif first_index is not None:
+                cells.check_range(column, first_index, None)
+            if mode.kind == "integer":
+                return column
+            texts = cells.text_labels(column, hexadecimal=mode.as_hex)
+            if self._options.labels_as_written:
+                return texts
+            return cells.one_spelling(tidied(texts) if is_bytes(column.type) and not mode.as_hex else texts)
+
+    def _values(self, name: str | None, first_bad: FirstBad) -> np.ndarray:
+        if name is None:
+            return np.ones(self._count, np.uint8)
+        with self._column(name) as column:
+            likely = self._table.decimal_comma_likely
+            values = cells.values(column, self._options.thousands, decimal_comma_likely=likely)
+            if (bad := first_bad(values)) is not None:
+                raise cells.BadCell(*bad)
+            return values
+
+    @contextmanager
+    def _column(self, name: str) -> Iterator[pa.Array]:
+        try:
+            yield self._columns[name]
+        except cells.BadCell as bad:
+            raise self._error(bad.row, name, str(bad)) from None
+
+    def _error(self, row: int, name: str, cause: str) -> InputError:
+        row = self._start + (row if self._kept is None else int(self._kept[row]))
+        return InputError(f"{self._table.path}, {self._chunk.place(row)}, column {name!r}: {cause}")

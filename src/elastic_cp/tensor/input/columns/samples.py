@@ -1,0 +1,87 @@
+"""Looking at some of a column's cells, to learn what it holds."""
+
+import re
+from collections.abc import Iterator
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from elastic_cp.tensor.arrays import as_arrow, decoded, is_text
+from elastic_cp.tensor.input.columns.cells import empty_cells
+from elastic_cp.tensor.input.formats.table import Table
+from elastic_cp.tensor.source import Digits, InputOptions, Unrepeated
+
+REPEAT_SHARE = 0.05
+"""A column is nearly unique if fewer of its rows than this repeat a label."""
+_ROWS_TO_CONFIRM = 2_000_000
+_WITNESSES = 32
+_CELLS_MATCHED = 1000
+
+
+def first_rows(table: Table, names: list[str]) -> dict[str, pa.Array] | None:
+    for piece in range(table.pieces):
+        for chunk in table.chunks(piece, names, small=True):
+            if len(chunk.columns[names[0]]):
+                return {name: decoded(column) for name, column in chunk.columns.items()}
+    return None
+
+
+def spread_rows(table: Table, column: str) -> Iterator[pa.Array]:
+    """A bounded number of cells from all over the file, since sorted files start unlike they go on."""
+    pieces = range(0, table.pieces, max(1, table.pieces // 16))
+    for piece in pieces:
+        rows = 0
+        for chunk in table.chunks(piece, [column], small=True):
+            yield decoded(chunk.columns[column])
+            rows += len(chunk.columns[column])
+            if rows * len(pieces) >= _ROWS_TO_CONFIRM:
+                break
+
+
+def filled(cells: pa.Array, options: InputOptions) -> pa.Array:
+    empty = empty_cells(cells, options.markers, nan_is_empty=True)
+    return cells if empty is None else cells.filter(as_arrow(~empty))
+
+
+def all_match(texts: pa.Array, pattern: str) -> bool:
+    """Whether there are cells, and the first ones match."""
+    matched = pc.match_substring_regex(texts[:_CELLS_MATCHED], f"^({pattern})$")
+    return bool(pc.all(matched).as_py())
+
+
+def holds_fractions(texts: pa.Array) -> bool:
+    numbers = all_match(texts, r"[-+]?[0-9]*[.,]?[0-9]+([eE][-+]?[0-9]+)?")
+    return numbers and not all_match(texts, r"[-+]?[0-9]+([.,]0+|([.,][0-9]+)?[eE]\+?[0-9]+)?")
+
+
+def holds_integers(cells: pa.Array) -> bool:
+    if is_text(cells.type):
+        return all_match(cells, r"[0-9]+(\.0+)?")
+    return bool(pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type))
+
+
+def digits_of(cells: pa.Array) -> Digits | None:
+    if pa.types.is_integer(cells.type) and len(cells):
+        ends = pc.min_max(cells).as_py()
+        return Digits(len(str(ends["min"])), len(str(ends["max"])), False) if ends["min"] >= 0 else None
+    if not is_text(cells.type) or not len(numbers := cells.filter(pc.ascii_is_decimal(cells))):
+        return None
+    ends = pc.min_max(pc.binary_length(numbers)).as_py()
+    zeros = pc.unique(numbers.filter(pc.starts_with(numbers, "0")))
+    return Digits(ends["min"], ends["max"], any(re.match("0.", cell) for cell in zeros[:2].to_pylist()))
+
+
+def unrepeated(table: Table, column: str, sample: pa.Array) -> Unrepeated | None:
+    def distinct_if_rare(cells: pa.Array) -> pa.Array | None:
+        # Both rows of a repeat must fall in the sample, so its share of repeats shrinks with its size.
+        distinct = pc.unique(cells)
+        share = (1 - len(distinct) / len(cells)) * max(1, table.rows / len(cells))
+        return distinct if share < REPEAT_SHARE else None
+
+    if distinct_if_rare(sample) is None:
+        return None
+    distinct = distinct_if_rare(pa.concat_arrays(list(spread_rows(table, column))))
+    if distinct is None:
+        return None
+    smallest = distinct.take(pc.bottom_k_unstable(distinct, _WITNESSES))
+    return Unrepeated(rows=table.rows, smallest=tuple(map(str, smallest.to_pylist())))

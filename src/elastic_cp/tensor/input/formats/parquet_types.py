@@ -1,0 +1,112 @@
+"""What a Parquet column means where its stored type does not say: INT96 times, UUIDs and pandas' types."""
+
+import base64
+import json
+import re
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from elastic_cp.tensor.arrays import as_hex, as_numpy, text_array
+
+INDEX_LEVEL = re.compile(r"__index_level_(\d+)__")
+_UTC_WRITERS = (b"org.apache.spark.", b"writer.time.zone")
+"""Footer keys of Spark and Hive, whose INT96 holds UTC. Impala and Trino write the local clock."""
+_PERIOD_UNITS = {"Y-DEC": "Y", "A-DEC": "Y", "M": "M", "D": "D", "h": "h", "H": "h", "min": "m", "T": "m"}
+
+
+class Meaning(NamedTuple):
+    kind: pa.DataType
+    convert: Callable[[pa.Array], pa.Array]
+
+
+def meanings(footer: pq.FileMetaData, schema: pa.Schema) -> dict[str, Meaning]:
+    """For the columns that must be converted. INT96 must be read in microseconds."""
+    found = {}
+    utc = pa.timestamp("us", "UTC")
+    for name in _utc_int96(footer):
+        found[name] = Meaning(utc, lambda column: column.view(utc))
+    for field in schema:
+        extension, details = _extension(field)
+        if extension == "arrow.uuid":
+            found[field.name] = Meaning(pa.string(), lambda column: as_hex(_storage(column), (8, 12, 16, 20)))
+        elif extension == "pandas.period":
+            found[field.name] = _periods(json.loads(details)["freq"], field.type)
+    return found
+
+
+def index_levels(schema: pa.Schema) -> dict[str, str]:
+    """New names for those levels of a pandas index that have no name of their own, but hold labels."""
+    levels = _pandas(schema).get("index_columns", [])
+    return {
+        field.name: f"level_{found[1]}"
+        for field in schema
+        if (found := INDEX_LEVEL.fullmatch(field.name))
+        and (len(levels) > 1 or not pa.types.is_integer(field.type))
+        and f"level_{found[1]}" not in schema.names
+    }
+
+
+def wide_by(schema: pa.Schema) -> str | None:
+    """The name of pandas' axis of columns, which only a pivoted table has."""
+    axes = _pandas(schema).get("column_indexes", [])
+    return next((str(axis["name"]) for axis in axes if axis.get("name") is not None), None)
+
+
+def _pandas(schema: pa.Schema) -> dict[str, Any]:
+    with suppress(ValueError):
+        if isinstance(found := schema.pandas_metadata, dict):
+            return found
+    return {}
+
+
+def _utc_int96(footer: pq.FileMetaData) -> list[str]:
+    columns = map(footer.schema.column, range(footer.num_columns))
+    names = [column.path for column in columns if column.physical_type == "INT96"]
+    keys = footer.metadata or {}
+    if not names or any(key.startswith(_UTC_WRITERS) for key in keys):
+        return names
+    if written := keys.get(b"ARROW:schema"):
+        schema = pa.ipc.read_schema(pa.py_buffer(base64.b64decode(written)))
+        return [field.name for field in schema if field.name in names and getattr(field.type, "tz", None)]
+    return []
+
+
+def _extension(field: pa.Field) -> tuple[str, bytes]:
+    """An extension is a type once its package has been imported, and metadata until then."""
+    if isinstance(field.type, pa.ExtensionType):
+        return field.type.extension_name, field.type.__arrow_ext_serialize__()
+    if isinstance(field.type, pa.BaseExtensionType):
+        return field.type.extension_name, b""
+    keys = field.metadata or {}
+    return keys.get(b"ARROW:extension:name", b"").decode(), keys.get(b"ARROW:extension:metadata", b"")
+
+
+def _storage(column: pa.Array) -> pa.Array:
+    return column.storage if isinstance(column, pa.ExtensionArray) else column
+
+
+def _periods(frequency: str, stored: pa.DataType) -> Meaning:
+    """Spelled as pandas prints them. Other frequencies get a type that cannot be a label."""
+
+    def spell(ordinal: int) -> str:
+        if frequency == "Q-DEC":
+            return f"{1970 + ordinal // 4}Q{ordinal % 4 + 1}"
+        if frequency == "W-SUN":
+            monday = np.datetime64(7 * ordinal - 10, "D")
+            return f"{monday}/{monday + 6}"
+        unit = _PERIOD_UNITS[frequency]
+        return str(np.datetime64(ordinal * 60, "m") if unit == "h" else np.array(ordinal, f"M8[{unit}]"))
+
+    def convert(column: pa.Array) -> pa.Array:
+        coded = _storage(column).dictionary_encode()
+        words = [spell(ordinal).replace("T", " ") for ordinal in as_numpy(coded.dictionary).tolist()]
+        return pa.DictionaryArray.from_arrays(coded.indices, text_array(words))
+
+    if frequency not in (*_PERIOD_UNITS, "Q-DEC", "W-SUN"):
+        return Meaning(pa.struct([(f"period[{frequency}]", stored)]), _storage)
+    return Meaning(pa.string(), convert)

@@ -1,0 +1,144 @@
+"""One spelling for a label that tools write in several ways.
+
+Most columns need no change, and Arrow's text functions cost more than parsing a row. So each step first
+looks at the column's bytes with NumPy.
+"""
+
+import re
+from collections.abc import Callable, Iterable
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from elastic_cp.tensor.arrays import text_array
+
+WITH_EXPONENT = r"^-?[0-9]([.,][0-9]+)?[eE]\+[0-9][0-9]$"
+_WITH_FRACTION = r"^-?[0-9]+\.[0-9]*[1-9]0*$"
+_DIGITS_SHOWN_IN_FULL = 11
+"""Spreadsheets round longer numbers. A shorter one with an exponent, such as R's 1e+05, is exact."""
+
+
+def trimmed(texts: pa.Array) -> pa.Array:
+    firsts, lasts = _ends(texts)
+    plain = min(firsts.min(initial=127), lasts.min(initial=127)) > ord(" ")
+    return texts if plain else pc.utf8_trim_whitespace(texts)
+
+
+def tidied(column: pa.Array) -> pa.Array:
+    """Text, coded or not, without padding or invisible marks, with plain spaces and composed accents."""
+
+    def tidy(words: pa.Array) -> pa.Array:
+        words = pc.replace_substring_regex(words, r"[\x{200b}\x{200e}\x{200f}\x{2060}\x{feff}]", "")
+        words = pc.replace_substring_regex(pc.utf8_normalize(words, "NFC"), r"\p{Zs}", " ")
+        return pc.utf8_trim_whitespace(words)
+
+    words = words_of(column)
+    if _bytes(words).min(initial=0) < 0:
+        return _by_word(column, tidy)
+    return trimmed(column) if words is column else _by_word(column, trimmed)
+
+
+def with_whole_numbers(column: pa.Array) -> pa.Array:
+    """`7.0` and `7e+00` become `7`: ids are written so once they have been through floating point."""
+
+    def respell(words: pa.Array) -> pa.Array:
+        words = pc.replace_substring_regex(words, r"^(-?[0-9]+)\.0+$", r"\1")
+        found = pc.match_substring_regex(words, WITH_EXPONENT)
+        exact = [_in_full(word) for word in words.filter(found).to_pylist()]
+        return pc.replace_with_mask(words, found, text_array(exact)) if exact else words
+
+    return _by_word(column, respell) if may_hold_floats(column) else column
+
+
+def may_hold_floats(column: pa.Array) -> bool:
+    words = words_of(column)
+    text = _bytes(words)
+    if not (text == ord(".")).any() and not (text == ord("+")).any():
+        return False
+    firsts, lasts = _ends(words)
+    return bool(((firsts <= ord("9")) & (lasts >= ord("0")) & (lasts <= ord("9"))).any())
+
+
+def fractions_in(column: pa.Array) -> list[str]:
+    """The distinct labels like `4120.10`."""
+    if not may_hold_floats(column):
+        return []
+    words = pc.unique(words_of(column))
+    return list(words.filter(pc.match_substring_regex(words, _WITH_FRACTION)).to_pylist())
+
+
+def same_number(fractions: Iterable[str]) -> tuple[str, str] | None:
+    """Two labels that differ only in zeros at the end."""
+    seen: dict[str, str] = {}
+    for label in fractions:
+        if (other := seen.setdefault(label.rstrip("0"), label)) != label:
+            return other, label
+    return None
+
+
+def loosely(texts: pa.Array) -> pa.Array:
+    """A key for labels that are probably one id: it also ignores case, idle zeros and a UUID's dashes."""
+    keys = pc.utf8_lower(with_whole_numbers(tidied(texts.cast(pa.string()))))
+    for spelling, meaning in (
+        (r"^0+([0-9]+)$", r"\1"),
+        (r"^(-?[0-9]+\.[0-9]*[1-9])0+$", r"\1"),
+        (r"^(\w{8})-(\w{4})-(\w{4})-(\w{4})-(\w{12})$", r"\1\2\3\4\5"),
+    ):
+        keys = pc.replace_substring_regex(keys, spelling, meaning)
+    return keys
+
+
+def words_of(column: pa.Array) -> pa.Array:
+    return column.dictionary if pa.types.is_dictionary(column.type) else column
+
+
+def lengths_and_first_bytes(texts: pa.Array) -> tuple[np.ndarray, np.ndarray]:
+    """An empty cell gets any byte."""
+    if not len(_bytes(texts)):
+        return np.zeros(len(texts), np.int32), np.zeros(len(texts), np.uint8)
+    offsets = _offsets(texts)
+    return np.diff(offsets), np.frombuffer(texts.buffers()[2], np.uint8).take(offsets[:-1], mode="clip")
+
+
+def _in_full(word: str) -> str:
+    """Unchanged if digits have been lost, or it is no whole number."""
+    number = Decimal(word.replace(",", "."))
+    digits = number.adjusted() + 1
+    all_shown = len(re.sub(r"\D", "", word[:-4])) >= digits and abs(number) <= 2**53
+    exact = digits <= _DIGITS_SHOWN_IN_FULL or all_shown
+    return str(int(number)) if exact and number == int(number) else word
+
+
+def _by_word(column: pa.Array, change: Callable[[pa.Array], pa.Array]) -> pa.Array:
+    """Changes each distinct cell once. A coded column stays coded, with distinct words."""
+    coded = column if pa.types.is_dictionary(column.type) else column.dictionary_encode()
+    words = change(coded.dictionary)
+    if words.equals(coded.dictionary):
+        return column
+    if coded is not column:
+        return words.take(coded.indices)
+    merged = words.dictionary_encode()
+    return pa.DictionaryArray.from_arrays(merged.indices.take(coded.indices), merged.dictionary)
+
+
+def _offsets(texts: pa.Array) -> np.ndarray:
+    return np.frombuffer(texts.buffers()[1], np.int32, len(texts) + 1, 4 * texts.offset)
+
+
+def _bytes(texts: pa.Array) -> np.ndarray:
+    """Signed, so that what is not ASCII is negative."""
+    if not len(texts) or not (buffer := texts.buffers()[2]):
+        return np.empty(0, np.int8)
+    offsets = _offsets(texts)
+    return np.frombuffer(buffer, np.int8)[offsets[0] : offsets[-1]]
+
+
+def _ends(texts: pa.Array) -> tuple[np.ndarray, np.ndarray]:
+    """Each cell's first and last byte. An empty cell gets those of its neighbours."""
+    if not len(text := _bytes(texts)):
+        return text, text
+    offsets = _offsets(texts)
+    offsets = np.subtract(offsets, offsets[0], dtype=np.intp)
+    return text.take(offsets[:-1], mode="clip"), text.take(offsets[1:] - 1, mode="clip")

@@ -1,0 +1,82 @@
+"""Tables in memory, folders and input options, from the call to a verified result."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pytest
+
+from elastic_cp import InputError, Result, fit, inspect, verify
+from tests.cli.running import run
+from tests.cli.test_inputs import fitted, margins
+from tests.tensor.reading_support import write
+
+TAPS = {"card": ["A", "B", "A"], "stop": ["611", "611", "T1"]}
+MARGINS = {"card": {"A": 2, "B": 1}, "stop": {"611": 2, "T1": 1}}
+
+
+@pytest.mark.parametrize("kind", [pl.Categorical, pl.Enum(["T1", "611", "unused"])])
+def test_polars_categories(cluster, kind):
+    frame = pl.DataFrame(TAPS).cast({"stop": kind})
+    result = fitted(cluster, frame)
+    assert margins(result) == MARGINS
+    np.testing.assert_allclose(result.predict(frame), [4 / 3, 2 / 3, 2 / 3], rtol=1e-3)
+
+
+@pytest.mark.parametrize("table", [pd.DataFrame, dict])
+def test_objects_of_several_types(cluster, table):
+    data = table(TAPS | {"stop": [611.0, "611", "T1"], "note": [1, "x", {}]})
+    assert margins(fitted(cluster, data, modes=["card", "stop"])) == MARGINS
+
+
+def test_no_level_of_an_index_and_no_mask_is_lost():
+    taps = pd.DataFrame(TAPS | {"hour": [8, 9, 9]})
+    unnamed = taps.groupby(["card", "stop", taps.hour.to_numpy()]).size()
+    clashing = taps.groupby(["card", "stop", "hour"]).agg({"hour": "count"})
+    for data, value in ((unnamed, "value"), (clashing, "hour")):
+        with pytest.raises(InputError, match="'level_2'"):
+            inspect(data, value=value)
+        assert inspect(data, value=value, modes=["card", "level_2"]).modes[1].size == 2
+    assert len(inspect(taps.set_index(["card", "stop"], drop=False)).modes) == 3
+    with pytest.raises(InputError, match=r"\.stack\(\)"):
+        inspect(pd.crosstab(taps.card, taps.stop))
+    with pytest.raises(InputError, match="masked"):
+        inspect(([[0, 0], [1, 1]], np.ma.array([1.0, 999.0], mask=[0, 1])))
+
+
+@pytest.mark.parametrize("upload", [False, True])
+def test_partitions_of_small_files(cluster, tmp_path, upload):
+    for number in range(120):
+        write(tmp_path / f"fare={number % 2}/{number}.csv", f"card,stop\n{number // 2},x\n{number // 2},y\n")
+    found = margins(fitted(cluster, tmp_path, upload=upload, modes=["card", "stop", "fare"]))
+    assert found == {
+        "card": dict.fromkeys(range(60), 4),
+        "stop": {"x": 120, "y": 120},
+        "fare": {0: 120, 1: 120},
+    }
+    write(tmp_path / "fare=1/51.csv", "card,stop\n1,x\n2,\n")
+    with pytest.raises(InputError, match=r"fare=1/51\.csv, line 3, column 'stop'"):
+        fit(tmp_path, 1, cluster=cluster, upload=upload, modes=["card", "stop", "fare"])
+
+
+def test_verify_reads_with_the_options_of_the_command(cluster, tmp_path):
+    path = write(tmp_path / "a.csv", "NA,10MAR2025:08,2.5\n7.0,10MAR2025:09,0\n-,10MAR2025:09,1\n")
+    options = ["--columns", "card,t,value", "--modes", "card,t:hour", "--time-format", "%d%b%Y:%H"]
+    options += ["--missing", "-", "--drop-incomplete", "--exact-labels", "--count-rows"]
+    run("fit", path, *options, "--rank", 1, "--cluster", cluster.config.path, "--out", tmp_path / "out")
+    assert margins(Result(tmp_path / "out")) == {"card": {"NA": 1, "7.0": 1}, "hour": {8: 1, 9: 1}}
+    run("verify", tmp_path / "out", path)
+
+
+def test_a_result_of_the_first_edition_is_verified_by_its_rules(cluster, tmp_path):
+    """They summed over partitions, passed over other files, and kept markers and spellings as labels."""
+    text = "card,stop,len\nNA,7.0,1\nA,7,2\n"
+    options = {"missing": [], "exact_labels": True, "count_rows": True}
+    fit(write(tmp_path / "in/day=1/a.csv", text), 1, tmp_path / "out", cluster=cluster, **options)
+    write(tmp_path / "in/more.zip", "x")
+    summary = json.loads((path := tmp_path / "out/result.json").read_text())
+    for name in (*options, "reader_edition"):
+        del summary["options"][name]
+    path.write_text(json.dumps(summary))
+    assert verify(tmp_path / "out", tmp_path / "in").agrees
