@@ -17,14 +17,15 @@ from elastic_cp.tensor.input.files import list_files
 from elastic_cp.tensor.input.reading import merge_schemas, read_piece, read_schema
 from elastic_cp.tensor.source import InputOptions
 
-TAPS = InputOptions(
-    reader_edition=2, modes=("card", "station", "time:hour-of-week", "fare"), timezone="America/New_York"
+PLAIN = InputOptions.for_new_job({})
+TAPS = InputOptions.for_new_job(
+    {"modes": ["card", "station", "time:hour-of-week", "fare"], "timezone": "America/New_York"}
 )
 CASES = {
-    "integers.parquet": InputOptions(),
-    "integers.csv": InputOptions(),
-    "integers.tns": InputOptions(),
-    "integers-padded.tns": InputOptions(),
+    "integers.parquet": PLAIN,
+    "integers.csv": PLAIN,
+    "integers.tns": PLAIN,
+    "integers-padded.tns": PLAIN,
     "taps.parquet": TAPS,
     "taps-utc.parquet": TAPS,
     "taps.csv": TAPS,
