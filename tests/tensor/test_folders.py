@@ -11,7 +11,7 @@ from elastic_cp.tensor.input import small_files
 from elastic_cp.tensor.input.files import list_files, suspected_twins
 from elastic_cp.tensor.input.reading import read_joined, read_schemas
 from elastic_cp.tensor.source import InputOptions
-from tests.tensor.reading_support import read, write
+from tests.tensor.reading_support import Read, read, write
 
 ONE, TWO = {"a": ["x"], "b": ["y"]}, {"a": ["p"], "b": ["q"]}
 BOTH = [("p", "q", 1), ("x", "y", 1)]
@@ -99,39 +99,41 @@ def write_small_files(folder, seed):
     rng = random.Random(seed)
     newline, title = rng.choice(["\n", "\r\n"]), rng.choice(["", "\ufeff", "Taps\n"])
     for number in range(40):
-        rows = [f'{rng.randrange(9)},"S,{rng.randrange(5)}",{number}' for _ in range(rng.randrange(12))]
+        rows = [
+            f'{rng.randrange(9) or "NA"},"S,{rng.randrange(5)}",{number}' for _ in range(rng.randrange(12))
+        ]
         text = title + newline.join(["card,stop,count", *(rows or [""])]) + rng.choice(["", newline])
         write(folder / f"{number:02d}{rng.choice(['.csv', '.csv.gz'])}", text)
     return list_files([str(folder)], None)
 
 
-def joined_rows(files):
-    options = InputOptions.for_new_job({})
+def joined(files):
+    options = InputOptions.for_new_job({"drop_incomplete": True})
     with ThreadPoolExecutor(1) as pool:
-        schema = read_schemas(files, options, pool)
-    batches = read_joined(files, schema, options, lambda values: None)
-    return batches and [
-        row
-        for b in batches
-        for row in zip(*(c.to_pylist() for c in b.labels), b.values.tolist(), strict=True)
-    ]
+        return read_joined(files, read_schemas(files, options, pool), options, lambda values: None)
 
 
 @pytest.mark.parametrize("seed", range(8))
 def test_small_files_joined_give_the_rows_of_each(tmp_path, seed):
     files = write_small_files(tmp_path, seed)
     assert list(small_files.runs(files, lambda file: file)) == [files]
-    assert joined_rows(files) == read(tmp_path).rows
+    batch, rows, dropped = joined(files)
+    alone = [read(file.path, drop_incomplete=True) if file.rows else Read(None, [], 0, 1) for file in files]
+    assert (rows, dropped) == ([len(each.rows) for each in alone], [each.dropped for each in alone])
+    columns = [*(column.to_pylist() for column in batch.labels), batch.values.tolist()]
+    assert list(zip(*columns, strict=True)) == [row for each in alone for row in each.rows]
 
 
-@pytest.mark.parametrize("text", ["stop,card,count\nS,1,1\n", "card,stop,count\n1,S,two\n"])
+@pytest.mark.parametrize(
+    "text", ["stop,card,count\nS,1,1\n", "card,stop,count\n1,S,two\n", 'card,stop,count\n1,"S\nT",1\n']
+)
 def test_small_files_are_not_joined_if_one_differs_or_is_bad(tmp_path, text):
     write(tmp_path / "20x.csv", text)
-    assert joined_rows(write_small_files(tmp_path, 1)) is None
+    assert joined(write_small_files(tmp_path, 1)) is None
 
 
 def test_a_small_file_that_changes_is_noticed(tmp_path):
     files = write_small_files(tmp_path, 0)
     os.utime(files[30].path, ns=(0, 0))
     with pytest.raises(InputError, match=r"30\.csv.*changed"):
-        joined_rows(files)
+        joined(files)

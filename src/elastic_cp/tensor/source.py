@@ -1,7 +1,7 @@
 """Input files and their entries, as the readers describe them."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import msgspec
@@ -160,3 +160,7 @@ class Batch:
     """Of any integer or floating type. Zeros may occur: they keep their labels but add no entry."""
     dropped: int = 0
     """Incomplete rows that were left out."""
+    rows_read: int = 0
+    kept_at: np.ndarray | None = None
+    """Positions among the rows read, unless all were kept."""
+    dropped_at: np.ndarray = field(default_factory=lambda: np.empty(0, np.intp))

@@ -71,7 +71,7 @@ class Reader:
                 return reading.read_schema(file, request.options)
 
         def schemas(on_step: OnStep) -> Iterator[Schema | None]:
-            for run in small_files.runs(request.sources, _joinable):
+            for run in small_files.runs(request.sources, joinable):
                 on_step(run[0].name)
                 if (own := self._joined(run)) and (
                     schema := reading.read_joined_schema(own, request.options)
@@ -105,21 +105,12 @@ class Reader:
         with self._opened(source) as file:
             yield from reading.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
 
-    def readings(
-        self, pieces: Sequence[tuple[Source, int]], schema: Schema, options: InputOptions, loss: str
-    ) -> Iterator[tuple[str, Iterator[Batch]]]:
-        """`batches` for each piece or each run of small files, with the name of its first file."""
-
-        def of_run(run: Sequence[tuple[Source, int]]) -> Iterator[Batch]:
-            own = self._joined([source for source, _ in run])
-            if own and (joined := reading.read_joined(own, schema, options, loss_named(loss).first_bad)):
-                yield from joined
-                return
-            for source, piece in run:
-                yield from self.batches(source, piece, schema, options, loss)
-
-        for run in small_files.runs(pieces, lambda piece: _joinable(piece[0])):
-            yield run[0][0].name, of_run(run)
+    def joined_batch(
+        self, run: Sequence[Source], schema: Schema, options: InputOptions, loss: str
+    ) -> reading.Joined | None:
+        """All of a run of small files, or None if each must be read by `batches`. Blocks on the disk."""
+        own = self._joined(run)
+        return reading.read_joined(own, schema, options, loss_named(loss).first_bad) if own else None
 
     def _joined(self, run: Sequence[Source]) -> list[InputFile]:
         """A run's files on this machine. None of them if they should be opened one by one."""
@@ -167,7 +158,7 @@ class Reader:
             return False
 
 
-def _joinable(source: Source) -> InputFile | None:
+def joinable(source: Source) -> InputFile | None:
     return None if source.upload else source.file
 
 

@@ -1,7 +1,7 @@
 """A node's part in the shuffle: reading pieces, and passing their entries to the blocks."""
 
 import asyncio
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
@@ -12,9 +12,11 @@ from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.post import Post
-from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.load.reader import Reader, joinable
 from elastic_cp.tensor import shuffle
 from elastic_cp.tensor.draft import Draft
+from elastic_cp.tensor.input import small_files
+from elastic_cp.tensor.input.reading import Joined
 from elastic_cp.tensor.needs import Extent
 from elastic_cp.tensor.receipts import Stretch
 from elastic_cp.tensor.source import Batch
@@ -61,9 +63,11 @@ class Shuffler:
         for order in request.orders:
             await self._check_upload(order.source)
         blocks = request.blocks or tuple(plan.destinations)
+        how = plan.schema, plan.options, plan.loss
         bundle = _Bundle(
-            (order, self._reader.batches(order.source, order.piece, plan.schema, plan.options, plan.loss))
-            for order in request.orders
+            request.orders,
+            lambda order: self._reader.batches(order.source, order.piece, *how),
+            lambda run: self._reader.joined_batch([order.source for order in run], *how),
         )
 
         def split_next(on_step: OnStep) -> list[m.Parcel]:
@@ -123,9 +127,17 @@ class Shuffler:
 class _Bundle:
     """The rows that some orders ask for, a few batches at a time."""
 
-    def __init__(self, orders: Iterable[tuple[m.ReadOrder, Iterator[Batch]]]) -> None:
+    def __init__(
+        self,
+        orders: Sequence[m.ReadOrder],
+        read: Callable[[m.ReadOrder], Iterator[Batch]],
+        read_joined: Callable[[Sequence[m.ReadOrder]], Joined | None],
+    ) -> None:
         self.rows = 0
-        self._unread = list(orders)[::-1]
+        self._unread = [(order, read(order)) for order in reversed(orders)]
+        self._read_joined = read_joined
+        runs = small_files.runs(orders, lambda order: None if order.start else joinable(order.source))
+        self._runs = {run[0].number: run for run in runs if len(run) > 1}
         self._ahead: Batch | None = None
         self._reached = self._dropped = 0
         """In the piece that is being read."""
@@ -142,6 +154,15 @@ class _Bundle:
             order, batches = self._unread[-1]
             start = stretches[order.number].start if order.number in stretches else self._stop(order)
             on_step(order.source.name)
+            if order.number in self._runs and self.rows >= enough:
+                break
+            if (run := self._runs.pop(order.number, None)) and (joined := self._read_joined(run)):
+                for each, kept, dropped in zip(run, joined.rows, joined.dropped, strict=True):
+                    stretches[each.number] = Stretch(each.number, 0, kept, dropped)
+                del self._unread[-len(run) :]
+                taken.append(joined.batch)
+                self.rows += len(joined.batch.values)
+                continue
             batch, self._ahead = self._ahead or next(batches, None), None
             if batch is None:
                 stretches[order.number] = Stretch(order.number, start, self._reached, self._dropped)

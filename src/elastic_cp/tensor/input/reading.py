@@ -3,7 +3,9 @@
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import suppress
+from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import xxhash
 from msgspec.structs import replace
@@ -22,6 +24,7 @@ from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
 
 __all__ = [
     "FirstBad",
+    "Joined",
     "merge_schemas",
     "read_joined",
     "read_joined_schema",
@@ -32,6 +35,13 @@ __all__ = [
 
 _OPENING_ROWS = 256
 _FEWEST_OPENING_ROWS = 4
+
+
+class Joined(NamedTuple):
+    batch: Batch
+    rows: list[int]
+    dropped: list[int]
+    """Both by file."""
 
 
 def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
@@ -45,7 +55,7 @@ def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
 def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Schema | None:
     """What a run of small files says, or None if each must be asked."""
     with suppress(InputError):
-        table = _with_partitions(small_files.joined(files, options), files[0], options)
+        table = _with_partitions(small_files.joined(files, options)[0], files[0], options)
         if (schema := choose_schema(table, options)) and not schema.doubt:
             # Only a comparison of the files can tell whether some have lost their leading zeros.
             digits = [mode.evidence.digits for mode in schema.modes if mode.evidence]
@@ -82,12 +92,19 @@ def read_piece(
 
 def read_joined(
     files: Sequence[InputFile], schema: Schema, options: InputOptions, first_bad: FirstBad
-) -> list[Batch] | None:
+) -> Joined | None:
     """The rows of a run of small files, or None if each must be read by itself."""
-    with suppress(InputError):
-        table = _with_partitions(small_files.joined(files, options), files[0], options)
-        return list(batches(table, 0, schema, options, first_bad))
-    return None
+    try:
+        table, lines = small_files.joined(files, options)
+        found = list(batches(_with_partitions(table, files[0], options), 0, schema, options, first_bad))
+    except InputError:
+        return None
+    # No file has more rows than lines. So if the totals agree, the lines tell whose each row is.
+    if len(found) != 1 or found[0].rows_read != sum(lines):
+        return None
+    batch, bounds = found[0], np.cumsum([0, *lines])
+    kept = lines if batch.kept_at is None else np.diff(np.searchsorted(batch.kept_at, bounds)).tolist()
+    return Joined(batch, kept, np.diff(np.searchsorted(batch.dropped_at, bounds)).tolist())
 
 
 def _with_partitions(table: Table, file: InputFile, options: InputOptions) -> Table:

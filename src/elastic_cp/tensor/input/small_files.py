@@ -19,6 +19,8 @@ T = TypeVar("T")
 
 FEWEST_JOINED = 16
 _MOST_JOINED_BYTES = 1 << 22
+_BYTES_A_ROW = 32
+"""Compressed files count by their rows, so that a run is one batch."""
 
 
 def runs(items: Sequence[T], file_of: Callable[[T], InputFile | None]) -> Iterator[Sequence[T]]:
@@ -30,29 +32,30 @@ def runs(items: Sequence[T], file_of: Callable[[T], InputFile | None]) -> Iterat
             file = file_of(items[stop])
             if not (first and file and _is_small(file) and file.partitions == first.partitions):
                 break
-            stop, size = stop + 1, size + file.size
+            stop, size = stop + 1, size + max(file.size, _BYTES_A_ROW * file.rows)
         stop = stop if stop - start >= FEWEST_JOINED else start + 1
         yield items[start:stop]
         start = stop
 
 
-def joined(files: Sequence[InputFile], options: InputOptions) -> DelimitedTable:
-    """Raises InputError also if the files are sound, but do not begin alike."""
+def joined(files: Sequence[InputFile], options: InputOptions) -> tuple[DelimitedTable, list[int]]:
+    """The table, and each file's lines in it. Raises InputError also if sound files do not begin alike."""
     first = next((file for file in files if file.rows), files[0])
     table = open_table(first.path, options, small_content(first))
     if not isinstance(table, DelimitedTable) or not table.heading:
         raise InputError(f"{first.path} has no header")
-    parts = [heading := table.heading]
+    heading, parts, lines = table.heading, [], []
     for file in files:
         text = decompressed(file.path, small_content(file))
         # A quote that one file leaves open must not be closed by the next.
         if not text.startswith(heading) or text.count(b'"') % 2 or b"\0" in text:
             raise InputError(f"{file.path} cannot be joined to {first.path}")
-        parts += [text[len(heading) :], b"" if text.endswith((b"\n", b"\r")) else b"\n"]
-    whole = DelimitedTable(TextFile(first.path, b"".join(parts)), options)
+        parts.append(text[len(heading) :].rstrip(b"\r\n"))
+        lines.append(len(parts[-1].splitlines()))
+    whole = DelimitedTable(TextFile(first.path, heading + b"\n".join([*parts, b""])), options)
     if (whole.heading, whole.types) != (heading, table.types):
         raise InputError(f"the files after {first.path} change its header")
-    return whole
+    return whole, lines
 
 
 def _is_small(file: InputFile) -> bool:

@@ -38,18 +38,21 @@ class _Rows:
         self._columns = {name: column[start : start + BATCH_ROWS] for name, column in chunk.columns.items()}
         self._count = len(next(iter(self._columns.values())))
         self._kept: np.ndarray | None = None
+        self._dropped = np.empty(0, np.intp)
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
         for name in {mode.source for mode in schema.modes if not mode.time_part}:
             if is_text(words_of(self._columns[name]).type) and not self._options.labels_as_written:
                 self._columns[name] = tidied(self._columns[name])
-        dropped = self._drop_incomplete(schema.value)
+        rows_read = self._count
+        self._drop_incomplete(schema.value)
+        left_out = len(self._dropped), rows_read, self._kept, self._dropped
         if not self._count:
             nothing = [pa.nulls(0, pa.int64() if m.kind == "integer" else pa.string()) for m in schema.modes]
-            return Batch(nothing, np.empty(0), dropped)
-        return Batch(list(map(self._labels, schema.modes)), self._values(schema.value, first_bad), dropped)
+            return Batch(nothing, np.empty(0), *left_out)
+        return Batch(list(map(self._labels, schema.modes)), self._values(schema.value, first_bad), *left_out)
 
-    def _drop_incomplete(self, value: str | None) -> int:
+    def _drop_incomplete(self, value: str | None) -> None:
         gaps = {
             name: empty
             for name, column in self._columns.items()
@@ -57,7 +60,7 @@ class _Rows:
             is not None
         }
         if not gaps:
-            return 0
+            return
         if not self._options.drop_incomplete:
             name = min(gaps, key=lambda name: int(gaps[name].argmax()))
             row, what = int(gaps[name].argmax()), "value" if name == value else "label"
@@ -66,9 +69,9 @@ class _Rows:
                 cause = cause.replace("is empty", f"is missing ({marker})")
                 cause += "" if name == value else ". If it is a real label, say --missing ''"
             raise self._error(row, name, cause)
-        before = self._count
-        self._keep(~np.logical_or.reduce(list(gaps.values())))
-        return before - self._count
+        incomplete = np.logical_or.reduce(list(gaps.values()))
+        self._dropped = np.flatnonzero(incomplete)
+        self._keep(~incomplete)
 
     def _keep(self, wanted: np.ndarray) -> None:
         rows = np.flatnonzero(wanted)
