@@ -21,7 +21,7 @@ The kernel's float32 model errs by 1e-7 of each value. One cell of 1e15 made tha
 for the fit was derived from the size of the losses. It is now 1e-5 of the fit itself, and the kernel scores only small sparse counts.
 
 A true score does not make a good fit, since the steps are float32 too. With 2e5 counts beside it, a cell of 1e6, 1e7 and 1e8 gave fits of 0.86, 0.91 and 0.93,
-and one of 1e15 gave 0.000. A cell of over 1,000 times the rest is refused; the limit is just above what was seen to work, and not where it breaks.
+and 1e9, 1e10 and 1e11 gave 0.89, 0.11 and 0.016. So a cell of over 1,000 times the rest is refused, unless the rest is only a few cells.
 
 ## Beta
 

@@ -17,8 +17,8 @@ HARMLESS_EPSILON = 1e-4
 """Of the mean cell. That is also about what it changes the null loss by, for each count."""
 SMALL_EPSILON = 1e-8
 """Of the mean cell, where the usual one is not harmless."""
-MOST_DOMINANT = 1e3
-"""The largest cell over all the others together. Beyond it, float32 steps no longer see them."""
+MOST_DOMINANT = (1e3, 1e6)
+"""The largest cell over the others' sum, and over their mean. Beyond both, float32 steps do not see them."""
 LARGEST_VALUE = 1e60
 """Spread over two modes, such a value still fits float32 factors."""
 LARGEST_COUNT = 1e20
@@ -116,10 +116,11 @@ class Loss:
 
     def is_swamped(self, totals: Totals) -> bool:
         """Whether one cell hides the rest. The margins fit such a cell, so all that is to explain is lost."""
+        if self.signed or self.degree == 0 or totals.nnz < 2:
+            return False
+        over_sum, over_mean = MOST_DOMINANT
         rest = totals.absolute - totals.largest
-        return (
-            not self.signed and self.degree != 0 and totals.nnz > 1 and totals.largest > MOST_DOMINANT * rest
-        )
+        return totals.largest > max(over_sum, over_mean / (totals.nnz - 1)) * rest
 
     @property
     def _largest(self) -> float:
