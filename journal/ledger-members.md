@@ -26,13 +26,36 @@ without it.
 
 ## An old disk
 
-Nothing on a restored disk says that it is old. Replacing the member at every start would be safe, but each reboot
-would then discard a good copy, and it cannot work after a power cut, when nobody is serving.
+Nothing on a restored disk says that it is old. The danger is an entry that only this member and one other held. With that other away, the old
+disk and a lagging third member are a majority. They elect a leader in a higher term, and from then on the newest log loses too. A converged job went back to
+version 1, and a deleted one returned, in 3 of 3 tries. So it is not enough to refuse old answers: the election must not happen.
 
-The danger is an entry that only the leader and this member held. So before resuming, the member has the others
-commit a read **without it**. After that, a majority of the others hold every earlier entry. If etcd then gives up on the data three
-times, the member is replaced. What remains: when the others have no majority, the member has to trust its disk. An old
-disk, a lagging second member and a dead third can then lose writes. The manual says to leave the folder empty and never restore it.
+| Option | |
+|---|---|
+| Replace the member at every start | Discards a good copy at each reboot, and cannot work after a power cut. |
+| Have the others commit without it, and else trust the disk | The first half is kept. The second half was the bug. |
+| Clients refuse a revision lower than they have seen | Comes after the election, so the returning log is already lost; and the fork's revisions soon overtake. |
+| Wait for all hosts, then start all | The two stale members can still elect each other before the third votes. |
+| Always wait for all, and start the newest first | Safe, but a power cut that kills one of three hosts stops 512 machines until somebody acts. |
+| **That, with witnesses standing in for an absent host** | Chosen: `cluster/resuming.py`. |
+
+The options were reasoned, and only the last was built. Comparing logs before etcd runs needs their ends, which etcd tells only once it serves.
+`etcd_log.py` reads them from the write-ahead log. Starting a copy with `--force-new-cluster` would avoid knowing that format, but drops the entries
+past the last recorded commit, which are those that matter.
+
+Witnesses learn the position in the pulse, and only after a write to a job's record, so an idle cluster writes nothing and the lease's renewals cost no node an fsync.
+Hosts ask the witnesses, and not the reverse, since only then is it known when all have been heard. A sample of 32 keeps that cost flat.
+
+A start without one host can reuse a term that the absent log has. Raft would then take two different entries for the same. So such a start is numbered, with the
+position it began from, and a host that missed it and ends later than that joins as a new member.
+
+What it costs: three machines alone need all three, or `cluster resume`, when one is down and another restarts.
+
+## An upgrade is not a bad log either
+
+etcd 3.6 exits if it is given both names of the option that skips the check of peers' addresses (read in its `server/embed/config.go`, not run). Three such exits
+counted as damaged data. Any failure of the program looked the same, so the rule is general: data is set aside only if this release, with these
+settings, has served on some ledger host. A trial on an empty folder was the alternative; it passes when a release is skipped, where the new member then cannot join.
 
 ## Reads and lost answers
 

@@ -1,5 +1,6 @@
 """The cores and memory that this process may use, which a container may limit, and its file systems."""
 
+import codecs
 import contextlib
 import ctypes
 import gc
@@ -10,8 +11,13 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-NETWORK_FILE_SYSTEMS = ("nfs", "cifs", "smb", "lustre", "ceph", "fuse.sshfs")
-"""The beginnings of their names."""
+MEMORY_FILE_SYSTEMS = ("tmpfs", "ramfs", "rootfs")
+DISK_FILE_SYSTEMS = (
+    *("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "bcachefs", "jfs", "reiserfs", "nilfs2"),
+    *("ntfs", "ntfs3", "vfat", "exfat", "hfsplus", "fuseblk", "ecryptfs", "wslfs", "lxfs"),
+    *("overlay", "aufs", "fuse.fuse-overlayfs", ""),
+)
+"""Those of one host. Shared ones are too many to list, so every other counts as shared."""
 ROWS_A_NODE = 300_000
 """With fewer, another node costs more in start-up and exchanges than it saves."""
 _OWN_CGROUPS = Path("/proc/self/cgroup")
@@ -52,11 +58,11 @@ def release_memory() -> None:
         trim(0)
 
 
-def file_system(folder: Path) -> str:
+def file_system(folder: Path, table: Path = Path("/proc/self/mounts")) -> str:
     """Its type, such as `ext4`. Empty if the system does not say."""
-    table = Path("/proc/self/mounts")
-    lines = os.fsdecode(table.read_bytes()).splitlines() if table.exists() else []
-    kinds = {Path(line.split()[1]): line.split()[2] for line in lines}
+    mounts = [line.split(b" ") for line in table.read_bytes().split(b"\n") if line] if table.exists() else []
+    # The kernel writes spaces, tabs, line ends and backslashes in octal.
+    kinds = {Path(os.fsdecode(codecs.escape_decode(mount[1])[0])): mount[2].decode() for mount in mounts}
     folder = folder.resolve()
     return next((kinds[path] for path in (folder, *folder.parents) if path in kinds), "")
 

@@ -52,7 +52,7 @@ class Machine:
         self._entry = entry
         self._environment = environment
 
-    def start(self):
+    def start(self, **environment):
         assert self.process is None
         options = {"nodes": self.nodes, "machine": self.name, "address": self.address, "entry": self._entry}
         arguments = [self._config.path, self.data_dir, json.dumps(options)]
@@ -61,7 +61,7 @@ class Machine:
         with open(self.log_path, "ab") as log:
             self.process = subprocess.Popen(
                 [sys.executable, "-m", "tests.cluster.machines", *arguments],
-                env=os.environ | self._environment | {"PYTHONPATH": python_path},
+                env=os.environ | self._environment | environment | {"PYTHONPATH": python_path},
                 stdout=log,
                 stderr=log,
                 start_new_session=True,

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from elastic_cp.cluster import founding
+from elastic_cp.cluster import etcd_log, founding
 from elastic_cp.cluster.etcd_member import EtcdMember
 from elastic_cp.cluster.etcd_process import find_program
 from elastic_cp.cluster.founding import Standing
@@ -29,8 +29,8 @@ def test_a_full_disk_never_leaves_a_founder_without_its_log(tmp_path, monkeypatc
     monkeypatch.setattr(founding, "store", store_while_there_is_room)
     with pytest.raises(OSError, match="No space"):
         member._set_data_aside()
-    assert founding.has_log(folder) == (writes_left == 0)
-    assert founding.has_log(folder) or not founding.my_founding(member._standing, [other], is_first=True)
+    assert etcd_log.has_log(folder) == (writes_left == 0)
+    assert etcd_log.has_log(folder) or not founding.my_founding(member._standing, [other], is_first=True)
 
 
 def test_only_hosts_that_were_all_blank_found_a_ledger():
@@ -45,14 +45,37 @@ def test_only_hosts_that_were_all_blank_found_a_ledger():
 
 
 def test_etcd_releases_that_cannot_serve_are_refused(tmp_path):
-    def etcd(release):
+    def etcd(release, go="1.19.8"):
         program = tmp_path / release
-        program.write_text(f"#!/bin/sh\necho 'etcd Version: {release}'\necho 'Go Version: go1.19.8'\n")
+        program.write_text(f"#!/bin/sh\necho 'etcd Version: {release}'\necho 'Go Version: go{go}'\n")
         program.chmod(0o700)
         return str(program)
 
     for release in ("3.4.16", "3.5.8", "3.5.21", "3.6.0"):
-        assert find_program(etcd(release)) == str(tmp_path / release)
+        assert find_program(etcd(release)).path == str(tmp_path / release)
+    with pytest.raises(InputError, match=r"without TLS 1\.3"):
+        find_program(etcd("3.4.18", go="1.12.17"))
     for release in ("3.3.25", "3.5.0", "3.5.7"):
         with pytest.raises(InputError, match=f"is etcd {release}"):
             find_program(etcd(release))
+
+
+def test_a_standing_cut_off_anywhere_counts_as_a_lost_one(tmp_path):
+    (tmp_path / "member/wal").mkdir(parents=True)
+    (tmp_path / "member/wal/0.wal").touch()
+    first = founding.load(tmp_path)
+    text = (tmp_path / "standing.json").read_bytes().rstrip()
+    for length in range(0, len(text), 7):
+        (tmp_path / "standing.json").write_bytes(text[:length])
+        standing = founding.load(tmp_path)
+        assert standing.mark != first.mark and not standing.is_blank
+        assert founding.load(tmp_path) == standing
+
+
+def test_a_standing_from_before_witnesses_is_read_and_a_later_format_is_refused(tmp_path):
+    path = tmp_path / "standing.json"
+    path.write_text('{"format": 1, "mark": "a", "founding": ["a", "b"], "is_blank": false}')
+    assert founding.load(tmp_path) == Standing(1, "a", ("a", "b"), is_blank=False)
+    path.write_text('{"format": 2}')
+    with pytest.raises(InputError, match="has format 2"):
+        founding.load(tmp_path)

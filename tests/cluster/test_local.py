@@ -123,8 +123,50 @@ def test_temporary_nodes_end_with_a_killed_client(tmp_path, parent_too):
     assert parent_too or not folder.exists()
 
 
-def test_a_network_file_system_is_refused(folder, monkeypatch):
-    monkeypatch.setattr(resources, "file_system", lambda _: "nfs4")
-    with pytest.raises(InputError, match=r"network file system \(nfs4\)"):
+@pytest.mark.parametrize("kind", ["nfs4", "gpfs", "beegfs", "fuse.glusterfs", "one-not-yet-invented"])
+def test_a_network_file_system_is_refused(folder, monkeypatch, kind):
+    monkeypatch.setattr(resources, "file_system", lambda _: kind)
+    with pytest.raises(InputError, match=rf"network file system \({kind}\)"):
         local.up(folder, 1, entry=ENTRY)
     assert not any(folder.iterdir())
+
+
+def test_a_mount_point_may_have_any_name(tmp_path):
+    table = tmp_path / "mounts"
+    table.write_text("/dev/a / ext4 rw 0 0\nserver:/a /team\\040é\\134n\\011 gpfs rw 0 0\n", "utf-8")
+    assert resources.file_system(Path("/team é\\n\t/x"), table) == "gpfs"
+    assert resources.file_system(Path("/team"), table) == "ext4"
+
+
+def test_the_parent_of_real_nodes_has_one_thread_when_it_forks(tmp_path):
+    script = tmp_path / "entry.py"
+    script.write_text(
+        "import os\nfrom elastic_cp.cluster import parent\n"
+        f"threads = open({str(tmp_path / 'threads')!r}, 'a')\n"
+        "note = lambda: print(len(os.listdir('/proc/self/task')), end='', file=threads, flush=True)\n"
+        "os.register_at_fork(before=note)\nparent.main()\n"
+    )
+    with local.temporary(2, tmp_path, entry=[str(script)]):
+        assert (tmp_path / "threads").read_text() == "11"
+
+
+def test_a_fits_own_cluster_restarts_a_dead_node(tmp_path):
+    with local.temporary(2, tmp_path, entry=ENTRY) as folder:
+        dead, other = local.running(folder)
+        os.kill(dead.pid, signal.SIGKILL)
+        again = eventually(lambda: set(local.running(folder)) - {dead, other}).pop()
+        assert (again.id, again.killed_for_memory) == (dead.id, False)
+
+
+def test_a_node_that_is_killed_for_memory_starts_again_and_says_so(folder, tmp_path):
+    script, kills = tmp_path / "entry.py", tmp_path / "kills"
+    kills.write_text("7")
+    script.write_text(
+        "from elastic_cp.cluster import memory_kills, parent\n"
+        f"memory_kills.count = lambda: int(open({str(kills)!r}).read())\nparent.main()\n"
+    )
+    local.up(folder, 2, entry=[str(script)])
+    dead, other = local.running(folder)
+    kills.write_text("8")
+    os.kill(dead.pid, signal.SIGKILL)
+    assert eventually(lambda: set(local.running(folder)) - {dead, other}).pop().killed_for_memory

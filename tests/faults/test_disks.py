@@ -1,5 +1,7 @@
 """Disks are emptied, rolled back, damaged, filled and lost."""
 
+import contextlib
+
 import pytest
 
 from tests.faults.scenario import scenario
@@ -79,3 +81,39 @@ def test_with_every_holder_of_a_shard_lost_a_job_stalls_and_never_answers(tmp_pa
             assert s.clients.restart(job)
         s.finish(job)
         assert until(lambda: s.clients.status(job))["version"] > version
+
+
+@pytest.mark.parametrize("machines", [3, 5], ids=["no witness", "witnesses"])
+def test_an_old_disk_and_a_lagging_one_never_take_the_ledger_back(tmp_path, machines):
+    with scenario(tmp_path, machines) as s:
+        old, newest, lagging = s.bed.machines[:3]
+        s.finish(deleted := s.submit(seed=1))
+        job = s.held_job()
+        backup = s.bed.snapshot(old)
+        s.bed.mend()
+        with contextlib.ExitStack() as lagging_is_down, contextlib.ExitStack() as newest_is_down:
+            lagging_is_down.enter_context(s.bed.down([lagging]))
+            assert s.clients.delete(deleted)
+            s.finish(job)
+            version = s.clients.status(job)["version"]
+            newest_is_down.enter_context(s.bed.down([newest]))
+            with s.bed.restored(old, backup):
+                pass
+            lagging_is_down.close()
+            why = "older than what the node at" if machines > 3 else "since one may have a newer log"
+            assert until(lambda: why in old.log() and why in lagging.log(), 60)
+            assert not s.bed.machines.status(0) and not s.bed.machines.status(2)
+        status = until(lambda: s.clients.status(job))
+        assert (status["state"], status["version"]) == ("converged", version)
+        assert [each.job for each in s.clients.cluster.jobs()] == [job]
+        s.bed.mend()
+
+
+def test_after_a_power_cut_witnesses_stand_in_for_a_ledger_host_and_a_submission_waits(tmp_path):
+    with scenario(tmp_path) as s:
+        s.finish(s.submit())
+        with s.bed.down(s.bed.machines[:1]):
+            with s.bed.down(s.bed.machines[1:]):
+                pass
+            s.finish(s.submit(seed=1, upload=True))
+        s.bed.mend()

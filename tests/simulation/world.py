@@ -14,7 +14,7 @@ import xxhash
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import mesh
 from elastic_cp.protocol.core import registry as registry
-from elastic_cp.protocol.core.ports import Host, Member
+from elastic_cp.protocol.core.ports import Host, Member, Witness
 from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
 from elastic_cp.protocol.node import Node
 from tests.simulation import counting, inputs
@@ -58,6 +58,8 @@ class Place:
         self.clock_rate, self.wall_skew_s = 1.0, 0.0
         self.process = self.node = self.member = self.threads = None
         self.platter = Platter(world, self)
+        self.witness = Witness()
+        self.on_ledger_host = False
         self._world = world
         self._starts = 0
 
@@ -70,7 +72,7 @@ class Place:
     def wall_clock(self):
         return START_OF_TIME + self._world.now + self.wall_skew_s
 
-    def start(self):
+    def start(self, *, killed_for_memory=False):
         if self.process is not None:
             return
         world = self._world
@@ -86,6 +88,8 @@ class Place:
             data_dir=self.id,
             memory_bytes=10**12,
             works=self.works,
+            on_ledger_host=self.on_ledger_host,
+            killed_for_memory=killed_for_memory,
         )
         draw = world.random(f"{self.id} {self._starts}")
         self.process = Process(
@@ -94,7 +98,7 @@ class Place:
         self.threads = Threads(self, self.process, draw)
         network, ledger = world.ports(self)
         disk = Disk(self.platter, self.process)
-        host = Host(self.member, network, ledger, disk, self.threads, None, self.wall_clock)
+        host = Host(self.member, network, ledger, disk, self.threads, None, self.wall_clock, self.witness)
         self.node = Node(host, counting.numerics(world.center, self.threads.spend))
         world.wires.by_address[self.member.address] = self
         world.note(f"{self} starts")

@@ -80,6 +80,22 @@ def forget(name: NodeOrMachine, cluster: p.ClusterPath) -> None:
     answer(f"{name}: forgotten")
 
 
+@app.command()
+def resume(
+    cluster: p.ClusterPath,
+    lose_history: Annotated[
+        bool, Option("--lose-history", help="Even if a node has seen jobs or versions that these hosts lack.")
+    ] = False,
+) -> None:
+    """Start the ledger without a ledger host that it waits for. Run it on another ledger host."""
+    import asyncio
+
+    from elastic_cp.cluster.operating import resume_ledger
+
+    asyncio.run(resume_ledger(ClusterConfig.load(cluster), lose_history=lose_history))
+    answer("the ledger has resumed")
+
+
 def node(
     cluster: p.ClusterPath,
     data_dir: Annotated[Path, Option(help="Where this machine's nodes keep their files.")],

@@ -26,6 +26,8 @@ def status_line(status: Status) -> str:
         parts.append(f"{status.exchanges:.0f} exchanges")
     if status.reason and not status.ended:
         parts.append(status.reason)
+    if status.killed_for_memory:
+        parts.append(f"killed for lack of memory: {' '.join(status.killed_for_memory)}")
     return ", ".join(parts)
 
 

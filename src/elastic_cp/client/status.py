@@ -45,6 +45,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     repeats: int | None = None
     dropped_rows: int | None = None
     copies_on_one_host: bool = False
+    killed_for_memory: tuple[str, ...] = ()
+    """Nodes that the system has lately killed under this job, for lack of memory."""
     phase: str | None = None
     phase_done: float | None = None
     exchanges: float = 0.0

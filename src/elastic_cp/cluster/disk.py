@@ -4,6 +4,7 @@ lock        held while a node runs here; contains its Member
 files/      what the protocol stores
 scratch/    files that are being written; emptied at each start
 node.log
+witness.json  how far the ledger is known to have got
 
 Starting again needs no free space, so a node on a full disk still serves its files and deletes old ones.
 """
@@ -71,7 +72,8 @@ class FolderDisk:
         """Held while names change, so that a folder which one thread can see is already durable."""
         self._scratch.mkdir(mode=0o700, exist_ok=True)
         for left in self._scratch.iterdir():
-            left.unlink()
+            with contextlib.suppress(OSError):
+                left.unlink()
         files.make_folder(self._root)
         # An earlier process may have died between making a name and syncing it.
         for path, _, _ in os.walk(self._root):

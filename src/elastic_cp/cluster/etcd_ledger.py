@@ -13,7 +13,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
+from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Position
 
 ATTEMPT_S = 2.0
 """The first attempt's deadline. Later ones get longer, so that a slow ledger is not taken for a dead one."""
@@ -21,7 +21,10 @@ ROUNDS = 2
 HEDGE_AFTER_S = 0.8
 """Until etcd has replaced a silent leader, every member loses what it is asked, and says nothing."""
 HEDGES = 3
+PATIENT_ATTEMPT_S = 10.0
+"""An attempt that is given up takes its connection with it, and the next costs the member a handshake."""
 PAGE_KEYS = 1024
+_FAILURES = (aiohttp.ClientError, OSError, ValueError)
 
 
 class _AnswerTooLarge(LedgerUnavailable):
@@ -61,24 +64,33 @@ class Gateway:
         for attempt in range(ROUNDS * count):
             address = self._addresses[(first + attempt) % count]
             try:
-                answer = await self._post_once(f"https://{address}/v3/{path}", body, attempt)
+                answer = await self._post_once(address, path, body, ATTEMPT_S * (1 + attempt / 2))
                 self._preferred = (first + attempt) % count
                 return answer, in_doubt
-            except (aiohttp.ClientError, OSError, ValueError) as error:
+            except _FAILURES as error:
                 in_doubt |= not isinstance(error, aiohttp.ClientConnectorError)
                 failures[address] = f"{address}: {_cause(error)}"
                 self._preferred = (first + attempt + 1) % count
         raise LedgerUnavailable(f"the ledger is unavailable ({'; '.join(failures.values())})")
 
+    async def post_patiently(self, path: str, request: dict[str, Any]) -> Any:
+        """One attempt. After a failure, the next goes to another member."""
+        address = self._addresses[self._preferred]
+        try:
+            return await self._post_once(address, path, msgspec.json.encode(request), PATIENT_ATTEMPT_S)
+        except _FAILURES as error:
+            self._preferred = (self._addresses.index(address) + 1) % len(self._addresses)
+            raise LedgerUnavailable(f"the ledger is unavailable ({address}: {_cause(error)})") from None
+
     async def close(self) -> None:
         if self._session is not None:
             await self._session.close()
 
-    async def _post_once(self, url: str, body: bytes, attempt: int) -> Any:
+    async def _post_once(self, address: str, path: str, body: bytes, deadline_s: float) -> Any:
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._tls, keepalive_timeout=120)
             self._session = aiohttp.ClientSession(connector=connector)
-        deadline = aiohttp.ClientTimeout(total=ATTEMPT_S * (1 + attempt / 2))
+        url, deadline = f"https://{address}/v3/{path}", aiohttp.ClientTimeout(total=deadline_s)
         async with self._session.post(url, data=body, timeout=deadline) as response:
             text = await response.read()
         if response.status != 200:
@@ -98,6 +110,14 @@ class EtcdLedger:
     async def read(self, key: str) -> Entry | None:
         entries, _ = await self._range({"key": _stored(key)})
         return entries.get(key)
+
+    async def peek(self, key: str) -> Entry | None:
+        """etcd confirms such reads in batches with its leader, and writes nothing."""
+        return _entries(await self.gateway.post_patiently("kv/range", {"key": _stored(key)})).get(key)
+
+    async def position(self) -> Position:
+        status, _ = await self.gateway.post("maintenance/status", {})
+        return Position(int(status.get("raftTerm", 0)), int(status.get("raftIndex", 0)))
 
     async def scan(self, prefix: str) -> dict[str, Entry]:
         # No UTF-8 text contains the byte FF, so it sorts after every key with the prefix.
@@ -138,13 +158,16 @@ class EtcdLedger:
         request = {"success": [{"request_range": keys}], "failure": [never_run]}
         answer = await self.gateway.post_hedged("kv/txn", request)
         found = answer["responses"][0]["response_range"]
-        entries = {
-            base64.b64decode(item["key"])[1:].decode(): Entry(
-                base64.b64decode(item.get("value", "")), int(item["mod_revision"])
-            )
-            for item in found.get("kvs", ())
-        }
-        return entries, found.get("more", False)
+        return _entries(found), found.get("more", False)
+
+
+def _entries(found: dict[str, Any]) -> dict[str, Entry]:
+    return {
+        base64.b64decode(item["key"])[1:].decode(): Entry(
+            base64.b64decode(item.get("value", "")), int(item["mod_revision"])
+        )
+        for item in found.get("kvs", ())
+    }
 
 
 def _cause(error: Exception) -> str:

@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,22 +22,34 @@ STOP_S = 3.0
 _PR_SET_PDEATHSIG = 1
 
 
-def find_program(name: str | Path) -> str:
+@dataclass(frozen=True)
+class Program:
+    path: str
+    release: tuple[int, ...]
+
+
+def find_program(name: str | Path) -> Program:
     """Refuses releases that would start, but never serve."""
-    program = shutil.which(name)
-    if program is None:
+    path = shutil.which(name)
+    if path is None:
         raise InputError(
             f"this machine is a ledger host, but has no program {name};"
             " install etcd (Debian: etcd-server), or give its path with --etcd"
         )
-    said = subprocess.run([program, "--version"], capture_output=True, env=_without_etcd_settings()).stdout
-    found = re.search(rb"(\d+)\.(\d+)\.(\d+)", said)
-    release = tuple(map(int, found.groups())) if found else ()
-    # 3.3 lacks flags that are used here, and 3.5 had no TLS 1.3 at first.
-    if release < (3, 4) or (3, 5) <= release < (3, 5, 8):
-        which = f"etcd {found[0].decode()}" if found else "not etcd"
-        raise InputError(f"{program} is {which}; the ledger needs etcd 3.4, or 3.5.8 or later")
-    return program
+    said = subprocess.run([path, "--version"], capture_output=True, env=_without_etcd_settings()).stdout
+    release, go = _numbers(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", said), _numbers(rb"go(\d+)\.(\d+)", said)
+    which = f"etcd {'.'.join(map(str, release))}" if release else "not etcd"
+    # 3.3 lacks flags that are used here. TLS 1.3 came with Go 1.13, and 3.5 turned it off at first.
+    if () < go < (1, 13):
+        which += ", built without TLS 1.3"
+    elif release >= (3, 5, 8) or (3, 4) <= release < (3, 5):
+        return Program(path, release)
+    raise InputError(f"{path} is {which}; the ledger needs etcd 3.4.19 or a later 3.4, or 3.5.8 or later")
+
+
+def _numbers(pattern: bytes, text: bytes) -> tuple[int, ...]:
+    found = re.search(pattern, text)
+    return tuple(map(int, found.groups())) if found else ()
 
 
 def _without_etcd_settings() -> dict[str, str]:
@@ -64,14 +77,24 @@ class LedgerHost:
     def founding_port(self) -> int:
         return self.port + 2
 
+    @property
+    def gate_address(self) -> str:
+        return sockets.join_address(self.hostname, self.founding_port)
+
 
 @dataclass(frozen=True)
 class EtcdProcess:
-    program: str
+    program: Program
     host: LedgerHost
     listen: str
     folder: Path
     keys: Keys
+
+    @property
+    def setup(self) -> str:
+        """Changes with an upgrade of etcd, or of the settings that it is given."""
+        names = " ".join(self._flags((), None)).encode()
+        return f"{'.'.join(map(str, self.program.release))} {zlib.crc32(names):08x}"
 
     def check_ports(self) -> None:
         """Raises OSError if one is taken, which must not be mistaken for damaged data."""
@@ -80,16 +103,11 @@ class EtcdProcess:
 
     async def run(self, members: Sequence[LedgerHost], founding_token: str | None = None) -> int:
         """Returns the exit status. etcd ignores both arguments once its folder has a log."""
-        environment = _without_etcd_settings()
-        # A host may call from another address than its certificate names. The setting was renamed in 3.6,
-        # and only in the environment is an unknown name harmless.
-        environment["ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION"] = "true"
-        environment["ETCD_PEER_SKIP_CLIENT_SAN_VERIFICATION"] = "true"
         process = await asyncio.create_subprocess_exec(
-            self.program,
+            self.program.path,
             *(f"--{name}={value}" for name, value in self._flags(members, founding_token).items()),
             stdin=asyncio.subprocess.DEVNULL,
-            env=environment,
+            env=_without_etcd_settings(),
             preexec_fn=_end_with_parent if sys.platform == "linux" else None,
         )
         try:
@@ -110,6 +128,7 @@ class EtcdProcess:
             "trusted-ca-file": self.keys.authority,
             "client-cert-auth": "true",
         }
+        experimental = "experimental-" if self.program.release < (3, 6) else ""
         return {
             "name": self.host.member_name,
             "data-dir": self.folder,
@@ -122,6 +141,8 @@ class EtcdProcess:
             "initial-cluster-token": founding_token or "unused",
             **tls,
             **{f"peer-{name}": value for name, value in tls.items()},
+            # A host may call from another address than its certificate names.
+            f"{experimental}peer-skip-client-san-verification": "true",
             "pre-vote": "true",  # A member that returns must not depose the leader.
             # The check would refuse to add a member back while another of five is down.
             "strict-reconfig-check": "false",

@@ -5,28 +5,54 @@ empty disk gets a random mark. The first host collects the marks, and the list o
 A host whose mark is in a founding has had the same disk since, so it has forgotten nothing.
 """
 
-import asyncio
+import contextlib
+import logging
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from elastic_cp.cluster import files, json_files
-from elastic_cp.protocol.core.ports import Network, Refused, Request, Unreachable
+from elastic_cp.cluster.etcd_log import has_log
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Network, Position, Request
+from elastic_cp.protocol.core.tasks import every
+
+T = TypeVar("T")
 
 FORMAT = 1
-ASK_S = 5.0
+ASK_S = 3.0
+
+log = logging.getLogger(__name__)
+
+
+class Resumption(NamedTuple):
+    """A start of the ledger that did without some host's log."""
+
+    number: int = 0
+    at: Position = Position(0, 0)
+
+
+class WitnessAt(NamedTuple):
+    address: str
+    vouches: bool
+    """A node on a ledger host shares its member's disk, so its knowing of nothing newer says nothing."""
 
 
 class Standing(msgspec.Struct, frozen=True):
-    """What a ledger host knows of the ledger's beginning. It is stored with etcd's data, and lost with it."""
+    """What a ledger host knows of the ledger's past. It is stored with etcd's data, and lost with it."""
 
     format: int
     mark: str
     founding: tuple[str, ...] = ()
     is_blank: bool = True
     """The host has neither founded nor joined a ledger."""
+    resumed: Resumption = Resumption()
+    witnesses: tuple[WitnessAt, ...] = ()
+    served_with: str = ""
+    """The release and settings of etcd with which the member last served."""
 
 
 class AskStanding(Request[Standing], frozen=True):
@@ -39,10 +65,17 @@ def fresh(*, is_blank: bool) -> Standing:
 
 
 def load(folder: Path) -> Standing:
-    path = folder / "standing.json"
-    if not path.exists():
-        store(folder, fresh(is_blank=not has_log(folder)))
-    return json_files.read(path, Standing, FORMAT, "is damaged, so delete it and start again")
+    """A damaged file is as good as a lost one. Neither that nor a full disk stops the machine."""
+    try:
+        return json_files.read(folder / "standing.json", Standing, FORMAT)
+    except FileNotFoundError:
+        pass
+    except (json_files.Damaged, OSError) as error:
+        log.warning("%s; it is written anew", error)
+    standing = fresh(is_blank=not has_log(folder))
+    with contextlib.suppress(OSError):
+        store(folder, standing)
+    return standing
 
 
 def store(folder: Path, standing: Standing) -> None:
@@ -50,21 +83,9 @@ def store(folder: Path, standing: Standing) -> None:
     files.write_durably(folder / "standing.json", json_files.encode(standing))
 
 
-def has_log(folder: Path) -> bool:
-    """Whether etcd will resume from the folder, which it decides in the same way."""
-    return any(folder.glob("member/wal/*.wal"))
-
-
-async def ask(network: Network, addresses: Sequence[str]) -> list[Standing | None]:
-    """None for a host that does not answer."""
-
-    async def ask_one(address: str) -> Standing | None:
-        try:
-            return await asyncio.wait_for(network.call(address, AskStanding()), ASK_S)
-        except (Unreachable, Refused, TimeoutError):
-            return None
-
-    return await asyncio.gather(*map(ask_one, addresses))
+async def ask_each(network: Network, addresses: Iterable[str], request: Request[T]) -> list[T | None]:
+    """None for each that does not answer."""
+    return await every(ask(network, address, request, ASK_S) for address in addresses)
 
 
 def my_founding(mine: Standing, others: Sequence[Standing | None], *, is_first: bool) -> tuple[str, ...]:

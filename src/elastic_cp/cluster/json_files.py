@@ -10,6 +10,10 @@ from elastic_cp.errors import InputError
 T = TypeVar("T")
 
 
+class Damaged(InputError):
+    """Unlike a file of another format, it holds nothing that any release can read."""
+
+
 class _Stamp(msgspec.Struct):
     format: int
 
@@ -23,7 +27,7 @@ def read(path: Path, kind: type[T], known_format: int, complaint: str = "is dama
             raise InputError(f"{path} has format {found}, and this release reads format {known_format}")
         return msgspec.json.decode(text, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"{path} {complaint}: {error}") from error
+        raise Damaged(f"{path} {complaint}: {error}") from error
 
 
 def encode(value: object) -> bytes:

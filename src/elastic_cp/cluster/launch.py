@@ -23,6 +23,9 @@ class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
     nodes_on_host: int
     """They share its memory and its disk."""
     works: bool = True
+    on_ledger_host: bool = False
+    killed_for_memory: bool = False
+    """Whether that is how its previous start ended."""
     listen: str = "127.0.0.1"
     advertise: str = "127.0.0.1"
     port: int = 0

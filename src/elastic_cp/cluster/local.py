@@ -103,7 +103,13 @@ def starting(
         cleanup.callback(shutil.rmtree, folder, ignore_errors=True)
         _create(folder, nodes)
         plans = _plan_nodes(folder, nodes)
-        plan = Plan(cluster_file=str(folder), nodes=plans, ends_with_launcher=True, remove_at_end=str(folder))
+        plan = Plan(
+            cluster_file=str(folder),
+            nodes=plans,
+            ends_with_launcher=True,
+            restart=True,
+            remove_at_end=str(folder),
+        )
         launch = _launch(folder, plan, entry)
         cleanup.callback(launch.stop)
         yield Starting(folder, launch.wait)
@@ -126,8 +132,11 @@ def _check_count(nodes: int | None) -> None:
 
 def _check_on_this_host(folder: Path) -> None:
     """SQLite's processes meet in shared memory, so a client on another host could corrupt the ledger."""
-    if (kind := resources.file_system(folder)).startswith(resources.NETWORK_FILE_SYSTEMS):
-        raise InputError(f"{folder} is on a network file system ({kind}); a local cluster needs a local disk")
+    kind = resources.file_system(folder)
+    if kind not in resources.DISK_FILE_SYSTEMS + resources.MEMORY_FILE_SYSTEMS:
+        raise InputError(
+            f"{folder} is on what may be a network file system ({kind}); a local cluster needs a local disk"
+        )
 
 
 def _load(folder: Path) -> ClusterConfig:

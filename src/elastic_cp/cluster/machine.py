@@ -50,7 +50,7 @@ def run_machine(config: ClusterConfig, data_dir: Path, options: MachineOptions |
     data_dir = Path(data_dir).absolute()
     address, ledger_host = _find_place(config, options)
     listen = addresses.resolve(options.listen) if options.listen else address
-    nodes = _plan_nodes(config, data_dir, options, address, listen)
+    nodes = _plan_nodes(config, data_dir, options, address, listen, ledger_host is not None)
     if ledger_host is None and not nodes:
         raise InputError("this machine is not a ledger host, so it needs at least one node")
     etcd = None
@@ -89,7 +89,12 @@ def _find_place(config: ClusterConfig, options: MachineOptions) -> tuple[str, Le
 
 
 def _plan_nodes(
-    config: ClusterConfig, data_dir: Path, options: MachineOptions, address: str, listen: str
+    config: ClusterConfig,
+    data_dir: Path,
+    options: MachineOptions,
+    address: str,
+    listen: str,
+    on_ledger_host: bool,
 ) -> list[NodePlan]:
     count = resources.cores() if options.nodes is None else options.nodes
     first_port = config.file.node_port if options.port is None else options.port
@@ -102,6 +107,7 @@ def _plan_nodes(
             machine=machine,
             data_dir=str(data_dir / "nodes" / str(slot)),
             nodes_on_host=count,
+            on_ledger_host=on_ledger_host,
             listen=listen,
             advertise=address,
             port=first_port + slot,

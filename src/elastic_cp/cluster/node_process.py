@@ -19,6 +19,7 @@ from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.launch import NodePlan
 from elastic_cp.cluster.server import serve
 from elastic_cp.cluster.threads import ThreadPools
+from elastic_cp.cluster.witness_file import WitnessFile
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
 
 LOG_BYTES = 2 << 20
@@ -50,6 +51,8 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         data_dir=plan.data_dir,
         memory_bytes=resources.memory_bytes() // plan.nodes_on_host,
         works=plan.works,
+        on_ledger_host=plan.on_ledger_host,
+        killed_for_memory=plan.killed_for_memory,
     )
     disk.claim(Path(me.data_dir), me)
     _log_to(Path(me.data_dir, "node.log"))
@@ -76,6 +79,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         data_folders=config.data_folders,
         wall_clock=time.time,
         release_memory=resources.release_memory,
+        witness=WitnessFile(Path(me.data_dir, "witness.json")),
     )
 
 

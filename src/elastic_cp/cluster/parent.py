@@ -18,11 +18,13 @@ import time
 from typing import NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
 from elastic_cp.cluster import node_process
 from elastic_cp.cluster.backoff import Backoff
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.launch import READY, NodePlan, Plan
+from elastic_cp.cluster.memory_kills import FORGET_KILLS_S, MemoryKills
 from elastic_cp.cluster.node_process import MakeNode
 
 MAX_OPEN_FILES = 65_536
@@ -90,7 +92,8 @@ class _Parent:
         self._make_node = make_node
         self._children: dict[int, NodePlan] = {}
         self._due: dict[NodePlan, float] = {}
-        self._backoffs = {node: Backoff() for node in plan.nodes}
+        self._backoffs = {node.id: Backoff() for node in plan.nodes}
+        self._memory_kills = MemoryKills()
         self._signals, self._signals_writer = os.pipe()
 
     def run(self) -> None:
@@ -103,6 +106,7 @@ class _Parent:
                 self._fork(node)
             _let_go_of_output()
             while (self._children or self._due or self._plan.ends_with_launcher) and self._sleep():
+                self._memory_kills.look()
                 self._reap()
                 for node in [node for node, due in self._due.items() if due <= time.monotonic()]:
                     del self._due[node]
@@ -115,7 +119,7 @@ class _Parent:
 
     def _sleep(self) -> bool:
         """Waits until there is something to do. False means stop."""
-        timeout_s = max(0.0, min(self._due.values()) - time.monotonic()) if self._due else None
+        timeout_s = max(0.0, min([FORGET_KILLS_S, *(due - time.monotonic() for due in self._due.values())]))
         sources = [self._signals, _LAUNCHER] if self._plan.ends_with_launcher else [self._signals]
         readable, _, _ = select.select(sources, [], [], timeout_s)
         if self._signals in readable and signal.SIGTERM in os.read(self._signals, 4096):
@@ -128,9 +132,13 @@ class _Parent:
             if pid == 0:
                 return
             node = self._children.pop(pid)
-            log.warning("%s ended with status %d", node.id, os.waitstatus_to_exitcode(status))
-            if self._plan.restart:
-                self._due[node] = time.monotonic() + self._backoffs[node].after_end_s()
+            code = os.waitstatus_to_exitcode(status)
+            for_memory = code == -signal.SIGKILL and self._memory_kills.claim()
+            log.warning("%s ended with status %d%s", node.id, code, ", for lack of memory" * for_memory)
+            # Even without `restart`, since only the node's next start can tell the cluster why it ended.
+            if self._plan.restart or for_memory:
+                wait_s = self._backoffs[node.id].after_end_s() if self._plan.restart else 0.0
+                self._due[replace(node, killed_for_memory=for_memory)] = time.monotonic() + wait_s
 
     def _fork(self, node: NodePlan) -> None:
         pid = os.fork()

@@ -12,7 +12,8 @@ DEFAULT_ENTRY = ("-m", "elastic_cp.cluster.parent")
 
 _ONE_THREAD = dict.fromkeys(
     ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "ARROW_IO_THREADS"), "1"
-)
+) | {"JE_ARROW_MALLOC_CONF": "background_thread:false"}
+"""Importing PyArrow starts its allocator's thread even if unused, and the parent must fork with no other."""
 _ONE_HEAP = {
     "ARROW_DEFAULT_MEMORY_POOL": "system",
     "MALLOC_ARENA_MAX": "1",

@@ -13,7 +13,7 @@ from elastic_cp.protocol.core import forwarding
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
 from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
+from elastic_cp.protocol.core.ports import Host, Member, Position, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import every
@@ -115,12 +115,13 @@ class Node:
         self._peers = Peers(host, self.handle)
         self._store = Store(host, self._peers)
         self._reader = Reader(host, self._store)
-        self._election = Election(host.me, self._registry, self._peers, self._make_leader)
+        self._election = Election(host, self._registry, self._peers, self._make_leader)
         self._standby = Standby(host.me, self._peers, lambda: self._election.pulse)
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
         self._handlers: dict[type, Handler] = {
             m.Probe: self._probe,
+            m.AskWitness: self._testify,
             m.Greet: self._standby.answer,
             m.GreetUrgently: self._standby.answer,
             m.Open: self._open,
@@ -176,6 +177,9 @@ class Node:
 
     async def _timeline(self, request: m.GetTimeline) -> m.NodeTimeline:
         return m.NodeTimeline(self._host.wall_clock(), self._timelines.spans(request.job))
+
+    async def _testify(self, _: m.AskWitness) -> Position | None:
+        return self._host.witness.position
 
     async def _probe(self, request: m.Probe) -> Member:
         self._election.look_again(request.lease)

@@ -99,6 +99,8 @@ class Cluster:
                 time_limit_s=values.get("time_limit"),
                 notes=warm.notes_on(earlier) if earlier else {},
             )
+            if not self.config.is_local:
+                self._run(self._control.until_assembled())
             uploads = self._uploads(paths, True if paths_in(data) is None else upload)
             return self._job(self._run(self._control.submit(spec, uploads, rows)))
 

@@ -187,6 +187,7 @@ async def status_of(control: Control, record: JobRecord, *, patient: bool = Fals
         loss_name=record.spec.settings.loss,
         method=record.spec.settings.method,
         copies_on_one_host=record.one_host,
+        killed_for_memory=tuple(dict.fromkeys(kill.node for kill in record.memory_kills)),
         exchanges=saved.exchanges if saved else 0.0,
         bytes_exchanged=saved.bytes_exchanged if saved else 0,
     )

@@ -11,7 +11,6 @@ from elastic_cp import resources
 
 _BYTES_A_ROW = {".parquet": 3, ".pq": 3, ".gz": 6}
 _BYTES_A_TEXT_ROW = 20
-_UNFIT_FILE_SYSTEMS = ("tmpfs", "ramfs", "fuse", "9p", *resources.NETWORK_FILE_SYSTEMS)
 
 
 def nodes_for(patterns: Sequence[str], grid: Sequence[int] | None) -> int:
@@ -40,4 +39,4 @@ def work_folder(preferred: Path | None = None) -> Path:
 
 
 def _is_local_disk(folder: Path) -> bool:
-    return not resources.file_system(folder).startswith(_UNFIT_FILE_SYSTEMS)
+    return resources.file_system(folder) in resources.DISK_FILE_SYSTEMS

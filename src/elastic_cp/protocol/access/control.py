@@ -32,6 +32,7 @@ from elastic_cp.tensor.source import InputFile
 T = TypeVar("T")
 
 LEDGER_PATIENCE_S = 30.0
+ASSEMBLY_PATIENCE_S = 60.0
 ASK_TIMEOUT_S = 2.0
 PROBES_AT_ONCE = 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
@@ -103,7 +104,13 @@ class Control:
                 raise InputError(f"job {job} is not restarted, since {why}; submit a new job")
             fresh = replace(record, state="queued", reason=None, bad_input=False, setbacks=0, seconds={})
             fresh = replace(
-                fresh, run=record.run + 1, epoch=record.epoch + 1, layout=None, manifests=(), holds={}
+                fresh,
+                run=record.run + 1,
+                epoch=record.epoch + 1,
+                layout=None,
+                manifests=(),
+                holds={},
+                memory_kills=(),
             )
             return self._noted(fresh, "restarted from the input")
 
@@ -148,6 +155,21 @@ class Control:
 
     async def alive(self) -> list[Member]:
         return [node.member for node in await self.nodes() if node.alive]
+
+    async def until_assembled(self) -> None:
+        """Waits out a start of the cluster, in which it would seem to have few nodes or none."""
+        deadline = now() + ASSEMBLY_PATIENCE_S
+        while True:
+            try:
+                nodes = await self._ask_leader(m.ListNodes()) or ()
+            except LedgerUnavailable:
+                if now() > deadline:
+                    raise
+                continue
+            machines = {node.member.machine for node in nodes if node.alive}
+            if (len(machines) > 1 and not any(node.expected for node in nodes)) or now() > deadline:
+                return
+            await asyncio.sleep(0.25)
 
     async def wait_for_nodes(self, count: int, timeout_s: float) -> None:
         """Until the leader has heard from this many."""

@@ -13,7 +13,7 @@ import numpy as np
 from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Score
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol.core.mesh import Mesh
-from elastic_cp.protocol.core.ports import Member, Request
+from elastic_cp.protocol.core.ports import Member, Position, Request
 from elastic_cp.protocol.core.records import Lease, Norms, Source, Stored
 from elastic_cp.protocol.core.timeline import TimedSpan
 from elastic_cp.tensor.dictionary import Dictionary, Offer
@@ -63,6 +63,8 @@ class Pulse(msgspec.Struct, frozen=True):
     """Whether the leader reaches the ledger, and the receiver should not take its lease over a cut."""
     catalog: str
     """Changes whenever a node should `Sweep` again."""
+    position: Position | None = None
+    """Of the ledger, after the latest write to a job's record."""
     deputy: str | None = None
     """The address of the successor that goes first, and keeps its connections with every node open."""
     leader: str | None = None
@@ -84,6 +86,10 @@ class Probe(Request[Member], frozen=True):
     lease: Lease | None = None
     """The caller's, if it leads."""
     urgent = True
+
+
+class AskWitness(Request[Position | None], frozen=True):
+    """From a ledger host that starts: how far does the node know the ledger to have got?"""
 
 
 class Greet(Request[None], frozen=True):
@@ -129,6 +135,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     drained: bool = False
     released: bool = False
     """Drained, without a role, and with its files copied elsewhere: safe to stop."""
+    expected: bool = False
+    """In the roster, and neither heard from nor given up since this leader began."""
 
 
 class ListNodes(Request[list[NodeStatus]], frozen=True):

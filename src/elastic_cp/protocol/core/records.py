@@ -194,6 +194,15 @@ class Hold(msgspec.Struct, frozen=True):
     """By the client's clock, so it only tells one renewal from the next."""
 
 
+class MemoryKill(msgspec.Struct, frozen=True, array_like=True):
+    node: str
+    incarnation: str
+    """Of the start that told of it."""
+    epoch: int
+    version: int | None
+    """The job's latest, then."""
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Everything about a job that must be consistent. Every write swaps on the record's revision."""
 
@@ -217,6 +226,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     waited_in: int = 0
     """An epoch in which the job waited for its turn. The failures before it were no fault of the job's."""
     setbacks: int = 0
+    memory_kills: tuple[MemoryKill, ...] = ()
+    """The latest of this run."""
     layout: Layout | None = None
     manifests: tuple[Manifest, ...] = ()
     """The versions whose files are kept, oldest first."""

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
-from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
+from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable, Position
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.tasks import now
 
@@ -96,6 +96,14 @@ class Registry:
 
     async def roster(self) -> Roster:
         return await self._read("roster", Roster) or Roster()
+
+    async def peek_roster(self) -> Roster:
+        """One cheap attempt."""
+        entry = await self._ledger.peek("roster")
+        return decode(entry, Roster) if entry else Roster()
+
+    async def position(self) -> Position | None:
+        return await self._retry(self._ledger.position)
 
     async def update_roster(self, change: Callable[[Roster], Roster]) -> Roster:
         """`change` may be applied twice, so it must be idempotent."""

@@ -12,6 +12,10 @@ class Turns:
         self._holder: str | None = None
         self._left = Signal()
 
+    @property
+    def holder(self) -> str | None:
+        return self._holder
+
     def join(self, record: JobRecord) -> None:
         self._line[record.id] = (record.layout is None, record.submitted_at, record.id)
 

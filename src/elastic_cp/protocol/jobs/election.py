@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from elastic_cp.protocol.core.messages import Heartbeat, Pulse
 from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.core.ports import Host, Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Signal, first, now
@@ -36,13 +36,14 @@ log = logging.getLogger(__name__)
 
 class Election:
     def __init__(
-        self, me: Member, registry: Registry, peers: Peers, make_leader: Callable[[Lease], Leader]
+        self, host: Host, registry: Registry, peers: Peers, make_leader: Callable[[Lease], Leader]
     ) -> None:
         self.lease: Lease | None = None
         self.leader: Leader | None = None
         """Set while this node leads."""
         self.catalog_changed = Signal()
-        self._me = me
+        self._me = host.me
+        self._witness = host.witness
         self._registry = registry
         self._peers = peers
         self._make_leader = make_leader
@@ -136,6 +137,8 @@ class Election:
         changed = pulse.catalog != self._pulse.catalog
         self._pulse, self._answered_at = pulse, now()
         self._peers.silence_s = pulse.patience_s * 3 / 4
+        if pulse.position and pulse.fit_to_lead:  # Not the later of the two: an operator may give history up.
+            self._witness.note(pulse.position)
         if changed:
             self.catalog_changed.notify()
         return pulse

@@ -1,6 +1,7 @@
 """The node that watches the others, starts queued jobs, and coordinates them."""
 
 import asyncio
+import functools
 import logging
 from typing import Any
 
@@ -10,13 +11,14 @@ from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
+from elastic_cp.protocol.core.ports import Host, Member, Position, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Scope, Signal, every, first, now
 from elastic_cp.protocol.core.timeline import Timelines
 from elastic_cp.protocol.epochs.turns import Turns
 from elastic_cp.protocol.epochs.view import Cluster
+from elastic_cp.protocol.jobs import memory
 from elastic_cp.protocol.jobs.coordinator import Coordinator
 from elastic_cp.protocol.nodes import standby
 from elastic_cp.protocol.nodes.membership import TICK_S, Membership
@@ -76,10 +78,12 @@ class Leader:
         self._catalog = 0
         self._coordinators: dict[str, Coordinator] = {}
         self._jobs_changed = Signal()
+        self._learned = asyncio.Event()
         self._successors: set[str] = set()
         self._deputy: Member | None = None
         self._one_host = True
         self._repaired_generation = -1
+        self._position: Position | None = None
 
     def defends_lease(self) -> bool:
         """If not, the lease is open to the nodes that cannot reach this one: they may be better placed."""
@@ -90,7 +94,7 @@ class Leader:
         try:
             self._members.adopt(await self._cluster.registry.roster())
             duties = (self._watch, self._keep_roster, self._rescan, self._schedule, self._repair, self._scrub)
-            await every(duty() for duty in duties)
+            await every(duty() for duty in (*duties, self._keep_position))
         finally:
             self._scope.close()
 
@@ -140,10 +144,18 @@ class Leader:
             successor=len(members.nodes) <= 32 or heartbeat.member.id in self._successors,
             fit_to_lead=now() - self.renewal_due_at < members.patience_s and not may_do_better,
             catalog=f"{self._cluster.term}.{self._catalog}",
+            position=self._position,
             deputy=self._deputy.address if self._deputy else None,
             leader=None if self._one_host else me.address,
             neighbours=() if self._one_host else tuple(members.mesh().peers(heartbeat.member.address)),
         )
+
+    async def _tell_of_memory_kill(self, successor: Member) -> None:
+        registry, time = self._cluster.registry, self._cluster.host.wall_clock()
+        change = functools.partial(memory.with_memory_kill, successor=successor, time=time)
+        active = [record.id for record in await registry.jobs() if record.state in ACTIVE]
+        for job in [job for job in active if job == self._cluster.turns.holder] or active:
+            self._learn(await registry.update_job(job, change))
 
     def _list_nodes(self) -> list[m.NodeStatus]:
         roles = [coordinator.roles() for coordinator in self._coordinators.values()]
@@ -155,8 +167,9 @@ class Leader:
             released = drained and repaired and not held
             if node == self._cluster.host.me.id:
                 held.add("coordinator")
+            alive, expected = bool(presence.alive), presence.alive is None
             listed.append(
-                m.NodeStatus(presence.member, bool(presence.alive), tuple(sorted(held)), drained, released)
+                m.NodeStatus(presence.member, alive, tuple(sorted(held)), drained, released, expected)
             )
         return listed
 
@@ -166,6 +179,7 @@ class Leader:
         if known is not None and known.serial >= record.serial:
             return
         self._records[record.id] = record
+        self._learned.set()
         self._written_at[record.id] = self._members.clock
         seen = self._holds_seen.get(record.id, {})
         self._holds_seen[record.id] = {
@@ -216,6 +230,10 @@ class Leader:
             in_line = sorted(placement.spread(others), key=lambda member: member != self._deputy)
             self._successors = {member.id for member in in_line[:SUCCESSORS]}
 
+            for member in alive:
+                if member.killed_for_memory and self._members.roster.members.get(member.id) != member:
+                    await self._tell_of_memory_kill(member)
+
             def enrol(roster: Roster, alive: list[Member] = alive) -> Roster:
                 members = roster.members | {member.id: member for member in alive}
                 enrolled = replace(roster, members=members, absent=self._members.absent())
@@ -225,6 +243,17 @@ class Leader:
             if generation == self._members.generation:
                 await self._members.changed.wait(RESCAN_EVERY_S)
             await asyncio.sleep(len(alive) / 1000)
+
+    async def _keep_position(self) -> None:
+        """Every node learns it and is then a witness, should the ledger start from old disks."""
+
+        while True:
+            self._learned.clear()
+            if (position := await self._cluster.registry.position()) is None:
+                return
+            self._position = max(position, self._position or position)
+            await asyncio.sleep(TICK_S)
+            await self._learned.wait()
 
     async def _rescan(self) -> None:
         while True:
