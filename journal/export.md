@@ -14,19 +14,19 @@ stand-in, which have 7.1 nonzeros each, and of 312,500 riders of the neighbourho
 | Order of rows, and encoding | Stand-in | Neighbourhoods |
 |---|---|---|
 | By hash, plain (before) | 40.2 | 14.8 |
-| By label, labels as differences | 38.0 | 12.6 |
+| By label, labels as differences | 38.0 | 12.5 |
 | By largest component, then label, as differences | 37.4 | 11.0 |
 | By pattern of zeros | 34.7 | 11.1 |
 | **By pattern, then label, as differences** | **34.3** | **10.2** |
 | The same with patterns in Gray order, commonest component first | 34.1 | 10.2 |
 | Gray order, zstd level 9, at 1.5 to 3 times the CPU | 34.0 | 11.2 |
-| Gray order, floats split into byte streams | 39.0 | 10.6 |
+| Gray order, floats split into byte streams | 40.6 | 11.0 |
 | The entropy of the values, the patterns and the labels | 28.1 | 9.1 |
 
 With text labels, the chosen order gives 35.3 for 40.9, and 11.7 for 15.5. Writing got faster, from 34 to 27 ms and from 22 to 17 ms a shard, since long runs
 compress quickly. So one order serves every export, also where nodes write to a shared folder.
 
-- **Byte streams** pay four times for each short run of zeros. On rows in hash order they made the files 28 to 55% larger, and dictionaries 25 to 30%.
+- **Byte streams** pay four times for each short run of zeros. On rows in hash order they made the files 28 to 52% larger, and dictionaries 24 to 31%.
 - **Zeros as nulls** would come near the entropy, and every reader would then see NaN.
 - **A sparse format on the wire,** made into Parquet by the client, gains 11 to 18% more at most. It moves 512 × 27 ms of CPU to a client with four cores, which is 3.5 s.
 
