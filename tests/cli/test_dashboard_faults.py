@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import signal
 import threading
 
@@ -45,6 +46,13 @@ def test_the_dashboard_shows_a_dead_node_and_its_stall_until_it_returns(taps_csv
 
             Cluster.up(tmp_path).close()
             eventually(lambda: shows(cluster, f"{alive[lost]} 1.0", f"{stalled} 0.0"))
+            eventually(lambda: "Recovered." in get(cluster, "/"))
+
+            waiting = cluster.submit(taps_csv, 2, modes=TAP_MODES)
+            eventually(lambda: re.search(f"Next: job <span[^>]*>{waiting.id}", get(cluster, "/")))
+            assert "is down" not in get(cluster, "/")
+            cluster.down()
+            eventually(lambda: "The cluster is down" in get(cluster, "/"))
         finally:
             cluster.down()
 

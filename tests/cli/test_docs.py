@@ -43,6 +43,7 @@ def test_the_tutorial(desk):
         job = said.strip() if captured else job
     assert "Weekday mornings" in (desk / "results/week-1/report.html").read_text()
     assert "Similarity" in (desk / "results/week-2/report.html").read_text()
+    assert "Mon 2025-03-17 to Sun 2025-03-23" in (desk / "results/week-2/report.html").read_text()
     shared = (desk / "to-share/report.html").read_text()
     assert "Weekend middays" in shared and not (desk / "to-share/factors/card").exists()
 

@@ -1,10 +1,13 @@
+import datetime
+import re
 from html.parser import HTMLParser
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import InputError
-from elastic_cp.client.results.summary import Event, Origin
+from elastic_cp.client.results.summary import Event, Fingerprint, Origin
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
 from tests.client.handmade import random_matrices, write_result
 
@@ -35,15 +38,10 @@ def test_report_names_patterns_keeps_labels_as_text_and_hides_the_long_mode(resu
 
 
 def test_report_compares_with_the_warm_start_by_label(tmp_path):
-    origin = Origin("gone", "earlier", 1, [200.0, 200.0])
     events = [Event(0, "failure", "node-3 was lost")]
-    result = write_result(tmp_path, LABELS, matrices(), WEIGHTS, warm_start=origin, events=events)
     earlier = {**LABELS, "station": ["Closed", *LABELS["station"][1:]]}
-    reversed_labels = {mode: labels[::-1] for mode, labels in earlier.items()}
-    old = write_result(tmp_path / "old", reversed_labels, [m[::-1] for m in matrices()], origin.weights)
-    (tmp_path / "previous").mkdir()
-    for mode in ("station", "fare"):
-        pq.write_table(old.factor(mode), tmp_path / f"previous/{mode}.parquet")
+    before = {mode: labels[::-1] for mode, labels in earlier.items()}, [m[::-1] for m in matrices()]
+    result = warm_result(tmp_path, LABELS, matrices(), WEIGHTS, *before, [200.0, 200.0], events=events)
     text = Page(result.report()).text
     for expected in (
         "+25.0 pt",
@@ -60,7 +58,7 @@ def test_report_works_for_signed_factors_without_any_hours(tmp_path):
     signed = random_matrices(labels, 2)
     signed[1][799, 0] = -0.9
     result = write_result(tmp_path, labels, signed, WEIGHTS, loss="gaussian")
-    assert "799-0.900" in Page(result.report(show=["b"])).text
+    assert "799+0.900" in Page(result.report(show=["b"])).text
 
 
 def test_a_report_replaces_only_a_report(result, tmp_path):
@@ -84,7 +82,7 @@ def numbered(pattern, count):
         ({"card": numbered("P{}", 99), "driver": numbered("D{}", 4)}, {"cardType": ["adult", "child"]}),
         ({"from": numbered("P{}", 5), "destination": numbered("p{}@example.org", 9)}, {}),
         (
-            {"Fahrgast": numbered("P{}", 9), "station_agent": numbered("A{}", 9)},
+            {"Fahrgast": numbered("P{}", 9), "station_agent": numbered("agent-{}", 9)},
             {"END STATION ID": ["S1", "S2"]},
         ),
         ({"hourly_worker": list(range(90, 99)), "origin": numbered("+44 20 7946 000{}", 9)}, {}),
@@ -101,3 +99,72 @@ def test_no_persons_label_is_shown_whatever_the_sizes(tmp_path, people, others):
         )
     for names in others.values():
         assert any(name in text for name in names)
+
+
+def warm_result(folder, labels, now, weights, old_labels, before, old_weights, **changes):
+    origin = Origin("results/last-week", "earlier", 1, old_weights)
+    result = write_result(folder, labels, now, weights, warm_start=origin, **changes)
+    old = write_result(folder / "old", old_labels, before, old_weights)
+    (folder / "previous").mkdir()
+    for mode in list(labels)[1:]:
+        pq.write_table(old.factor(mode), folder / f"previous/{mode}.parquet")
+    return result
+
+
+def test_a_warm_report_opens_with_taps_and_blames_no_group_whose_share_alone_moved(tmp_path):
+    renamed = {**LABELS, "station": [*LABELS["station"][:5], "Closed", *LABELS["station"][6:]]}
+    result = warm_result(
+        tmp_path, LABELS, matrices(), [1000.0, 1010.0], renamed, matrices(), [3000.0, 1000.0]
+    )
+    opening = " ".join(Page(result.report()).text.split("What changed")[1].split("Overview")[0].split())
+    for expected in (
+        "The whole input has 1,990 fewer taps (-50%), from 4,000 to 2,010.",
+        "c0 Weekday mornings",
+        "Monday has 2,000 fewer taps (-67%)",
+        "Closed has no taps, after 1,000",
+        "New stations Stop 4",
+        "Vanished stations Closed",
+        "Since last-week",
+    ):
+        assert expected in opening
+    assert "c1" not in opening and "Saturday" not in opening
+
+
+def test_a_report_names_its_input_its_dates_and_the_days_that_are_missing(tmp_path):
+    dates = [datetime.date(2025, 3, day) for day in (10, 11, 13, 14, 15)]
+    inputs = [Fingerprint(f"/data/week/{name}", 1, "") for name in ("a.csv", "rider=secret-1/b.csv")]
+    factors = random_matrices(LABELS, 2)
+    factors[2][:24] = 0
+    text = Page(write_result(tmp_path, LABELS, factors, WEIGHTS, dates=dates, inputs=inputs).report()).text
+    assert "Mon 2025-03-10 to Sat 2025-03-15" in text and "nothing on Wed 2025-03-12, Sunday." in text
+    assert "/data/week" in text and "a.csv and 1 more" in text and "secret" not in text
+
+
+def test_every_station_can_be_looked_up(tmp_path):
+    labels = {"card": numbered("P{}", 400), "station": numbered("S{}.", 300)}
+    factors = random_matrices(labels, 2)
+    text = Page(write_result(tmp_path, labels, factors, WEIGHTS).report()).text.split("their components")[1]
+    for label, amounts in zip(labels["station"], factors[1] * WEIGHTS, strict=True):
+        shares = amounts / amounts.sum()
+        line = next(line for line in text.splitlines() if line.startswith(label))
+        assert all((f"c{c} {share:.0%}" in line) == (share >= 0.02) for c, share in enumerate(shares))
+
+
+def test_a_report_counts_riders_and_points_out_two_staff_cards_also_once_stripped(tmp_path):
+    labels = {"card": numbered("P{}", 1002), "station": ["a", "b", "c"]}
+    cards = np.zeros((1002, 2), np.float32)
+    cards[:2, 1], cards[2:, 0] = 0.5, 0.001
+    result = write_result(tmp_path / "all", labels, [cards, random_matrices(labels, 2)[1]], WEIGHTS)
+    for each in (result, result.strip(tmp_path / "stripped")):
+        text = Page(each.report()).text
+        assert "1,000 cards" in text and "2 cards; 100% of it is 2 of the cards" in text
+        assert text.count("of it is") == 2
+
+
+def test_signed_components_are_shown_positive_and_one_that_subtracts_says_so(tmp_path):
+    cards, *others = (np.abs(each) for each in random_matrices(LABELS, 2))
+    factors = [cards * [1, -1], -others[0], -others[1], others[2]]
+    page = write_result(tmp_path, LABELS, factors, WEIGHTS, loss="gaussian").report()
+    text = Page(page).text
+    assert '<rect class="negative"' not in page.read_text() and not re.search(r"Stop \d+ ?-", text)
+    assert text.count("is subtracted") == 1 and re.search(r"c1 +is subtracted", text)

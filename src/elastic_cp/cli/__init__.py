@@ -16,7 +16,7 @@ app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_
 
 for panel, commands in {
     "Fit": (fitting.demo, data.generate, data.inspect, fitting.fit, fitting.submit),
-    "Results": (results.export, results.verify, results.report),
+    "Results": (results.export, results.verify, results.report, results.strip),
     "Jobs": (
         jobs.status,
         jobs.jobs,

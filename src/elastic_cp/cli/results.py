@@ -101,3 +101,16 @@ def report(
         if mode in result.exported_modes and mode not in hide:
             say(f"hid the labels of {mode}: {reason} (--show-mode {shlex.quote(mode)} shows them)")
     answer(str(page))
+
+
+def strip(
+    result_dir: p.ResultDir,
+    out: p.Out,
+    omit_mode: Annotated[
+        list[str] | None, Option(metavar="MODE", help="Repeatable. Default: every mode that may be people.")
+    ] = None,
+    overwrite: p.Overwrite = False,
+) -> None:
+    """Copy a result without its cards' labels and rows, so that it can be shared."""
+    stripped = elastic_cp.Result(result_dir).strip(out, omit=omit_mode or (), overwrite=overwrite)
+    answer(f"{out}: without {', '.join(stripped.summary.omitted_modes) or 'its report, and with every mode'}")

@@ -57,6 +57,10 @@ def working_folder(parent: Path) -> Iterator[Path]:
         yield folder
 
 
+def is_in_scratch(path: str) -> bool:
+    return _NAME.search(path) is not None
+
+
 def set_aside(path: Path, folder: Path) -> None:
     """Moves `path` into the scratch `folder` beside it. At the end it returns, unless its place is taken."""
     (folder / _ASIDE).mkdir()

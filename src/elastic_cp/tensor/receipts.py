@@ -20,6 +20,8 @@ class Stretch(msgspec.Struct, frozen=True, array_like=True):
     stop: int
     dropped: int | None = None
     """For the piece's last stretch: the rows dropped from the whole piece."""
+    days: frozenset[int] = frozenset()
+    """Likewise, as in `Batch`. Each piece of a run of small files has those of all."""
 
 
 class Receipts(msgspec.Struct):
@@ -30,6 +32,7 @@ class Receipts(msgspec.Struct):
     """The rows so far of the pieces that are not whole."""
     rows: int = 0
     dropped: int = 0
+    days: frozenset[int] = frozenset()
 
     @classmethod
     def none(cls, pieces: int) -> "Receipts":
@@ -52,6 +55,7 @@ class Receipts(msgspec.Struct):
             self.begun[each.piece] = each.stop
             if each.dropped is not None:
                 self.dropped += each.dropped
+                self.days |= each.days
                 self.whole[each.piece // 8] |= 1 << each.piece % 8
                 del self.begun[each.piece]
         return True

@@ -164,3 +164,5 @@ class Batch:
     kept_at: np.ndarray | None = None
     """Positions among the rows read, unless all were kept."""
     dropped_at: np.ndarray = field(default_factory=lambda: np.empty(0, np.intp))
+    days: frozenset[int] = frozenset()
+    """Of the first mode that is made from timestamps, counted from 1970."""

@@ -1,6 +1,7 @@
 """Fills a staging folder with one version's factors and its `result.json`."""
 
 import asyncio
+import datetime
 import time
 from collections.abc import Callable, Collection
 from pathlib import Path
@@ -14,10 +15,11 @@ from elastic_cp.client.results.summary import (
     Event,
     Fingerprint,
     SavedVersion,
+    Spread,
     Summary,
-    without_quotes,
 )
 from elastic_cp.client.status import Stalled
+from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
@@ -71,7 +73,7 @@ async def export_into(
     else:
         total_s = time.monotonic() - began
     seconds |= {"wait": max(0.0, total_s - worked_s), "total": total_s}
-    _summary(exported, inputs, omit, seconds).write(folder)
+    _summary(exported, inputs, seconds).without(omit).write(folder)
 
 
 def history_of(record: JobRecord) -> list[SavedVersion]:
@@ -82,9 +84,7 @@ def events_of(record: JobRecord) -> list[Event]:
     return msgspec.convert(record.events, list[Event], from_attributes=True)
 
 
-def _summary(
-    exported: Exported, inputs: Inputs | None, omit: Collection[str], seconds: dict[str, float]
-) -> Summary:
+def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float]) -> Summary:
     record, layout, manifest, spec = exported.record, exported.layout, exported.manifest, exported.record.spec
     assert spec is not None
     modes = [mode.name for mode in layout.schema.modes]
@@ -105,7 +105,7 @@ def _summary(
         rank=spec.settings.rank,
         weights=exported.weights.tolist(),
         modes=modes,
-        omitted_modes=[mode for mode in modes if mode in omit],
+        omitted_modes=[],
         shape=list(layout.problem.shape),
         value=layout.schema.value,
         nnz=layout.problem.totals.nnz,
@@ -129,7 +129,15 @@ def _summary(
         slice_mode=layout.grid.slice_mode,
         layer_sizes=[list(sizes) for sizes in layout.layer_sizes],
         history=[saved for saved in history_of(record) if saved.version <= manifest.version],
-        events=[without_quotes(event) if omit else event for event in events_of(record)],
+        events=events_of(record),
         inputs=msgspec.convert(files, list[Fingerprint], from_attributes=True),
+        dates=[datetime.date(1970, 1, 1) + datetime.timedelta(day) for day in layout.days],
+        spread={
+            mode: Spread.of(
+                [norms.sums[c] for c in exported.order], [norms.squares[c] for c in exported.order]
+            )
+            for mode, norms in zip(modes, manifest.norms, strict=True)
+            if loss_named(spec.settings.loss).nonnegative
+        },
         date_orders={mode.name: mode.date_order for mode in layout.schema.modes if mode.date_order},
     )

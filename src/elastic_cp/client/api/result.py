@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from elastic_cp.client.options import Location, several
+from elastic_cp.client.results import stripping
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import REPORT, is_report
 from elastic_cp.client.results.privacy import hidden_modes
@@ -26,3 +27,8 @@ class Result(ResultFolder):
         target = self.path / REPORT if path is None else Path(path)
         write_whole(target, report_page(self, self.hidden_modes(show, hide)), is_report, "report")
         return target
+
+    def strip(self, out: Location, *, omit: Sequence[str] = (), overwrite: bool = False) -> "Result":
+        """Copies the result without the modes in `omit`: by default, those that a report would hide."""
+        stripping.strip(self, Path(out), several(omit), overwrite)
+        return Result(out)

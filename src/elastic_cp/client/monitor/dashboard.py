@@ -20,6 +20,7 @@ from elastic_cp.client.results.summary import Event
 from elastic_cp.client.status import Node, Status
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.core.records import SUCCEEDED
 
 REFRESH_S = 2
 ANSWER_WITHIN_S = 9.0
@@ -42,6 +43,10 @@ class Detail:
     curve: Curve | None
     failures: list[Event]
 
+    @property
+    def has_recovered(self) -> bool:
+        return bool(self.failures) and self.status.state in ("loading", "running", *SUCCEEDED)
+
 
 @dataclass(frozen=True)
 class Snapshot:
@@ -51,6 +56,14 @@ class Snapshot:
     nodes: list[Node]
     trouble: str | None
     """Why the snapshot is incomplete."""
+
+    @property
+    def is_down(self) -> bool:
+        return self.trouble is None and not any(node.alive for node in self.nodes)
+
+    @property
+    def queue(self) -> list[Status]:
+        return [job for job in self.jobs if job.state == "queued"]
 
 
 def token_for(config: ClusterConfig) -> str:

@@ -1,25 +1,17 @@
 """What each component looks like in one mode, reduced to what a page can show."""
 
 from dataclasses import dataclass
-from typing import Any, Literal
 
 import numpy as np
-import pyarrow as pa
 import pyarrow.compute as pc
 
+from elastic_cp.client.pages.comparison import Comparison
+from elastic_cp.client.pages.modes import DAYS, HOURS_A_DAY, HOURS_A_WEEK, Kind, kind_of, label_text
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.factor_files import LABEL
 
-DAYS = ("Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun")
-HOURS_A_DAY = 24
-HOURS_A_WEEK = len(DAYS) * HOURS_A_DAY
 TOP_LABELS = 6
 MOVERS = 3
-MOST_IN_A_MIX = 10
-MOST_IN_A_SERIES = 750
-
-Kind = Literal["week", "series", "mix", "top"]
 
 
 @dataclass(frozen=True)
@@ -36,41 +28,14 @@ class Profile:
     """The labels whose values changed most since the warm start, and by how much."""
 
 
-def kind_of(result: ResultFolder, mode: str) -> Kind:
-    size = result.shape[result.mode_index(mode)]
-    if size > MOST_IN_A_SERIES:
-        return "top"
-    labels = result.labels(mode)
-    name = mode.lower()
-    if pa.types.is_integer(labels.type):
-        least, most = pc.min(labels).as_py(), pc.max(labels).as_py()
-        if "hour" in name and least >= 0 and most < HOURS_A_WEEK:
-            return "week" if "week" in name or most > HOURS_A_DAY else "series"
-        if name == "weekday" and least >= 0 and most < len(DAYS):
-            return "series"
-    if name == "date" or pa.types.is_temporal(labels.type):
-        return "series"
-    return "mix" if size <= MOST_IN_A_MIX and result.nonnegative else "top"
-
-
-def profiles(result: ResultFolder, mode: str) -> list[Profile]:
-    """One for each component."""
+def profiles(result: ResultFolder, mode: str, signs: Array, compared: Comparison | None) -> list[Profile]:
+    """One for each component, times its sign."""
     kind = kind_of(result, mode)
     columns = _largest(result, mode) if kind == "top" else _in_order(result, mode, kind)
-    previous = result.previous_factor(mode)
-    if previous is None:
-        return [Profile(mode, kind, labels, values) for labels, values in columns]
-    changes = _changes(result, previous, mode, kind)
-    return [Profile(mode, kind, *column, *change) for column, change in zip(columns, changes, strict=True)]
-
-
-def _text(label: Any, mode: str, kind: Kind) -> str:
-    if kind == "week":
-        day, hour = divmod(label, HOURS_A_DAY)
-        return f"{DAYS[day]} {hour:02d}:00"
-    if kind == "series" and mode.lower() == "weekday" and isinstance(label, int):
-        return DAYS[label]
-    return str(label)
+    return [
+        Profile(mode, kind, labels, [sign * value for value in values], *_change(compared, number, sign))
+        for number, (sign, (labels, values)) in enumerate(zip(signs.tolist(), columns, strict=True))
+    ]
 
 
 def _in_order(result: ResultFolder, mode: str, kind: Kind) -> list[tuple[list[str], list[float]]]:
@@ -82,7 +47,7 @@ def _in_order(result: ResultFolder, mode: str, kind: Kind) -> list[tuple[list[st
     else:
         order = pc.sort_indices(labels)
         ordered, matrix = labels.take(order).to_pylist(), matrix[order.to_numpy()]
-    texts = [_text(label, mode, kind) for label in ordered]
+    texts = [label_text(label, mode, kind) for label in ordered]
     return [(texts, column.tolist()) for column in matrix.T]
 
 
@@ -107,30 +72,18 @@ def _peaks(column: Array, count: int) -> list[int]:
     return [int(row) for row in rows[np.argsort(negated[rows], kind="stable")]]
 
 
-def _changes(
-    result: ResultFolder, previous: pa.Table, mode: str, kind: Kind
-) -> list[tuple[float, tuple[tuple[str, float], ...]]]:
-    """Rows are matched by label. A label that only one of the results has is zero in the other."""
-    labels, old_labels = result.labels(mode), previous[LABEL].combine_chunks()
-    if pa.types.is_boolean(labels.type) and pa.types.is_integer(old_labels.type):
-        old_labels = old_labels.cast(pa.bool_())  # Nodes keep booleans as integers.
-    texts, old_texts = labels.cast(pa.string()), old_labels.cast(pa.string())
-    union = pa.concat_arrays([texts, old_texts]).unique()
-    old_rows = pc.index_in(old_texts, value_set=union).to_numpy()
-    matrix = result.matrix(mode)
-
-    def name(row: int) -> str:
-        return _text(labels[row].as_py(), mode, kind) if row < len(labels) else f"{union[row]} (gone)"
-
-    changes = []
-    for component in range(result.rank):
-        now, before = np.zeros(len(union)), np.zeros(len(union))
-        now[: len(labels)] = matrix[:, component]
-        before[old_rows] = previous[result.components[component]].to_numpy()
-        lengths = np.linalg.norm(now) * np.linalg.norm(before)
-        movers = tuple((name(row), float(now[row] - before[row])) for row in _peaks(now - before, MOVERS))
-        changes.append((float(now @ before / lengths) if lengths else 0.0, movers))
-    return changes
+def _change(
+    compared: Comparison | None, component: int, sign: float
+) -> tuple[float | None, tuple[tuple[str, float], ...]]:
+    if compared is None:
+        return None, ()
+    now, before = sign * compared.now[:, component], sign * compared.before[:, component]
+    lengths = np.linalg.norm(now) * np.linalg.norm(before)
+    movers = tuple(
+        (compared.name(row) + (" (gone)" if row >= len(compared.labels) else ""), now[row] - before[row])
+        for row in _peaks(now - before, MOVERS)
+    )
+    return float(now @ before / lengths) if lengths else 0.0, movers
 
 
 def describe_week(values: list[float]) -> str:

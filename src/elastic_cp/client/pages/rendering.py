@@ -1,5 +1,6 @@
 """Renders HTML pages. Every value is escaped, and no page has a script or loads anything."""
 
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -55,6 +56,10 @@ _environment.filters.update(
     size=size,
     moment=moment,
     commas="{:,}".format,
+    whole="{:,.0f}".format,
+    signed=lambda amount: f"{round(amount):+,}",
+    relative=lambda share: f"{share:+.1%}" if abs(share) < 0.1 else f"{share:+,.0%}",
+    basename=os.path.basename,
     percent="{:.1%}".format,
     points=lambda share: f"{100 * share:+.1f} pt",
 )

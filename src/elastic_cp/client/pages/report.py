@@ -4,10 +4,22 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.client.pages.profiles import DAYS, Profile, describe_week, profiles
+from elastic_cp.client.pages import modes
+from elastic_cp.client.pages.changes import changes
+from elastic_cp.client.pages.comparison import compare
+from elastic_cp.client.pages.coverage import coverage
+from elastic_cp.client.pages.index import LEAST_SHARE, index
+from elastic_cp.client.pages.profiles import Profile, describe_week, profiles
 from elastic_cp.client.pages.rendering import fit_curve, render
+from elastic_cp.client.results import privacy
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.spread import spread_of
+from elastic_cp.client.results.summary import Spread
+from elastic_cp.model.block import Array
 
+FEW = 10
+CROWD = 100
+"""Among fewer people than this, any component has few."""
 _PANEL_ORDER = ("top", "week", "series", "mix")
 
 
@@ -15,9 +27,16 @@ _PANEL_ORDER = ("top", "week", "series", "mix")
 class Component:
     name: str
     """As the factors' columns are named."""
+    weight: float
     share: float
+    previous_weight: float | None
     previous_share: float | None
     profiles: list[Profile]
+    subtracts: bool
+    members: int | None
+    effective: float | None
+    few: str | None
+    """Says that a handful of people make the component."""
     title: str
 
     @property
@@ -26,41 +45,88 @@ class Component:
         return sum(cosines) / len(cosines) if cosines else None
 
     @property
-    def leaders(self) -> list[str]:
-        """The largest label of each mode. A bare number says nothing, so it gets its mode's name."""
-        largest = {each.mode: each.labels[int(np.abs(each.values).argmax())] for each in self.profiles}
-        return [f"{mode} {label}" if label.isdigit() else label for mode, label in largest.items()]
+    def leaders(self) -> list[tuple[str, float]]:
+        """The largest label of each mode with its value, without which 6% would pass for most."""
+        rows = [(each, int(np.abs(each.values).argmax())) for each in self.profiles]
+        return [(modes.named(each.labels[row], each.mode), each.values[row]) for each, row in rows]
+
+    @property
+    def places(self) -> list[str]:
+        """Enough to tell it from other components with the same title."""
+        first = [each for each in self.profiles if each.kind == "top"][:1]
+        return [modes.named(label, each.mode) for each in first for label in each.labels[:2]]
 
 
 def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
-    by_mode = [profiles(result, mode) for mode in result.modes if mode not in hidden]
+    summary, shown = result.summary, [mode for mode in result.modes if mode not in hidden]
+    compared = {mode: found for mode in shown if (found := compare(result, mode))}
+    signs = {mode: _signs(result, mode) for mode in result.exported_modes}
+    by_mode = [profiles(result, mode, signs[mode], compared.get(mode)) for mode in shown]
     by_mode.sort(key=lambda columns: _PANEL_ORDER.index(columns[0].kind))
+    people = privacy.people_in(result)
+    spread = spread_of(result, people) if people else None
+    is_crowd = people is not None and result.shape[result.mode_index(people)] >= CROWD
 
-    summary = result.summary
     previous = summary.warm_start
-    shares = _shares(summary.weights)
-    previous_shares = _shares(previous.weights) if previous else None
+    shares, previous_shares = _shares(summary.weights), _shares(previous.weights if previous else [])
     components = []
     for number, name in enumerate(result.components):
         own = [columns[number] for columns in by_mode]
         weeks = [profile for profile in own if profile.kind == "week" and result.nonnegative]
-        title = describe_week(weeks[0].values) if weeks else ""
-        before = previous_shares[number] if previous_shares else None
-        components.append(Component(name, shares[number], before, own, title))
+        sign = np.prod([each[number] for each in signs.values()]) * np.sign(summary.weights[number])
+        component = Component(
+            name=name,
+            weight=summary.weights[number],
+            share=shares[number],
+            previous_weight=previous.weights[number] if previous else None,
+            previous_share=previous_shares[number] if previous else None,
+            profiles=own,
+            subtracts=bool(sign < 0) and not summary.omitted_modes,
+            members=spread.members[number] if spread and spread.members else None,
+            effective=spread.effective[number] if spread else None,
+            few=_few(spread, number, people) if spread and people and is_crowd else None,
+            title=describe_week(weeks[0].values) if weeks else "",
+        )
+        components.append(component)
 
-    scored = [(saved.version, saved.seconds, saved.fit) for saved in summary.history]
     return render(
         "report.html",
         summary=summary,
         previous=previous,
         components=sorted(components, key=lambda component: -component.share),
+        by_name={component.name: component for component in components},
         shares=result.nonnegative,
-        share_of="the total" if summary.loss_name == "poisson" else "the weights",
+        unit=modes.unit(result),
+        people=modes.plural(people) if people and spread else None,
+        changes=changes(result, list(compared.values())),
+        coverage=coverage(result, shown),
+        indexes=[index(result, columns[0].mode) for columns in by_mode if columns[0].kind == "top"],
+        least_share=LEAST_SHARE,
         hidden=hidden,
-        curve=fit_curve(scored),
+        curve=fit_curve([(saved.version, saved.seconds, saved.fit) for saved in summary.history]),
         failures=[event for event in summary.events if event.kind == "failure"],
-        days=DAYS,
+        days=modes.DAYS,
     )
+
+
+def _few(spread: Spread, number: int, mode: str) -> str | None:
+    if spread.heavy is None:
+        is_few = 0 < spread.effective[number] < FEW
+        return (
+            f"as concentrated as {spread.effective[number]:.0f} of the {modes.plural(mode)}"
+            if is_few
+            else None
+        )
+    count, share = spread.heavy[number]
+    return f"{share:.0%} of it is {count} of the {modes.plural(mode)}" if share >= 1 / 3 else None
+
+
+def _signs(result: ResultFolder, mode: str) -> Array:
+    """What turns each column's large entries positive. A fit leaves pairs of signs to chance."""
+    if result.nonnegative:
+        return np.ones(result.rank)
+    leanings = result.map_parts(mode, lambda rows: (rows * np.abs(rows)).sum(axis=0, dtype=np.float64))
+    return np.where(np.sum(leanings, axis=0) < 0, -1.0, 1.0)
 
 
 def _shares(weights: list[float]) -> list[float]:

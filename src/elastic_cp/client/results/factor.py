@@ -38,7 +38,7 @@ class Factor:
     def __init__(
         self, result: Path, summary: Summary, mode: str, files: list[Path], components: Sequence[str]
     ) -> None:
-        self._result, self._identity = result, summary.identity
+        self._result, self._summary = result, summary
         self.check_unchanged()
         size = summary.shape[summary.modes.index(mode)]
         self._size, self._components = size, list(components)
@@ -57,8 +57,7 @@ class Factor:
             raise InputError(f"{result} is damaged: the mode {mode!r} has {rows:,} rows, not {size:,}")
 
     def check_unchanged(self) -> None:
-        if Summary.read(self._result).identity != self._identity:
-            raise InputError(f"{self._result} was overwritten after it was opened; open it again")
+        self._summary.check_unchanged(self._result)
 
     def labels(self) -> pa.Array:
         parts = [batch.column(LABEL) for batch in self._all_batches([LABEL])]
@@ -73,6 +72,12 @@ class Factor:
         for group in self._groups:
             for batch in self._batches(group, [LABEL, *self._components], use_threads=True):
                 yield batch.column(LABEL), self._columns(batch).T
+
+    def map_parts(self, work: Callable[[Array], T]) -> list[T]:
+        def of_group(group: _Group) -> list[T]:
+            return [work(self._columns(batch).T) for batch in self._batches(group, self._components)]
+
+        return [found for of_parts in _in_parallel(of_group, self._groups) for found in of_parts]
 
     def empty_matrix(self) -> Array:
         """Its rows take no memory until they are filled."""

@@ -1,9 +1,9 @@
 """A result folder, read lazily."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -23,6 +23,8 @@ from elastic_cp.tensor.factor_files import mode_folder
 if TYPE_CHECKING:
     import pyttb
     import tensorly.cp_tensor
+
+T = TypeVar("T")
 
 
 class ResultFolder:
@@ -91,6 +93,10 @@ class ResultFolder:
     def parts(self, mode: str) -> Iterator[tuple[pa.Array, Array]]:
         """The labels and rows of a factor, a few tens of megabytes at a time."""
         return self._open(mode).parts()
+
+    def map_parts(self, mode: str, work: Callable[[Array], T]) -> list[T]:
+        """`work` of the rows of each part, on all cores."""
+        return self._open(mode).map_parts(work)
 
     def predict(self, cells: Any) -> Array:
         """The model's value at each cell, or NaN where the result does not know a label.

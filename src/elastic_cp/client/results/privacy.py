@@ -46,6 +46,12 @@ def why_hidden(result: ResultFolder, mode: str) -> str | None:
     return None
 
 
+def people_in(result: ResultFolder) -> str | None:
+    """The longest mode that may be people."""
+    modes = [mode for mode in result.modes if not is_among(mode, TIMES, PLACES, KINDS)]
+    return max(modes, key=lambda mode: result.shape[result.mode_index(mode)], default=None)
+
+
 def hidden_modes(result: ResultFolder, show: list[str], hide: list[str]) -> dict[str, str]:
     """Each with its reason, in the order of the modes. `show` and `hide` are the user's word."""
     for mode in show:

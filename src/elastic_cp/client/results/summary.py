@@ -1,9 +1,12 @@
 """The contents of `result.json`."""
 
+import datetime
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from elastic_cp.client.results.layout import SUMMARY
 from elastic_cp.cluster import json_files
@@ -38,9 +41,20 @@ class Event(msgspec.Struct, frozen=True):
     text: str
 
 
-def without_quotes(event: Event) -> Event:
-    """For a result that is to be shared. Why an earlier run failed may quote a label of the input."""
-    return msgspec.structs.replace(event, text="failed") if event.text.startswith("failed: ") else event
+class Spread(msgspec.Struct, frozen=True):
+    """How many of a mode's labels each component has."""
+
+    effective: list[float]
+    """The number of equal labels that would be as concentrated: the inverse of Simpson's index."""
+    members: list[int] | None = None
+    """The labels whose largest component it is, where they have been counted."""
+    heavy: list[tuple[int, float]] | None = None
+    """The labels that have 5% of it or more, and their share of it together."""
+
+    @staticmethod
+    def of(sums: Sequence[float], squares: Sequence[float]) -> "Spread":
+        pairs = zip(sums, squares, strict=True)
+        return Spread([round(total**2 / square, 2) if square else 0.0 for total, square in pairs])
 
 
 class Origin(msgspec.Struct, frozen=True):
@@ -90,10 +104,24 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     events: list[Event]
     inputs: list[Fingerprint]
     date_orders: dict[str, DateOrder] = {}
+    dates: list[datetime.date] = []
+    spread: dict[str, Spread] = {}
 
     @property
     def identity(self) -> tuple[str, int]:
         return self.job, self.version
+
+    def without(self, omit: Collection[str]) -> "Summary":
+        """For a result that lacks these modes. Why an earlier run failed may quote a label of theirs."""
+        events = [
+            replace(event, text="failed") if omit and event.text.startswith("failed: ") else event
+            for event in self.events
+        ]
+        return replace(self, omitted_modes=[mode for mode in self.modes if mode in omit], events=events)
+
+    def check_unchanged(self, folder: Path) -> None:
+        if Summary.read(folder).identity != self.identity:
+            raise InputError(f"{folder} was overwritten after it was opened; open it again")
 
     def write(self, folder: Path) -> None:
         (folder / SUMMARY).write_bytes(json_files.encode(self))

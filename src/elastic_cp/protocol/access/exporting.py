@@ -56,6 +56,8 @@ class Exported:
     manifest: Manifest
     weights: Array
     converged: bool
+    order: tuple[int, ...]
+    """The center's component in each exported column."""
 
 
 async def export(
@@ -100,7 +102,7 @@ async def export(
             with contextlib.suppress(InputError, LedgerUnavailable):
                 await control.update(job, release)
     return Exported(
-        record, layout, manifest, weights, record.state == "converged" and manifest is record.latest
+        record, layout, manifest, weights, record.state == "converged" and manifest is record.latest, order
     )
 
 

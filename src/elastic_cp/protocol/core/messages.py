@@ -382,6 +382,8 @@ class BuiltBlock(msgspec.Struct, frozen=True):
     dropped: int
     """From the whole input."""
     extent: Extent
+    days: frozenset[int] = frozenset()
+    """Likewise."""
 
 
 class Build(Request[list[BuiltBlock]], frozen=True):

@@ -109,6 +109,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     baseline: Baseline
     repeats: int
     dropped: int
+    days: tuple[int, ...] = ()
+    """Those that the timestamps fall on, counted from 1970."""
     layer_sizes: tuple[tuple[int, ...], ...]
     """By mode, then layer."""
     dictionaries: Folder

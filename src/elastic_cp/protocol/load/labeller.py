@@ -161,8 +161,8 @@ class Labeller:
                     "`restart` fits the input as it is now"
                 )
             session.blocks[index] = HeldBlock(built.block, *_layers(sharding, index, own))
-            dropped = draft.receipts.dropped
-            return m.BuiltBlock(index, hashed, built.totals, built.repeats, dropped, built.extent)
+            dropped, days = draft.receipts.dropped, draft.receipts.days
+            return m.BuiltBlock(index, hashed, built.totals, built.repeats, dropped, built.extent, days)
 
         with span("finish"):
             return [await finish_one(*each) for each in list(self._drafts.by_block.items())]

@@ -79,6 +79,7 @@ async def load(view: View, inputs: Inputs) -> None:
         baseline=Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms)),
         repeats=sum(block.repeats for block in built),
         dropped=built[0].dropped,
+        days=tuple(sorted(built[0].days)),
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),

@@ -140,6 +140,7 @@ class _Bundle:
         self._runs = {run[0].number: run for run in runs if len(run) > 1}
         self._ahead: Batch | None = None
         self._reached = self._dropped = 0
+        self._days: frozenset[int] = frozenset()
         """In the piece that is being read."""
 
     @property
@@ -158,16 +159,18 @@ class _Bundle:
                 break
             if (run := self._runs.pop(order.number, None)) and (joined := self._read_joined(run)):
                 for each, kept, dropped in zip(run, joined.rows, joined.dropped, strict=True):
-                    stretches[each.number] = Stretch(each.number, 0, kept, dropped)
+                    stretches[each.number] = Stretch(each.number, 0, kept, dropped, joined.batch.days)
                 del self._unread[-len(run) :]
                 taken.append(joined.batch)
                 self.rows += len(joined.batch.values)
                 continue
             batch, self._ahead = self._ahead or next(batches, None), None
             if batch is None:
-                stretches[order.number] = Stretch(order.number, start, self._reached, self._dropped)
+                stretches[order.number] = Stretch(
+                    order.number, start, self._reached, self._dropped, self._days
+                )
                 self._unread.pop()
-                self._reached = self._dropped = 0
+                self._reached, self._dropped, self._days = 0, 0, frozenset()
                 continue
             if self.rows >= enough:  # Only now, so that a piece's end needs no chunk of its own.
                 self._ahead = batch
@@ -175,6 +178,7 @@ class _Bundle:
             skipped = self._stop(order) - self._reached
             self._reached += len(batch.values)
             self._dropped += batch.dropped
+            self._days |= batch.days
             if skipped < len(batch.values):
                 taken.append(Batch([labels[skipped:] for labels in batch.labels], batch.values[skipped:]))
                 stretches[order.number] = Stretch(order.number, start, self._reached)

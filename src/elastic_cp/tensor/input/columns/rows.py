@@ -9,7 +9,7 @@ import pyarrow as pa
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, is_bytes, is_text
 from elastic_cp.tensor.input.columns import cells
-from elastic_cp.tensor.input.columns.timestamps import time_labels, with_clock
+from elastic_cp.tensor.input.columns.timestamps import days_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.source import Batch, InputOptions, Mode, Schema
 from elastic_cp.tensor.spellings import tidied, words_of
@@ -39,6 +39,7 @@ class _Rows:
         self._count = len(next(iter(self._columns.values())))
         self._kept: np.ndarray | None = None
         self._dropped = np.empty(0, np.intp)
+        self._days: frozenset[int] = frozenset()
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
         for name in {mode.source for mode in schema.modes if not mode.time_part}:
@@ -50,7 +51,8 @@ class _Rows:
         if not self._count:
             nothing = [pa.nulls(0, pa.int64() if m.kind == "integer" else pa.string()) for m in schema.modes]
             return Batch(nothing, np.empty(0), *left_out)
-        return Batch(list(map(self._labels, schema.modes)), self._values(schema.value, first_bad), *left_out)
+        labels = list(map(self._labels, schema.modes))
+        return Batch(labels, self._values(schema.value, first_bad), *left_out, days=self._days)
 
     def _drop_incomplete(self, value: str | None) -> None:
         gaps = {
@@ -83,7 +85,9 @@ class _Rows:
             if mode.time_part is not None:
                 if mode.clock_column:
                     column = with_clock(column, self._columns[mode.clock_column])
-                return time_labels(column, mode.time_part, mode.date_order, self._options)
+                seconds = local_seconds(column, mode.time_part, mode.date_order, self._options)
+                self._days = self._days or days_in(seconds)
+                return time_labels(seconds, mode.time_part)
             first_index = self._table.first_index
             if mode.kind == "integer" or first_index is not None:
                 column = cells.integer_labels(column)

@@ -53,8 +53,8 @@ def with_clock(dates: pa.Array, clock: pa.Array) -> pa.Array:
     return _joined([days.take(coded.indices), decoded(clock).cast(pa.string())])
 
 
-def time_labels(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> pa.Array:
-    """Integers, from Monday 00:00 as 0; or for `date`, a dictionary of ISO dates."""
+def local_seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> np.ndarray:
+    """Since 1970, by the local clock."""
     seconds, zoned = _seconds(decoded(column), part, order, options)
     if seconds.min() < _DAYS_ALLOWED.start * _DAY_S or seconds.max() >= _DAYS_ALLOWED.stop * _DAY_S:
         days = seconds // _DAY_S
@@ -66,6 +66,18 @@ def time_labels(column: pa.Array, part: str, order: DateOrder | None, options: I
                 0, "the timestamps carry a zone; name the local one, as in --timezone Europe/London"
             )
         seconds = seconds + _offsets(seconds, ZoneInfo(options.timezone))
+    return seconds
+
+
+def days_in(seconds: np.ndarray) -> frozenset[int]:
+    first, last = int(seconds.min()) // _DAY_S, int(seconds.max()) // _DAY_S
+    if last - first < 2:
+        return frozenset((first, last))
+    return frozenset((np.flatnonzero(np.bincount(seconds // _DAY_S - first)) + first).tolist())
+
+
+def time_labels(seconds: np.ndarray, part: str) -> pa.Array:
+    """Integers, from Monday 00:00 as 0; or for `date`, a dictionary of ISO dates."""
     if part == "date":
         coded = as_arrow((seconds // _DAY_S).astype(np.int32)).dictionary_encode()
         return pa.DictionaryArray.from_arrays(

@@ -1,0 +1,47 @@
+"""Every label of a mode with its components, so that a reader can look up one station."""
+
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from elastic_cp.client.pages.modes import named, plural
+from elastic_cp.client.results.folder import ResultFolder
+
+MOST_LABELS = 20_000
+"""About 3 MB of page, which can still be mailed."""
+LEAST_SHARE = 0.02
+
+
+@dataclass(frozen=True)
+class Entry:
+    label: str
+    amount: float
+    shares: list[tuple[str, float]]
+    """Of the label's own amount, by component, largest first."""
+
+
+@dataclass(frozen=True)
+class Index:
+    noun: str
+    entries: list[Entry]
+    """In the order of the labels."""
+    left_out: int
+
+
+def index(result: ResultFolder, mode: str) -> Index:
+    labels, amounts = pa.array([], result.labels(mode).type), np.empty((0, result.rank))
+    for more_labels, rows in result.parts(mode):
+        labels = pa.concat_arrays([labels, more_labels.cast(labels.type)])
+        amounts = np.concatenate([amounts, np.abs(rows * result.weights)])
+        busiest = np.argsort(-amounts.sum(axis=1))[:MOST_LABELS]
+        labels, amounts = labels.take(busiest), amounts[busiest]
+    entries = []
+    for row in pc.sort_indices(labels).to_pylist():
+        total = amounts[row].sum()
+        shares = amounts[row] / (total or 1)
+        order = [c for c in np.argsort(-shares).tolist() if shares[c] >= min(LEAST_SHARE, shares.max() or 1)]
+        label = named(str(labels[row].as_py()), mode)
+        entries.append(Entry(label, total, [(result.components[c], shares[c]) for c in order]))
+    return Index(plural(mode), entries, result.shape[result.mode_index(mode)] - len(entries))
