@@ -16,8 +16,11 @@ class CountedNode(Node):
         super().__init__(host, *arguments)
         self._requests = memoryview(np.memmap(Path(host.me.data_dir, _FILE_NAME), np.int64, "w+", shape=1))
 
+    def counts(self, request):
+        return True
+
     async def handle(self, request):
-        self._requests[0] += 1
+        self._requests[0] += self.counts(request)
         return await super().handle(request)
 
 

@@ -27,10 +27,10 @@ STATIONS = 12_177
 FIGURES = ("cpu_ms", "requests", "mb_in", "mb_out")
 
 
-def write_tensor(path: Path) -> None:
-    """Every station once, and so few entries that loading is quick."""
-    riders = np.arange(2 * STATIONS)
-    pq.write_table(pa.table({"rider": riders, "station": riders % STATIONS}), path)
+def write_tensor(path: Path, blocks: int) -> None:
+    """Just enough entries for a block to see most stations."""
+    entries = np.arange(blocks * STATIONS)
+    pq.write_table(pa.table({"rider": entries // 20, "station": entries % STATIONS}), path)
 
 
 def counters(node) -> tuple[float, ...]:
@@ -61,20 +61,20 @@ def measure(cluster: elastic_cp.Cluster, job, rounds: int) -> dict:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("count", type=int)
-    parser.add_argument("--direct", action="store_true", help="put all nodes in one row, so without relays")
+    parser.add_argument("--direct", action="store_true", help="without relays and heads of rows")
     parser.add_argument("--method", default="elastic", help="sync exchanges behind a barrier")
-    parser.add_argument("--rounds", type=int, default=6)
+    parser.add_argument("--rounds", type=int, default=10)
     parser.add_argument("--folder", type=Path, help="where the cluster's temporary folder goes")
     args = parser.parse_args()
     if args.direct:
-        os.environ["MOST_IN_ONE_ROW"] = str(args.count)
+        os.environ["EXCHANGE_DIRECTLY"] = "1"
     with (
         tempfile.TemporaryDirectory(dir=args.folder) as scratch,
         local.temporary(args.count, args.folder, entry=exchange_node.ENTRY) as folder,
         elastic_cp.Cluster(folder) as cluster,
     ):
         cluster.wait_for_nodes()
-        write_tensor(data := Path(scratch, "taps.parquet"))
+        write_tensor(data := Path(scratch, "taps.parquet"), args.count)
         job = cluster.submit(data, RANK, modes=("rider", "station"), grid=(args.count, 1), method=args.method)
         print(json.dumps({"nodes": args.count, **measure(cluster, job, args.rounds)}))
 

@@ -11,8 +11,9 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster import parent
 from elastic_cp.model.exchange import Decision, Plan, Proposal, Report, Rule
-from elastic_cp.protocol.core import mesh
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
+from elastic_cp.protocol.epochs.view import View
 
 ENTRY = (__file__,)
 CountedNode = runpy.run_path(str(Path(__file__).with_name("counted_node.py")))["CountedNode"]
@@ -56,9 +57,15 @@ class Rounds:
 
 class ExchangeNode(CountedNode):
     def __init__(self, host):
-        mesh.MOST_IN_ONE_ROW = int(os.environ.get("MOST_IN_ONE_ROW", mesh.MOST_IN_ONE_ROW))
+        if os.environ.get("EXCHANGE_DIRECTLY"):
+            placement.are_many = lambda nodes: False
+            View.hop = lambda view, member: member.address
         numerics = dataclasses.replace(GENERALIZED_CP, make_replica=Echo, make_controller=Rounds)
         super().__init__(dataclasses.replace(host, me=replace(host.me, host=host.me.machine)), numerics)
+
+    def counts(self, request):
+        """Heartbeats and greetings come by the second, however long packed nodes take for an exchange."""
+        return hasattr(request, "epoch") or hasattr(request, "stage") or hasattr(request, "targets")
 
 
 if __name__ == "__main__":

@@ -132,9 +132,9 @@ def convergence_with_a_silent_block(story):
     latest["sequences"][1:] = [sequence + 1 for sequence in latest["sequences"][1:]]
 
 
-@breaks("P1 recovery resumes from the latest saved version")
+@breaks("P1 recovery resumes from the latest saved version or a later step")
 def a_recovery_from_other_rows(story):
-    start = story.where("start", job=story.job, epoch=story.last["latest"]["epoch"])[-1]
+    start = story.where("start", job=story.job, epoch=story.last["latest"]["epoch"], shard=0)[-1]
     start["rows"] = doubled(start["rows"])
 
 

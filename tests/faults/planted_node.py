@@ -1,6 +1,7 @@
 """An entry script: a recorded node with the bug that FAULTS_PLANT names, to show that checks can fail."""
 
 import dataclasses
+import math
 import os
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from elastic_cp.cluster import parent
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.train import versions
 from tests.faults.recorded_node import RecordedNode
 
 ENTRY = (__file__,)
@@ -47,6 +49,36 @@ class IncompleteSum(Node):
             return GENERALIZED_CP.combine(problem, rule, proposals[1:] or proposals)
 
         super().__init__(host, dataclasses.replace(GENERALIZED_CP, combine=combine))
+
+
+class WithoutVersions(Node):
+    """Saves only the final version, so that a recovery has to resume from memory."""
+
+    def __init__(self, host):
+        versions.FIRST_SAVE_AFTER_S = math.inf
+        versions.LONGEST_GAP_S = math.inf
+        super().__init__(host)
+
+
+class NoRefit(WithoutVersions):
+    """A block whose private rows were lost goes on from the ones that it is given."""
+
+    async def handle(self, request):
+        return await super().handle(replace(request, refit=False) if isinstance(request, m.Work) else request)
+
+
+class StaleRecall(WithoutVersions):
+    """A worker hands shard 0 to the next epoch as it first read it."""
+
+    _first = None
+
+    async def handle(self, request):
+        if isinstance(request, m.Ready | m.Stage) and self._first is None:
+            kept = self._roles[request.epoch.job].session.kept
+            self._first = next(iter(kept.values()), None)
+        if isinstance(request, m.Recall) and request.shard == 0 and self._first:
+            return self._first.of_shard(0)
+        return await super().handle(request)
 
 
 class OneCopy(Node):

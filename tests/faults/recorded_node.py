@@ -271,7 +271,16 @@ class RecordedNode(Node):
                 shared = [shard for shard in request.shards if not sharding.is_private(shard)]
                 write("serve", **_epoch(epoch), problem=request.problem, shared=shared)
             case m.Work(epoch=epoch, block=block, sequence=sequence):
-                write("work", **_epoch(epoch), block=block, sequence=sequence, shards=list(request.owners))
+                write(
+                    "work",
+                    **_epoch(epoch),
+                    block=block,
+                    sequence=sequence,
+                    shards=list(request.owners),
+                    step=request.step,
+                )
+            case m.Refitted(epoch=epoch, shard=shard, rows=rows):
+                write("refitted", **_epoch(epoch), shard=shard, rows=rows)
             case m.Open(epoch=epoch):
                 self._opened.add(epoch)
             case m.Collect(epoch=epoch, exchanges=exchanges):

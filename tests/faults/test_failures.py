@@ -9,7 +9,7 @@ from tests.faults.local_testbed import LocalTestbed
 from tests.faults.record import Record
 from tests.faults.scenario import scenario
 
-RESUMED = "P1 recovery resumes from the latest saved version"
+RESUMED = "P1 recovery resumes from the latest saved version or a later step"
 
 
 def test_a_worker_an_owner_the_coordinator_and_then_all_are_killed(tmp_path):

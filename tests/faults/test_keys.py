@@ -31,4 +31,4 @@ def test_replacing_the_keys_keeps_the_jobs(tmp_path):
             assert clients.export(done, patience_s=120)
     findings = check(Record(bed.record))
     assert not findings.broken, str(findings)
-    assert findings.checked["P1 recovery resumes from the latest saved version"]
+    assert findings.checked["P1 recovery resumes from the latest saved version or a later step"]

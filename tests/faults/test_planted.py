@@ -4,6 +4,8 @@ import pytest
 
 from tests.faults import planted_node
 from tests.faults.scenario import scenario
+from tests.faults.switches import BRAKE_AFTER
+from tests.faults.testbed import until
 
 
 @pytest.mark.parametrize(
@@ -28,3 +30,21 @@ def test_a_planted_bug_in_the_relays_is_caught(tmp_path):
     with scenario(tmp_path, 6, planted=True, entry=planted_node.ENTRY, environment=environment) as played:
         played.finish(played.held_job())
     assert "P2 rows that are read hold each exchange once" in played.findings.broken
+
+
+@pytest.mark.parametrize(
+    ("bug", "rule"),
+    [
+        ("NoRefit", "P2 lost private rows are refitted"),
+        ("StaleRecall", "P1 recovery resumes from the latest saved version or a later step"),
+    ],
+)
+def test_a_planted_bug_in_the_recovery_is_caught(tmp_path, bug, rule):
+    options = {"entry": planted_node.ENTRY, "environment": {"FAULTS_PLANT": bug}}
+    with scenario(tmp_path, 4, planted=True, **options) as played:
+        played.bed.switches.on("brake")
+        job = played.submit()
+        assert until(lambda: played.clients.cluster.job(job).status().exchanges >= BRAKE_AFTER)
+        played.bed.kill_nodes([played.node("worker", but=["coordinator"])["id"]])
+        played.finish(job)
+    assert rule in played.findings.broken

@@ -28,7 +28,7 @@ def test_each_loss_and_method_recovers_from_a_lost_owner(tmp_path, jobs):
             s.release()
             s.wait(job, lambda status, version=version: status["version"] > version)
             assert s.clients.cancel(job) and s.clients.export(job, patience_s=120)
-    assert s.findings.checked["P1 recovery resumes from the latest saved version"]
+    assert s.findings.checked["P1 recovery resumes from the latest saved version or a later step"]
 
 
 def test_queued_jobs_uploads_and_warm_starts_survive_a_restart_in_order(tmp_path):

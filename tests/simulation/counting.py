@@ -45,6 +45,7 @@ def numerics(witness, spend):
         initial_rows=initial_rows,
         merge=merge,
         combine=combine,
+        refit_private=lambda problem, replica, factors, stopped: replica.refit(factors),
         make_controller=Controller,
         objective=objective,
     )
@@ -93,6 +94,12 @@ class Replica:
             proposals[mode] = Proposal(np.zeros(factors[mode].shape, np.float32), np.ones(1))
             proposals[mode].rows[:, 1 + self._index] = increment
         return proposals, Report()
+
+    def refit(self, factors):
+        rows = factors[self._problem.slice_mode].copy()
+        rows[:, 1 + self._index] = self._witness.refitted(self._problem, self._index, factors)
+        self._spend(self._problem.settings.batch / 1000)
+        return rows
 
     def score(self, factors):
         rows = [factor[cells] for factor, cells in zip(factors, self._cells, strict=True)]

@@ -13,9 +13,11 @@ from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import store
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.train import resuming
 from elastic_cp.protocol.train.owner import Owner, by_mode
 from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.protocol.train.serving import Serving
+from elastic_cp.protocol.train.steps import Steps
 from elastic_cp.protocol.train.worker import Working
 from elastic_cp.tensor.draft import Draft
 from tests.simulation import users
@@ -179,6 +181,10 @@ def test_a_recovery_from_an_older_version(plant):
     def without_a_write(go_on, view, _):
         pass
 
+    @plant(resuming, "is_newer")
+    def nothing_in_memory(*_):
+        return False
+
     async def story(world):
         job = await users.submit(world, exchanges=20)
         await world.when(written(lambda record: record.version == 2))
@@ -186,6 +192,61 @@ def test_a_recovery_from_an_older_version(plant):
         await finished(world, job)
 
     assert_caught("P1: version 3 does not descend", story)
+
+
+async def a_worker_is_lost_between_versions(world):
+    world.places[-1].slowness = 10
+    job = await training(world, exchanges=6, grid=(4, 1, 1))
+    await asyncio.sleep(0.9)
+    followers(world)[0].kill()
+    await finished(world, job, within_s=180)
+
+
+def test_nothing_is_caught_in_a_recovery_from_memory_without_a_bug():
+    play(a_worker_is_lost_between_versions, World(0))
+
+
+def test_lost_private_rows_that_are_not_refitted(plant):
+    @plant(Working, "_refit")
+    async def skipped(refit, working, work, replica, factors):
+        return factors
+
+    assert_caught("P2: .* is applied in part", a_worker_is_lost_between_versions)
+
+
+def test_a_save_before_the_lost_private_rows_are_refitted(plant):
+    @plant(Steps, "_keep_sealing")
+    async def heedless(keep_sealing, steps, wants_pin, pinned):
+        recovering, steps._unfitted = bool(steps._unfitted), set()
+        await keep_sealing(steps, lambda: wants_pin() or (recovering and not steps.saving), pinned)
+
+    @plant(Working, "_refit")
+    async def slow(refit, *arguments):
+        await asyncio.sleep(2)
+        return await refit(*arguments)
+
+    assert_caught("P2: in version .* is applied in part", a_worker_is_lost_between_versions)
+
+
+def test_shards_that_are_resumed_from_different_steps(plant):
+    @plant(resuming, "_sources")
+    def one_from_the_slowest(sources, view, shards, alike):
+        holders = [
+            resuming.Holder(node, *each)
+            for node in view.opened
+            for each in view.opened[node].positions.items()
+        ]
+        return sources(view, shards, alike) | {shards[0]: min(holders, key=lambda each: each.position.step)}
+
+    assert_caught("P2: .* is applied in part", a_worker_is_lost_between_versions)
+
+
+def test_a_resumption_from_rows_that_are_older_than_the_latest_version(plant):
+    @plant(resuming, "is_newer")
+    def the_older(is_newer, position, record):
+        return position.step < record.latest.step
+
+    assert_caught("P1: version . does not descend", a_worker_is_lost_between_versions)
 
 
 def test_a_mixed_export(plant):

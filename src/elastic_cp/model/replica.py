@@ -83,6 +83,15 @@ def make_replica(problem: Problem, index: int, block: Block, margins: list[Array
     return _replica_for_loss(problem, index, block, margins)
 
 
+def refit_private(
+    problem: Problem, replica: Replica, factors: list[Array], stopped: Callable[[], bool]
+) -> Array:
+    """A block's private slices fitted to the shared rows, from wherever they stand."""
+    proposals, _ = replica.train(Plan(refit=True, probe=False), factors, stopped)
+    proposal = proposals[problem.slice_mode]
+    return proposal.rows if proposal else factors[problem.slice_mode]
+
+
 def _replica_for_loss(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
     if problem.settings.is_poisson:
         kind = PiecewiseReplica if needs_pieces(problem, block) else PoissonReplica

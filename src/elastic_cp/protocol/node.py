@@ -12,14 +12,14 @@ from elastic_cp.protocol.access.rendering import Renderer
 from elastic_cp.protocol.core import forwarding
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
-from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Host, Member, Position, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import Timelines, span
 from elastic_cp.protocol.core.watched_disk import WatchedDisk
-from elastic_cp.protocol.epochs.session import HeldBlock, Session
+from elastic_cp.protocol.epochs.session import HeldBlock, KeptRows, Session
 from elastic_cp.protocol.jobs.election import Election
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.load.drafts import Drafts
@@ -64,6 +64,9 @@ class Roles:
             m.Read: serving.read,
             m.ReadPinned: serving.read_pinned,
             m.Apply: serving.apply,
+            m.Recall: working.recall,
+            m.RecallSnapshot: working.recall_snapshot,
+            m.Refitted: serving.refitted,
             m.Collect: serving.collect,
             m.RelayFirst: serving.relay_read,
             m.RelayPinned: serving.relay_read,
@@ -198,18 +201,28 @@ class Node:
         roles = self._roles.get(job)
         if roles is None or roles.session.epoch != request.epoch:
             blocks: dict[int, HeldBlock] = {}
+            kept: dict[int, KeptRows] = {}
             if roles is not None:
                 roles.session.scope.close()
                 if roles.session.opened.layout_epoch == request.layout_epoch:
                     blocks = dict(roles.session.blocks)
+                    kept = {block: rows for block, rows in roles.session.kept.items() if block in blocks}
             log.info(
                 "job %s: epoch %d opened by %s, with %d blocks", job, number, request.coordinator, len(blocks)
             )
-            session = Session(request, self._host, self._peers, self._store, self._numerics, blocks)
+            session = Session(request, self._host, self._peers, self._store, self._numerics, blocks, kept)
             roles = self._roles[job] = Roles(session, self._reader, roles.drafts if roles else Drafts())
+        files = await ask(self._peers, self._host.me.address, request.listing, request.listing_timeout_s)
         held, reader = tuple(roles.session.blocks), self._reader
+        positions = {block: rows.position for block, rows in roles.session.kept.items()}
         return m.Opened(
-            held, self._store.free_bytes(), reader.hung(), reader.patience_s, roles.drafts.report()
+            held,
+            self._store.free_bytes(),
+            reader.hung(),
+            reader.patience_s,
+            roles.drafts.report(),
+            positions,
+            files or {},
         )
 
     async def _keep_sweeping(self) -> None:

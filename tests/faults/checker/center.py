@@ -2,6 +2,9 @@
 
 A step is taken to be all that any owner was told of it. So an owner that skips, repeats or never hears of a
 part serves or saves rows that differ from the replay's.
+
+An epoch's first rows are those of the latest version, or those of a later step of an earlier epoch's replay.
+Only private rows may differ from that step's, and those must be refitted before anything is made of them.
 """
 
 from collections import defaultdict
@@ -13,7 +16,7 @@ from elastic_cp.model.exchange import Proposal, Rule
 from elastic_cp.model.problem import Problem
 from tests.faults.record import has_sketch, sketch
 
-KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected")
+KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected", "refitted")
 
 
 def check(record, ledger, findings):
@@ -31,13 +34,18 @@ def check(record, ledger, findings):
             repeats[job, manifest["epoch"]].append(manifest)
     stored = {(event["name"], event["checksum"]): event for event in record["stored"]}
 
-    centers = {}
+    centers, replays = {}, defaultdict(dict)
     for (job, epoch), events in sorted(epochs.items()):
         if not events["start"]:
             continue
         replay = Replay(f"job {job}, epoch {epoch}", events, findings)
-        if resumed := ledger.opening(job, epoch)["latest"]:
-            replay.check_start(resumed, centers.get((job, resumed["version"])))
+        latest = ledger.opening(job, epoch)["latest"]
+        if replay.first_step > (latest["step"] if latest else 0):
+            since = latest["epoch"] if latest else 0
+            replay.check_resumed([each for number, each in replays[job].items() if number >= since])
+        elif latest:
+            replay.check_start(latest, centers.get((job, latest["version"])))
+        replays[job][epoch] = replay
         for step in replay.steps():
             if manifest := manifests[job, epoch].pop(step, None):
                 replay.check_saved(manifest, stored)
@@ -61,6 +69,10 @@ class Replay:
         self._problem = msgspec.convert(events["serve"][0]["problem"], Problem)
         self._shards_of = {event["block"]: event["shards"] for event in events["work"]}
         self._sequences = {event["block"]: event["sequence"] for event in events["work"]}
+        self.first_step = max((event.get("step", 0) for event in events["work"]), default=0)
+        self.history = {}
+        """By step: the rows and the sequence numbers."""
+        self._unfitted = set()
         self._parts = {}
         self._reads = defaultdict(list)
         for event in events["read"]:
@@ -72,18 +84,43 @@ class Replay:
         )
 
     def check_start(self, manifest, center):
-        rule = "P1 recovery resumes from the latest saved version"
+        rule = "P1 recovery resumes from the latest saved version or a later step"
         for shard, rows in self.rows.items():
             same = center is not None and has_sketch(center[shard], sketch(rows))
             self._require(same, rule, f"shard {shard} is not as in version {manifest['version']}")
         for block, sequence in self._sequences.items():
             self._require(sequence == manifest["sequences"][block], rule, f"block {block} is at {sequence}")
 
+    def check_resumed(self, earlier):
+        """`earlier` are the replays since the latest version's."""
+        shared = {shard for event in self._events["serve"] for shard in event["shared"]}
+
+        def differing(rows):
+            return {
+                s
+                for s, own in self.rows.items()
+                if rows.get(s) is None or not has_sketch(rows[s], sketch(own))
+            }
+
+        states = [each.history[self.first_step] for each in earlier if self.first_step in each.history]
+        alike = [
+            differing(rows) for rows, sequences in states if self._sequences.items() <= sequences.items()
+        ]
+        found = [shards for shards in alike if not shards & shared]
+        rule = "P1 recovery resumes from the latest saved version or a later step"
+        self._require(found, rule, f"no earlier epoch had these shared rows at step {self.first_step}")
+        self._unfitted = min(found, key=len, default=set())
+
     def steps(self):
         """Applies the steps in order, and yields the number of each."""
         self._collect_parts()
         for block, sequence in self._sequences.items():
             self._check_reads(block, sequence)
+        for event in self._events["refitted"]:
+            self.rows[event["shard"]] = event["rows"]
+            self._unfitted.discard(event["shard"])
+            self._findings.seen["blocks whose private rows were refitted"] += 1
+        self.history[self.first_step] = (dict(self.rows), dict(self._sequences))
         rules, exchanges = {}, defaultdict(set)
         for event in self._events["step"]:
             rule = rules.setdefault(event["step"], event["rule"])
@@ -93,6 +130,7 @@ class Replay:
             exchanges[event["step"]].update(map(tuple, event["exchanges"]))
         for step in sorted(rules):
             self._apply(Rule(**rules[step]), sorted(exchanges[step]))
+            self.history[step] = (dict(self.rows), dict(self._sequences))
             yield step
 
     def check_saved(self, manifest, stored):
@@ -137,6 +175,8 @@ class Replay:
             for shard in self._shards_of[block]:
                 parts[shard].append(self._parts.get((block, sequence, shard)))
         for shard, found in parts.items():
+            if shard in self._unfitted:
+                self._require(False, "P2 lost private rows are refitted", f"shard {shard}")
             if None in found or self.rows.get(shard) is None:
                 # The epoch ended before the part came. Nothing more may be seen of this shard.
                 self.rows[shard] = None

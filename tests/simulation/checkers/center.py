@@ -76,6 +76,14 @@ class CenterChecker:
         owner = (problem.settings.seed, block)
         return max(each.sequence for each in self._exchanges.values() if each.owner == owner)
 
+    def refitted(self, problem, block, factors):
+        """What a block's private rows must hold to go with the shared rows that it read."""
+        pieces = zip(itertools.count(), _layers(problem.grid)[block], factors)
+        shared = [piece for piece in pieces if piece[0] != _private_mode(problem)]
+        return (
+            self.applied(problem, shared, f"what block {block} refits to").get(block, ORIGIN).private_serial
+        )
+
     def applied(self, problem, pieces, what):
         """Each block's last exchange, on which all the pieces of (mode, layer, rows) must agree."""
         layers, private, last = _layers(problem.grid), _private_mode(problem), {}

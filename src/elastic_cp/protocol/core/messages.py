@@ -278,6 +278,28 @@ class Drafted(msgspec.Struct, frozen=True):
     receipts: dict[int, Receipts]
 
 
+class AsOf(msgspec.Struct, frozen=True, array_like=True):
+    """Which rows a worker keeps: those as of a step of an epoch, and so of its exchange `sequence`."""
+
+    epoch: int
+    step: int
+    sequence: int
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    """The coordinator's part of the center, as of one step. Workers keep it unopened, beside their rows."""
+
+    step: int
+    sequences: tuple[int, ...]
+    """Each block's last applied exchange."""
+    controller: bytes | None
+    bytes_exchanged: int
+    unsaved_s: float = 0.0
+    """Of training since the latest version."""
+    sealed_in: int = 0
+    """The epoch of the step, if it is newer than the latest version."""
+
+
 class Opened(msgspec.Struct, frozen=True):
     blocks: tuple[int, ...]
     """Held in memory, under the layout that was asked about."""
@@ -286,6 +308,10 @@ class Opened(msgspec.Struct, frozen=True):
     """Input files and patterns, of any job."""
     read_patience_s: float
     drafts: Drafted | None
+    positions: dict[int, AsOf]
+    """By block, of the rows that its worker has kept."""
+    files: dict[str, list[str]]
+    """The answer to the listing, or nothing if the disk gave none."""
 
 
 class Open(Request[Opened], frozen=True):
@@ -298,6 +324,32 @@ class Open(Request[Opened], frozen=True):
     keepers: tuple[Keeper, ...]
     """Who keeps copies of this node's files, each on another machine: first choices, then stand-ins."""
     copies: int
+    listing: ListFolders
+    """Answered with it, which spares a recovery a call to every node."""
+    listing_timeout_s: float
+
+
+class RecallSnapshot(Request[bytes], frozen=True):
+    """The encoded snapshot that a block's worker kept from an earlier epoch."""
+
+    epoch: Epoch
+    block: int
+
+
+class Recall(Request[dict[int, np.ndarray]], frozen=True):
+    """A shard's rows by mode, as a block's worker kept them from an earlier epoch."""
+
+    epoch: Epoch
+    block: int
+    shard: int
+
+
+class Refitted(Request[None], frozen=True):
+    """From a worker to its own node, before its first exchange: its private rows by mode."""
+
+    epoch: Epoch
+    shard: int
+    rows: dict[int, np.ndarray]
 
 
 class Confirm(Request[None], frozen=True):
@@ -434,6 +486,10 @@ class ShardOrder(msgspec.Struct, frozen=True):
     """None before the first version."""
     relays: dict[str, list[int]] = {}
     """By address, the blocks that stage their parts there."""
+    sequences: tuple[int, ...] = ()
+    """The last applied exchange of each block that touches the shard."""
+    kept_by: tuple[str, int] | None = None
+    """The address and the block of a worker that has newer rows than `rows`."""
 
 
 class Serve(Request[None], frozen=True):
@@ -466,6 +522,11 @@ class Work(Request[None], frozen=True):
     relays: dict[int, str]
     """By shard, where the block does not go to the owner itself."""
     head: Head | None
+    step: int
+    snapshot: bytes | None
+    """As of that step, from which the epoch starts."""
+    refit: bool
+    """The block's private rows are not as of that step."""
 
 
 class Apply(Request[None], frozen=True):
@@ -569,6 +630,8 @@ class Sealed(msgspec.Struct, frozen=True):
     """For the next period. None ends the worker."""
     carried: dict[int, Apply]
     """By block, for the worker to hand to its own node, which spares the coordinator a call."""
+    snapshot: bytes | None
+    """None if the fit cannot be resumed from this step."""
 
     def for_blocks(self, blocks: Iterable[int]) -> "Sealed":
         carried = {block: self.carried[block] for block in blocks if block in self.carried}

@@ -19,6 +19,7 @@ class Numerics:
     merge: Callable[[Problem, Rule, int, Array, Sequence[Proposal]], Array]
     combine: Callable[[Problem, Rule, Sequence[Proposal]], list[Proposal]]
     """As few proposals as `merge` treats like these, whatever others it is given with them."""
+    refit_private: Callable[[Problem, replica.Replica, list[Array], Callable[[], bool]], Array]
     make_controller: Callable[[Problem, bytes | None, int], Controller]
     objective: Callable[[Problem, float, Sequence[Array], Sequence[Array]], float]
 
@@ -29,6 +30,7 @@ GENERALIZED_CP = Numerics(
     center.initial_rows,
     center.merge,
     center.combine,
+    replica.refit_private,
     Controller,
     objective.objective,
 )

@@ -226,7 +226,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     term: int = 0
     """The leader's term in which the epoch was raised."""
     waited_in: int = 0
-    """An epoch in which the job waited for its turn. The failures before it were no fault of the job's."""
+    """An epoch in which the job waited for its turn or advanced. Earlier failures are not held against it."""
+    rolled_back_in: int = 0
+    """The last epoch that ended by going back to the latest version. Workers' rows from it are void."""
     setbacks: int = 0
     memory_kills: tuple[MemoryKill, ...] = ()
     """The latest of this run."""

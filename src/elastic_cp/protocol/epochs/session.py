@@ -7,8 +7,8 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from elastic_cp.model.block import Block
-from elastic_cp.protocol.core.messages import Epoch, Open
+from elastic_cp.model.block import Array, Block
+from elastic_cp.protocol.core.messages import Epoch, Open, AsOf
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Threads
@@ -40,6 +40,24 @@ class HeldBlock(msgspec.Struct, frozen=True):
     """By mode, in the order of the rows."""
 
 
+@dataclass(frozen=True)
+class KeptRows:
+    """What a worker last read of the center, from which a later epoch can resume."""
+
+    position: AsOf
+    snapshot: bytes
+    spans: list[list[Span]]
+    factors: list[Array]
+
+    def of_shard(self, shard: int) -> dict[int, Array]:
+        return {
+            mode: self.factors[mode][each.start : each.stop]
+            for mode, spans in enumerate(self.spans)
+            for each in spans
+            if each.shard == shard
+        }
+
+
 @dataclass
 class Session:
     opened: Open
@@ -49,6 +67,8 @@ class Session:
     numerics: Numerics
     blocks: dict[int, HeldBlock]
     """Taken over from the previous epoch where the layout is the same."""
+    kept: dict[int, KeptRows]
+    """By block, and taken over with it."""
     scope: Scope = field(default_factory=Scope)
 
     @property

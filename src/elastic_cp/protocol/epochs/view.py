@@ -14,15 +14,15 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core import forwarding, placement
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.numerics import Numerics
-from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Host, Member, Request
 from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Phase, Spec, State, Stored
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import Signal, every, now
+from elastic_cp.protocol.core.tasks import Signal, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.turns import Turns
 from elastic_cp.protocol.nodes.membership import Membership
-from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.storage.inventory import Inventory, folders_of
 from elastic_cp.tensor.grid import Sharding
 
 T = TypeVar("T")
@@ -193,12 +193,31 @@ class View:
         keepers, copies = placement.keepers(self.members), placement.copy_count(self.members)
         layout_epoch = record.layout.epoch if record.layout else self.epoch.number
 
+        files, timeout_s = record.files(), 2 * self.cluster.members.patience_s
+        listing = m.ListFolders(tuple(folders_of(files)), readable_only=True)
+        others = [member for member in self.cluster.members.alive() if files and member.id not in self.by_id]
+
         def request(member: Member) -> m.Open:
             its_keepers = tuple(map(m.Keeper.of, keepers[member.id]))
-            return m.Open(self.epoch, member.incarnation, me.address, layout_epoch, its_keepers, copies)
+            return m.Open(
+                self.epoch,
+                member.incarnation,
+                me.address,
+                layout_epoch,
+                its_keepers,
+                copies,
+                listing,
+                timeout_s,
+            )
 
-        self.opened = await self.each(self.members, request)
-        self.inventory = await self.take_inventory()
+        self.opened, listed = await both(
+            self.each(self.members, request),
+            every(ask(self.cluster.peers, member.address, listing, timeout_s) for member in others),
+        )
+        listings = [(member, opened.files) for member, opened in self.opened.items()]
+        self.inventory = Inventory.from_listings([*listings, *zip(others, listed, strict=True)])
+        if not all(map(self.inventory.of, files)):
+            self.inventory = await self.take_inventory()
 
     async def take_inventory(self) -> Inventory:
         members, files = self.cluster.members, self.writer.record.files()

@@ -1,7 +1,7 @@
 """One job from the queue to its end, as a series of epochs.
 
-Each epoch starts from the ledger alone and has a fixed view. Whatever goes wrong in it, the answer is the
-same: raise the epoch, and return every shard to the latest saved version.
+Each epoch has a fixed view, and needs only the ledger to start. Whatever goes wrong in it, the answer is the
+same: raise the epoch, and resume from the newest center that is left, at worst the latest saved version.
 """
 
 import asyncio
@@ -32,7 +32,8 @@ from elastic_cp.protocol.epochs.view import (
 )
 from elastic_cp.protocol.load import copies, listing, loading
 from elastic_cp.protocol.nodes.membership import TICK_S
-from elastic_cp.protocol.train import restoring
+from elastic_cp.protocol.train import restoring, resuming
+from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.steps import Diverged, Steps
 from elastic_cp.protocol.train.versions import Outdone, Versions
 
@@ -173,9 +174,10 @@ class Coordinator:
                 replace(record, state="stalled", reason=reason), f"stalled: {reason}", failure=True
             )
 
+        batch_until = now() + BATCH_FAILURES_S
         await writer.write(change)
         if reason is not None:
-            await asyncio.sleep(BATCH_FAILURES_S)
+            await asyncio.sleep(batch_until - now())
             members = cluster.members
             for _ in range(math.ceil(LONGEST_BATCH_S / TICK_S)):
                 if not members.silent_for(members.interval_s + 2 * TICK_S):
@@ -201,17 +203,35 @@ class Coordinator:
             await self._take_turn(view)
             await loading.load(view, inputs)
             assert writer.record.layout is not None
-            await restoring.serve(view, writer.record.layout)
+            layout = writer.record.layout
+            start = await restoring.serve(view, layout, resuming.from_the_ledger(writer.record, layout))
         else:
             restoring.require_files(view, writer.record.layout)
             await self._take_turn(view)
-            await restoring.restore(view, writer.record.layout)
+            start = await restoring.restore(view, writer.record.layout)
+            await self._note_resumption(start)
         view.go_on("running")
         writer.enter("train")
         self._stalls.reset()
         self._missed.clear()
         self._blind = Blind()
-        await self._train(view, writer.record.layout)
+        await self._train(view, writer.record.layout, start)
+
+    async def _note_resumption(self, start: Start) -> None:
+        """Steps that outlive their epoch are progress. That is written down before the job would rest."""
+        record, snapshot = self._writer.record, start.snapshot
+        log.info(
+            "job %s, epoch %d: resuming at step %d from %s, with %d blocks to refit",
+            *(
+                record.id,
+                record.epoch,
+                snapshot.step,
+                "memory" if start.sources else "the ledger",
+                len(start.unfitted),
+            ),
+        )
+        if record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS // 2 and snapshot.sealed_in > record.waited_in:
+            await self._writer.write(lambda record: replace(record, waited_in=snapshot.sealed_in))
 
     async def _take_turn(self, view: View) -> None:
         turns, job = self._cluster.turns, self._writer.record.id
@@ -242,13 +262,12 @@ class Coordinator:
             await asyncio.sleep(FRUITLESS_REST_S)
             turns.join(record)
 
-    async def _train(self, view: View, layout: Layout) -> None:
-        record = self._writer.record
-        memory = record.latest.controller if record.latest else None
+    async def _train(self, view: View, layout: Layout, start: Start) -> None:
+        record, memory = self._writer.record, start.snapshot.controller
         controller = self._cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
         if self._earned:
             controller.finish()
-        steps = Steps(view, layout, controller)
+        steps = Steps(view, layout, controller, start, resumable=not self._earned)
         versions = Versions(view, layout, steps, self._earned)
         self._fit = (controller, steps, versions)
 
@@ -268,7 +287,10 @@ class Coordinator:
         await first(versions.run(), background)
 
     async def _rebalance(self, view: View, versions: Versions) -> None:
-        """When nodes are drained, or new ones could ease the busiest, changes the view just after a save."""
+        """When nodes are drained, or new ones could ease the busiest, changes the view just after a save.
+
+        New nodes wait for one that is due anyway, since a fit that ends sooner would gain nothing from them.
+        """
         members = self._cluster.members
 
         def worth_it() -> bool:
@@ -283,7 +305,8 @@ class Coordinator:
         while True:
             await members.changed.wait(1.0)
             if generation != (generation := (members.generation, self._writer.record.serial)) and worth_it():
-                versions.hurry()
+                if any(map(members.roster.is_drained, view.members)):
+                    versions.hurry()
                 await versions.saved.wait()
                 await self._writer.write(
                     lambda record: self._writer.noted(record, "moving work to other nodes")
@@ -343,7 +366,7 @@ class Coordinator:
 
     async def _set_back(self) -> None:
         def change(record: JobRecord) -> JobRecord:
-            record = replace(record, setbacks=record.setbacks + 1)
+            record = replace(record, setbacks=record.setbacks + 1, rolled_back_in=record.epoch)
             return self._writer.noted(
                 record, "the fit diverged; going back to the latest version with a smaller step"
             )

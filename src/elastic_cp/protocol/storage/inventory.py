@@ -39,13 +39,18 @@ class Inventory:
     ) -> "Inventory":
         """Nodes that do not answer in time count as holding nothing."""
         request = ListFolders(tuple(paths), readable_only)
+        if not request.paths:
+            return cls({})
+        replies = await every(ask(caller, member.address, request, timeout_s) for member in members)
+        return cls.from_listings(zip(members, replies, strict=True))
+
+    @classmethod
+    def from_listings(cls, listings: Iterable[tuple[Member, Mapping[str, list[str]] | None]]) -> "Inventory":
         holders = defaultdict(list)
-        if request.paths:
-            replies = await every(ask(caller, member.address, request, timeout_s) for member in members)
-            for member, reply in zip(members, replies, strict=True):
-                for path, names in (reply or {}).items():
-                    for name in names:
-                        holders[f"{path}/{name}"].append(member)
+        for member, listing in listings:
+            for path, names in (listing or {}).items():
+                for name in names:
+                    holders[f"{path}/{name}"].append(member)
         return cls(dict(holders))
 
     @classmethod
@@ -53,8 +58,8 @@ class Inventory:
         cls, caller: Caller, members: Sequence[Member], names: Collection[str], timeout_s: float
     ) -> "Inventory":
         """A copy whose last reading failed counts only where there is no other."""
-        readable = await cls.take(caller, members, _folders_of(names), timeout_s, readable_only=True)
-        wanting = _folders_of(name for name in names if not readable.of(name))
+        readable = await cls.take(caller, members, folders_of(names), timeout_s, readable_only=True)
+        wanting = folders_of(name for name in names if not readable.of(name))
         return cls((await cls.take(caller, members, wanting, timeout_s)).holders | readable.holders)
 
     def of(self, name: str) -> list[Member]:
@@ -123,7 +128,7 @@ async def scrub(caller: Caller, files: Mapping[str, Stored], alive: Sequence[Mem
     )
 
 
-def _folders_of(names: Iterable[str]) -> list[str]:
+def folders_of(names: Iterable[str]) -> list[str]:
     return list(dict.fromkeys(name.rpartition("/")[0] for name in names))
 
 

@@ -15,7 +15,7 @@ from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
-from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.epochs.session import KeptRows, Session
 from elastic_cp.protocol.train.owner import Part, Rows
 
 
@@ -35,6 +35,15 @@ class Link:
         epoch, block, sequence = self._session.epoch, self.work.block, self.work.sequence
         with span("read", block=block):
             return await self._gather(lambda shard: self._shared(m.Read(epoch, shard, block, sequence)))
+
+    async def start_from(self, factors: list[Array]) -> None:
+        """Takes the first rows, in which the private ones have been refitted if the work said so."""
+        session, work = self._session, self.work
+        if work.refit:
+            mode = work.problem.slice_mode
+            refitted = m.Refitted(session.epoch, self._spans[mode][0].shard, {mode: factors[mode]})
+            await session.peers.call(session.host.me.address, refitted)
+        self._take(factors, work.step, work.snapshot)
 
     async def exchange(
         self, proposals: list[Proposal | None], report: Report, *, barrier: bool
@@ -59,9 +68,8 @@ class Link:
                 sealed = await self._announce(m.Announcement(block, sequence, report, self._bytes(proposals)))
             if block in sealed.carried:
                 await session.peers.call(session.host.me.address, sealed.carried[block])
-            self._factors, self._step = await fresh, sealed.step
+            self._take(await fresh, sealed.step, sealed.snapshot)
             details["step"] = sealed.step
-        self._exchanged.notify()
         return sealed.plan, self._factors
 
     async def pinned_rows(self, step: int, *, named: bool) -> list[Array]:
@@ -71,6 +79,13 @@ class Link:
             if self._step == step:
                 return self._factors
         return await self._gather(lambda shard: self._shared(m.ReadPinned(self._session.epoch, shard, step)))
+
+    def _take(self, factors: list[Array], step: int, snapshot: bytes | None) -> None:
+        self._factors, self._step = factors, step
+        if snapshot is not None:
+            position = m.AsOf(self._session.epoch.number, step, self._sequence)
+            self._session.kept[self.work.block] = KeptRows(position, snapshot, self._spans, factors)
+        self._exchanged.notify()
 
     async def _announce(self, exchange: m.Announcement) -> m.Sealed:
         session, head = self._session, self.work.head

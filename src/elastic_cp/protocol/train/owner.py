@@ -87,6 +87,10 @@ class Owner:
             self._unread[block] = rows
         self._applied.notify()
 
+    def replace_rows(self, rows: Rows) -> None:
+        """For private rows, between their block's first read and its first exchange."""
+        self.rows = rows
+
     def pin(self, step: int) -> None:
         self._pinned, self._pinned_step = Shard(self.rows, dict(self.sequences)), step
         self._applied.notify()

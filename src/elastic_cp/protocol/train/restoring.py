@@ -1,11 +1,13 @@
-"""Begins an epoch from the ledger: every block on a node, and every shard as of the latest saved version."""
+"""Begins an epoch: every block on a node, and every shard as of the latest saved version or a newer step."""
 
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Folder, Layout
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
 from elastic_cp.protocol.load import copies
+from elastic_cp.protocol.train import resuming
+from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.routes import Routes
 
 
@@ -19,14 +21,19 @@ def require_files(view: View, layout: Layout) -> None:
         _require(view, record.warm_start.rows, "the warm start's part")
 
 
-async def restore(view: View, layout: Layout) -> None:
+async def restore(view: View, layout: Layout) -> Start:
     copies.place_blocks(view, layout)
-    await every([copies.bring_back(view, layout), serve(view, layout)])
+
+    async def resume() -> Start:
+        return await serve(view, layout, await resuming.newest(view, layout))
+
+    _, start = await both(copies.bring_back(view, layout), resume())
+    return start
 
 
-async def serve(view: View, layout: Layout) -> None:
+async def serve(view: View, layout: Layout, start: Start) -> Start:
     latest, warm = view.writer.record.latest, view.writer.record.warm_start
-    warm_rows = view.inventory.locate(warm.rows, 0) if warm and not latest else None
+    warm_rows = view.inventory.locate(warm.rows, 0) if warm and start.is_fresh else None
     shards, relays = by_node(view.owners), Routes(view).of_shard
 
     def request(node: Member) -> m.Serve:
@@ -35,6 +42,8 @@ async def serve(view: View, layout: Layout) -> None:
                 view.inventory.locate(layout.dictionaries, shard),
                 view.inventory.locate(latest.shards, shard) if latest else None,
                 relays[shard],
+                tuple(start.snapshot.sequences[block] for block in layout.sharding.blocks_of(shard)),
+                (kept.node.address, kept.block) if (kept := start.sources.get(shard)) else None,
             )
             for shard in shards[node]
         }
@@ -51,6 +60,7 @@ async def serve(view: View, layout: Layout) -> None:
         )
 
     await view.each(shards, request)
+    return start
 
 
 def _require(view: View, folder: Folder, what: str) -> None:

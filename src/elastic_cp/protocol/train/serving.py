@@ -44,14 +44,18 @@ class Serving:
         if request.warm_start:
             earlier = await self._session.store.load(request.warm_start, dict[str, EarlierRows])
 
-        async def restore(shard: int, order: m.ShardOrder) -> Owner:
+        async def rows_of(shard: int, order: m.ShardOrder) -> Rows:
+            if order.kept_by:
+                address, block = order.kept_by
+                return await self._session.peers.insist(address, m.Recall(request.epoch, block, shard))
             if order.rows:
-                return Owner(await self._session.store.load(order.rows, Shard), self._session.scope)
+                return (await self._session.store.load(order.rows, Shard)).rows
             dictionary = await self._session.store.load(order.dictionary, Dictionary)
-            rows = await self._session.threads.compute(lambda: self._first_rows(request, dictionary, earlier))
-            return Owner(
-                Shard(rows, dict.fromkeys(request.sharding.blocks_of(shard), 0)), self._session.scope
-            )
+            return await self._session.threads.compute(lambda: self._first_rows(request, dictionary, earlier))
+
+        async def restore(shard: int, order: m.ShardOrder) -> Owner:
+            sequences = dict(zip(request.sharding.blocks_of(shard), order.sequences, strict=True))
+            return Owner(Shard(await rows_of(shard, order), sequences), self._session.scope)
 
         owners = await every(restore(shard, order) for shard, order in request.shards.items())
         relays = {
@@ -59,6 +63,9 @@ class Serving:
             for shard, order in request.shards.items()
         }
         self._restored = _Restored(request.problem, dict(zip(request.shards, owners, strict=True)), relays)
+
+    async def refitted(self, request: m.Refitted) -> None:
+        self._state().owners[request.shard].replace_rows(request.rows)
 
     async def stage(self, request: m.Stage) -> None:
         holder = self._owner(request.shard) or self._relays[request.shard]

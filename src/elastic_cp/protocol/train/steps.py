@@ -5,6 +5,7 @@ Rules:
 - Every node gets the steps that concern it. Each names the one before, so it may travel by any route:
   with the answer to the node's own worker if no other node waits for it, and else as a call.
 - A step that carries the order to save reaches every owner, so all shards are pinned as of that one step.
+- No step carries that order while some block's private rows are yet to be refitted.
 """
 
 import asyncio
@@ -16,13 +17,14 @@ from typing import TypeAlias
 
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Decision, Report, Verdict
+from elastic_cp.protocol.core import codec, placement
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import Signal, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.routes import Routes
 
 _Calls: TypeAlias = list[tuple[Member, m.Apply]]
@@ -46,17 +48,22 @@ class Pin:
 
 
 class Steps:
-    def __init__(self, view: View, layout: Layout, controller: Controller) -> None:
-        latest, count = view.writer.record.latest, layout.grid.blocks
-        self.sequences = list(latest.sequences) if latest else [0] * count
+    def __init__(
+        self, view: View, layout: Layout, controller: Controller, start: Start, *, resumable: bool
+    ) -> None:
+        count = layout.grid.blocks
+        self.sequences = list(start.snapshot.sequences)
         """Each block's last exchange that a step has named."""
-        self.bytes_exchanged = latest.bytes_exchanged if latest else 0
+        self.bytes_exchanged = start.snapshot.bytes_exchanged
         self.saving = False
         """From a step that pins until its version is committed."""
-        self.sealed = 0
-        """Steps in this epoch."""
+        self.saved_at = now() - start.snapshot.unsaved_s
+        """When the latest version was committed, leaving out the time of recoveries."""
         self.closed = False
-        self._step = latest.step if latest else 0
+        self.step = start.snapshot.step
+        self._start = start
+        self._resumable = resumable
+        self._unfitted = set(start.unfitted)
         self._view = view
         self._layout = layout
         self._controller = controller
@@ -80,12 +87,15 @@ class Steps:
         view, relays = self._view, Routes(self._view).of_block
         hops = list(map(view.hop, view.blocks))
         heads = {hop: m.Head(hop, blocks) for hop, blocks in Counter(hops).items()}
+        step, snapshot = self.step, codec.dumps(self._start.snapshot) if self._resumable else None
         direct = not placement.are_many(view.blocks)
 
         def work(block: int) -> m.Work:
             head = None if direct or heads[hops[block]].blocks == 1 else heads[hops[block]]
-            owners = self._owners[block]
-            return m.Work(epoch, problem, block, self.sequences[block], owners, plan, relays[block], head)
+            sequence, owners, refit = self.sequences[block], self._owners[block], block in self._unfitted
+            return m.Work(
+                epoch, problem, block, sequence, owners, plan, relays[block], head, step, snapshot, refit
+            )
 
         try:
             await every(
@@ -120,18 +130,19 @@ class Steps:
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
                 continue
             reports, self._reports, self._arrivals = self._reports, {}, {}
-            with span("seal", step=self._step + 1, exchanges=len(reports)):
+            with span("seal", step=self.step + 1, exchanges=len(reports)):
                 decision = self._controller.step(reports, now())
             if decision.verdict is Verdict.DIVERGED:
                 raise Diverged
             final = decision.verdict is not Verdict.CONTINUE
-            pin = final or (decision.may_save and wants_pin())
+            self._unfitted -= reports.keys()
+            pin = final or (decision.may_save and not self._unfitted and wants_pin())
             self._seal(sorted(reports), decision, pin=pin, final=final)
             if pin:
                 memory = self._controller.memory()
                 pinned(
                     Pin(
-                        self._step,
+                        self.step,
                         tuple(self.sequences),
                         memory,
                         self.bytes_exchanged,
@@ -143,8 +154,7 @@ class Steps:
                 return
 
     def _seal(self, blocks: Sequence[int], decision: Decision, *, pin: bool, final: bool) -> None:
-        self._step += 1
-        self.sealed += 1
+        self.step += 1
         self.saving |= pin
         exchanges = defaultdict(list)
         for block in blocks:
@@ -155,9 +165,9 @@ class Steps:
         carried: dict[int, m.Apply] = {}
         calls: dict[str, _Calls] = defaultdict(list)
         for node in range(len(self._nodes)) if pin else list(exchanges):
-            after, self._last_steps[node] = self._last_steps[node], self._step
+            after, self._last_steps[node] = self._last_steps[node], self.step
             named = tuple(exchanges[node])
-            apply = m.Apply(self._view.epoch, self._step, after, decision.rule, named, pin, not self.saving)
+            apply = m.Apply(self._view.epoch, self.step, after, decision.rule, named, pin, not self.saving)
             if named and all(self._homes[block] == node for block, _ in named):
                 carried |= {block: apply for block, _ in named}
             else:
@@ -165,10 +175,23 @@ class Steps:
         for hop, its_calls in calls.items():
             self._outboxes[hop].put_nowait(its_calls)
         # Workers are woken after the outboxes, since they have to wait for the owners anyway.
-        answer = m.Sealed(self._step, None if final else decision.plan, carried)
+        snapshot = self._snapshot() if decision.may_save and self._resumable else None
+        answer = m.Sealed(self.step, None if final else decision.plan, carried, snapshot)
         for block in blocks:
             self._answers[block] = answer
             self._sealed[block].notify()
+
+    def _snapshot(self) -> bytes:
+        return codec.dumps(
+            m.Snapshot(
+                self.step,
+                tuple(self.sequences),
+                self._controller.memory(),
+                self.bytes_exchanged,
+                now() - self.saved_at,
+                self._view.epoch.number,
+            )
+        )
 
     async def _deliver(self, hop: str) -> None:
         while True:

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.exchange import Score, Verdict
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import JobRecord, Layout, Manifest, Norms, State, Version
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
@@ -29,12 +29,13 @@ from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 LONGEST_HISTORY = 2000
 FIRST_SAVE_AFTER_S = 0.5
 FIRST_SAVE_AT_STEP = 3
-"""Of an epoch. An earlier one would keep little, compete with the copying of blocks, and put off the next."""
+"""After the latest version. An earlier one would keep little, and put off the next."""
 SHORTEST_GAP_S = 1.0
-GAP_PER_SAVE = 3.0
-"""The wait between saves, in durations of the last one. A save shares its cores with training."""
-GAP_PER_SAVE_AFTER_FAILURE = 1.5
-"""Failures come in groups, and each costs the training since the last version."""
+GAP_PER_SAVE = 10.0
+"""The training between saves, in durations of one. A save shares its cores with training, and a recovery
+needs it only if no worker is left with the shared rows."""
+EXPECTED_SAVE_BYTES_PER_S = 50e6
+"""Of a host, for all copies, until a save has been timed."""
 LONGEST_GAP_S = 120.0
 SAVE_AGAIN_S = 1.0
 SLOWEST_SAVE_BYTES_PER_S = 10e6
@@ -67,16 +68,19 @@ class Versions:
         self._steps = steps
         self._pin: Pin | None = None
         self._pinned = Signal()
-        self._due_at = now() + FIRST_SAVE_AFTER_S
         self._pinned_at = now()
-        recovered = view.epoch.number > layout.epoch
-        self._gap_per_save = GAP_PER_SAVE_AFTER_FAILURE if recovered else GAP_PER_SAVE
+        expected_s = placement.copy_count(view.members) * self._bytes_a_host() / EXPECTED_SAVE_BYTES_PER_S
+        self._gap_s = _gap_s(expected_s, FIRST_SAVE_AFTER_S)
+        self._first_step = (latest.step if (latest := view.writer.record.latest) else 0) + FIRST_SAVE_AT_STEP
 
     def wants_pin(self) -> bool:
-        return self._pin is None and now() >= self._due_at and self._steps.sealed + 1 >= FIRST_SAVE_AT_STEP
+        steps = self._steps
+        return (
+            self._pin is None and now() - steps.saved_at >= self._gap_s and steps.step + 1 >= self._first_step
+        )
 
     def hurry(self) -> None:
-        self._due_at = now()
+        self._gap_s = 0.0
 
     def take(self, pin: Pin) -> None:
         self._pin, self._pinned_at = pin, now()
@@ -84,12 +88,8 @@ class Versions:
 
     def overdue(self) -> str | None:
         """Why saves seem to have stopped, if they do."""
-        problem, hosts = self._layout.problem, len({node.host for node in self._view.members})
-        size_bytes = 4 * problem.settings.rank * sum(problem.shape) / hosts
-        if (
-            self._pin
-            and now() - self._pinned_at > SLOWEST_SAVE_BASE_S + size_bytes / SLOWEST_SAVE_BYTES_PER_S
-        ):
+        allowed_s = SLOWEST_SAVE_BASE_S + self._bytes_a_host() / SLOWEST_SAVE_BYTES_PER_S
+        if self._pin and now() - self._pinned_at > allowed_s:
             return "saving a version is taking too long: a disk or a link is very slow"
         return None
 
@@ -109,10 +109,12 @@ class Versions:
             await self._commit(manifest)
             self.saved.notify()
             if self._pin is pin:
-                gap_s = min(
-                    LONGEST_GAP_S, max(SHORTEST_GAP_S, self._gap_per_save * (now() - self._pinned_at))
-                )
-                self._pin, self._due_at, self._steps.saving = None, now() + gap_s, False
+                self._gap_s = _gap_s(now() - self._pinned_at, SHORTEST_GAP_S)
+                self._pin, self._steps.saved_at, self._steps.saving = None, now(), False
+
+    def _bytes_a_host(self) -> float:
+        problem, hosts = self._layout.problem, len({node.host for node in self._view.members})
+        return 4 * problem.settings.rank * sum(problem.shape) / hosts
 
     async def _write_unless_replaced(self, pin: Pin) -> Manifest | None:
         """The final step replaces a pin whose save is under way."""
@@ -207,7 +209,9 @@ class Versions:
         if best is not record.latest:
             await self._commit(again)
         note = f"the fit came to rest below version {best.version}; going back to that"
-        await self._view.writer.write(lambda record: self._view.writer.noted(record, note))
+        await self._view.writer.write(
+            lambda record: self._view.writer.noted(replace(record, rolled_back_in=record.epoch), note)
+        )
         if state == "converged" and self._clearly_worse(manifest, best):
             # That the worse center rests says nothing of the better one.
             raise Outdone(None if record.setbacks < MOST_SECOND_TRIES else "stopped")
@@ -248,6 +252,10 @@ class Versions:
             )
 
         await writer.write(change)
+
+
+def _gap_s(save_s: float, least_s: float) -> float:
+    return min(LONGEST_GAP_S, max(least_s, GAP_PER_SAVE * save_s))
 
 
 def _objective(manifest: Manifest) -> float:

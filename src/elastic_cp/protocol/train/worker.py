@@ -6,9 +6,11 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.replica import Replica
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.records import Stored
+from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import HeldBlock, Session
 from elastic_cp.protocol.train.link import Link
+from elastic_cp.protocol.train.owner import Rows
 
 
 class Working:
@@ -35,8 +37,10 @@ class Working:
         session, block = self._session, request.block
         link = self._links[block] = Link(session, request)
         self._started.notify()
-        reading = session.scope.spawn(link.first_rows())
-        replica = await self._replica(request.problem, block)
+        replica, factors = await both(self._replica(request.problem, block), link.first_rows())
+        if request.refit:
+            factors = await self._refit(request, replica, factors)
+        await link.start_from(factors)
 
         async def train(plan: Plan, factors: list[Array]) -> tuple[list[Proposal | None], Report]:
             with span("train", block=block):
@@ -45,8 +49,6 @@ class Working:
                 )
 
         plan: Plan | None = request.plan
-        factors = await reading
-        del reading  # It would keep the first rows for the whole epoch.
         while plan is not None:
             plan, factors = await link.exchange(*await train(plan, factors), barrier=plan.barrier)
 
@@ -56,6 +58,22 @@ class Working:
         replica = await self._replica(link.work.problem, request.block)
         factors = await link.pinned_rows(request.step, named=request.named)
         return await self._session.threads.compute(lambda: replica.score(factors))
+
+    async def recall(self, request: m.Recall) -> Rows:
+        return self._session.kept[request.block].of_shard(request.shard)
+
+    async def recall_snapshot(self, request: m.RecallSnapshot) -> bytes:
+        return self._session.kept[request.block].snapshot
+
+    async def _refit(self, work: m.Work, replica: Replica, factors: list[Array]) -> list[Array]:
+        session, mode = self._session, work.problem.slice_mode
+        with span("refit", block=work.block):
+            rows = await session.threads.compute(
+                lambda: session.numerics.refit_private(
+                    work.problem, replica, factors, lambda: session.scope.closed
+                )
+            )
+        return [*factors[:mode], rows, *factors[mode + 1 :]]
 
     async def _replica(self, problem: Problem, index: int) -> Replica:
         session = self._session
