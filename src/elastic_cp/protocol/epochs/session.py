@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.protocol.core.messages import Epoch, Open, AsOf
+from elastic_cp.protocol.core.messages import AsOf, Epoch, Open
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Threads
