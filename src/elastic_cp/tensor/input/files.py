@@ -2,10 +2,11 @@
 
 import os
 import stat
+import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from functools import cache, partial
 
 import pyarrow as pa
@@ -25,7 +26,8 @@ _SAMPLE_BYTES = 1 << 12
 _END_BYTES = 1 << 16
 """The first and last bytes count in full: they hold the header, or Parquet's statistics."""
 _FILES_AT_ONCE = 16
-"""Describing a file is a few small reads, so a cold listing mostly waits for the disk."""
+_WAITS_WORTH_THREADS = 5
+_SHORT_WAIT_S = 0.05
 _ANY_OPTIONS = InputOptions.for_new_job({})
 
 
@@ -53,12 +55,26 @@ def list_files(
             on_step(pattern)
     paths, listed = sorted(found), []
     describe = partial(_describe, root=common_root(patterns), check=allowed_checker(allowed))
-    with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
-        described = (map if len(paths) < _FILES_AT_ONCE else pool.map)(describe, paths)
+    described = _in_threads_if_slow(describe, paths)
+    with closing(described):
         for path in paths:
             on_step(path)
             listed.append(next(described))
     return listed
+
+
+def _in_threads_if_slow(
+    describe: Callable[[str], InputFile], paths: list[str]
+) -> Generator[InputFile, None, None]:
+    """Threads hide the waits of a cold disk or a network. Over cached files they only fight for the GIL."""
+    began, cpu_before = time.monotonic(), time.thread_time()
+    for done, path in enumerate(paths, 1):
+        yield describe(path)
+        working_s = time.thread_time() - cpu_before
+        if time.monotonic() - began > _WAITS_WORTH_THREADS * working_s + _SHORT_WAIT_S:
+            with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
+                yield from pool.map(describe, paths[done:])
+            return
 
 
 def local_files(patterns: Sequence[str], *, by_suffix: bool = False) -> list[InputFile]:

@@ -1,7 +1,5 @@
 """The file formats. Parquet is known by its content, and text by its suffix."""
 
-import os
-
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input.formats.coordinates import CoordinateTable, holds_coordinates
 from elastic_cp.tensor.input.formats.delimited import DelimitedTable
@@ -22,10 +20,10 @@ _LINES_OF_A_HEADING = 8
 
 def suffix_of(path: str) -> str:
     """The suffix under any compression suffix, in lower case."""
-    name = path.lower()
+    name = path[path.rfind("/") + 1 :].lower()
     if codec_of(name) or name.endswith(_UNREAD_ARCHIVES):
-        name = os.path.splitext(name)[0]
-    return os.path.splitext(name)[1]
+        name = name[: name.rfind(".")]
+    return name[dot:] if (dot := name.rfind(".")) > 0 else ""
 
 
 def open_table(path: str, options: InputOptions, content: bytes | None = None) -> Table:

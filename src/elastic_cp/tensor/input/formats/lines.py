@@ -29,7 +29,7 @@ RecordStart = Callable[[bytes], int | None]
 
 
 def codec_of(path: str) -> str | None:
-    return _CODECS.get(os.path.splitext(path)[1].lower())
+    return _CODECS.get(path[path.rfind(".") :].lower())
 
 
 def first_bytes(path: str, content: bytes | None) -> bytes:
