@@ -80,3 +80,18 @@ def test_a_result_of_the_first_edition_is_verified_by_its_rules(cluster, tmp_pat
         del summary["options"][name]
     path.write_text(json.dumps(summary))
     assert verify(tmp_path / "out", tmp_path / "in").agrees
+
+
+def test_dates_and_cards_are_left_out_and_the_list_is_not_kept(cluster, tmp_path):
+    rows = [f"{card},2025-03-{day:02d} 08:00" for card in ("K1", "K2", "STAFF") for day in range(1, 11)]
+    path, out = write(tmp_path / "a.csv", "\n".join(["card,t", *rows])), tmp_path / "out"
+    options = ["--modes", "card,t:hour", "--since", "2025-03-03", "--until", "2025-03-09"]
+    options += ["--leave-out", f"card={write(tmp_path / 'staff', 'STAFF ')}"]
+    run("fit", path, *options, "--rank", 1, "--cluster", cluster.config.path, "--out", out)
+    result = Result(out)
+    assert (margins(result)["card"], result.summary.dropped_rows) == ({"K1": 7, "K2": 7}, 16)
+    assert verify(out, path).agrees and "STAFF" not in (out / "result.json").read_text()
+    assert result.summary.options["leave_out"] and not result.summary.without(["card"]).options["leave_out"]
+    assert inspect(path, modes=["card", "t:hour"], leave_out={"card": pd.Series(["K1"])}).rows == 20
+    with pytest.raises(InputError, match="--since cannot be '3/3/2025'"):
+        inspect(path, since="3/3/2025")

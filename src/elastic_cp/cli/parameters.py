@@ -96,12 +96,25 @@ class InputFlags:
     first_index: Annotated[
         int | None, _input(metavar="0|1", help="Where a coordinate file's indices start. Default: 1.")
     ] = None
+    since: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The first date to keep.")] = None
+    until: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The last date to keep.")] = None
+    leave_out: Annotated[
+        list[str] | None,
+        _input(metavar="MODE=FILE", help="Leave out the rows of the labels in this file, one a line."),
+    ] = None
 
     def options(self) -> Options:
         values = dataclasses.asdict(self)
         for name in ("modes", "missing", "columns"):
             if values[name] is not None:
                 values[name] = values[name].split(",")
+        if self.leave_out:
+            lists = {
+                mode: path for mode, _, path in (given.partition("=") for given in self.leave_out) if path
+            }
+            if len(lists) < len(self.leave_out):
+                raise InputError("--leave-out takes one file for a mode, as in card=staff-cards.txt")
+            values["leave_out"] = lists
         for name in ("shape", "grid"):
             if values.get(name) is not None:
                 values[name] = _sizes(name, values[name])

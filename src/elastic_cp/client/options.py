@@ -2,7 +2,9 @@
 
 import math
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import date
+from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, TypeVar, cast
 
 import msgspec
@@ -11,6 +13,8 @@ from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.model.problem import Method
 
 MAX_RANK = 256
+MOST_LEFT_OUT = 20_000
+"""Their hashes are part of the job's record in the ledger."""
 Location: TypeAlias = str | os.PathLike[str]
 T = TypeVar("T", bound=Location)
 
@@ -32,6 +36,9 @@ class Options(TypedDict, total=False):
     columns: Sequence[str] | None
     first_index: Literal[0, 1] | None
     drop_incomplete: bool
+    since: date | str | None
+    until: date | str | None
+    leave_out: Mapping[str, Location | Iterable[object]] | None
     method: Method
     grid: Sequence[int] | None
     partition: Literal["hash", "ranges"]
@@ -44,6 +51,10 @@ class Options(TypedDict, total=False):
     time_limit: float | None
 
 
+_CHECKED_AS: dict[str, Any] = {
+    **Options.__annotations__,
+    **{"since": date | None, "until": date | None, "leave_out": dict[str, list[str]] | None},
+}
 _RANGES = {
     "rank": (1, MAX_RANK),
     "period": (1, 2**31 - 1),
@@ -64,8 +75,9 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
     for name, value in {"rank": rank, **options}.items():
         flag = "--" + name.replace("_", "-")
         try:
-            plain = msgspec.to_builtins(value, enc_hook=lambda array: array.tolist())
-            values[name] = msgspec.convert(plain, Options.__annotations__.get(name, int))
+            plain = _lists(value) if name == "leave_out" and value else value
+            plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
+            values[name] = msgspec.convert(plain, _CHECKED_AS.get(name, int))
         except (msgspec.ValidationError, AttributeError) as error:
             raise InputError(f"{flag} cannot be {value!r}: {error}") from None
         if name in _RANGES and value is not None:
@@ -75,11 +87,31 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
     for name, least in (("grid", 1), ("shape", 0)):
         if not all(least <= number < 2**63 for number in values.get(name) or ()):
             raise InputError(f"--{name} needs numbers of {least} or more that fit in 63 bits")
+    if (values.get("since") or date.min) > (values.get("until") or date.max):
+        raise InputError("--since is after --until, so no date would be left")
     if values.get("count_rows") and values.get("value"):
         raise InputError("--count-rows counts each row as 1, so it cannot go with --value")
     if values.get("method") == "tied" and not 0 < (values.get("pull") or 1) <= 1:
         raise InputError("--pull is a fraction of the way for --method tied, so it must be at most 1")
     return values
+
+
+def _lists(given: Any) -> dict[str, list[str]]:
+    """A path stands for a text file with a label on each line."""
+    lists = {}
+    for mode, labels in given.items():
+        if isinstance(labels, str | os.PathLike):
+            try:
+                labels = Path(labels).read_text("utf-8-sig").splitlines()
+            except (OSError, UnicodeError) as error:
+                raise InputError(f"--leave-out {mode}: cannot read {labels}: {error}") from None
+            if wide := next((line for line in labels[:1] if set(line) & set(",;\t")), None):
+                raise InputError(f"--leave-out {mode}: the file needs one label a line, and has {wide!r}")
+            labels = [line.strip().strip('"') for line in labels]
+        lists[mode] = sorted(set(map(str, labels)) - {""})
+    if sum(map(len, lists.values())) > MOST_LEFT_OUT:
+        raise InputError(f"--leave-out takes up to {MOST_LEFT_OUT:,} labels; filter the input instead")
+    return lists
 
 
 def several(given: Iterable[T] | T) -> list[T]:

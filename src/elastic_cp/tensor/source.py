@@ -1,12 +1,15 @@
 """Input files and their entries, as the readers describe them."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from datetime import date
 from typing import Any, Literal
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+
+from elastic_cp.tensor import left_out
 
 DateOrder = Literal["dmy", "mdy", "ymd"]
 Partitions = tuple[tuple[str, str], ...]
@@ -40,13 +43,20 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     columns: tuple[str, ...] | None = None
     """The names for delimited text that has no header."""
     first_index: int | None = None
+    since: date | None = None
+    until: date | None = None
+    """The first and the last local date to keep."""
+    leave_out: tuple[tuple[str, str], ...] = ()
+    """Modes, each with the labels whose rows are left out, as `left_out.packed` gives them."""
     reader_edition: int = 1
     """A job or a result is always read again by the rules that it was made under. Those without this field
     are of edition 1, and CHANGELOG.md lists what edition 2 reads differently."""
 
     @staticmethod
     def for_new_job(values: Mapping[str, Any]) -> "InputOptions":
-        return msgspec.convert({**values, "reader_edition": 2}, InputOptions)
+        """`leave_out` maps modes to the labels themselves."""
+        lists = [(mode, left_out.packed(labels)) for mode, labels in (values.get("leave_out") or {}).items()]
+        return msgspec.convert({**values, "leave_out": lists, "reader_edition": 2}, InputOptions)
 
     @property
     def first_edition(self) -> bool:
@@ -144,6 +154,10 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     opening: str | None = None
     """A hash of one file's first entries, which is the same in any format."""
 
+    def mode_called(self, name: str) -> Mode | None:
+        """By its own name or its column's, in any case."""
+        return next((m for m in self.modes if name.lower() in (m.name.lower(), m.source.lower())), None)
+
     @property
     def dated_mode(self) -> Mode | None:
         """The first mode whose column tells a row's date."""
@@ -159,10 +173,8 @@ class Batch:
     values: np.ndarray
     """Of any integer or floating type. Zeros may occur: they keep their labels but add no entry."""
     dropped: int = 0
-    """Incomplete rows that were left out."""
-    rows_read: int = 0
+    """Rows that were left out: as incomplete, by their date or by a label."""
     kept_at: np.ndarray | None = None
     """Positions among the rows read, unless all were kept."""
-    dropped_at: np.ndarray = field(default_factory=lambda: np.empty(0, np.intp))
     days: frozenset[int] = frozenset()
     """Of the first mode that is made from timestamps, counted from 1970."""

@@ -117,7 +117,13 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             replace(event, text="failed") if omit and event.text.startswith("failed: ") else event
             for event in self.events
         ]
-        return replace(self, omitted_modes=[mode for mode in self.modes if mode in omit], events=events)
+        # A list of cards that were left out can be guessed from its hashes.
+        options: dict[str, Any] = self.options | (
+            {"leave_out": []} if omit and self.options.get("leave_out") else {}
+        )
+        return replace(
+            self, options=options, omitted_modes=[mode for mode in self.modes if mode in omit], events=events
+        )
 
     def check_unchanged(self, folder: Path) -> None:
         if Summary.read(folder).identity != self.identity:

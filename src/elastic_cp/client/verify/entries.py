@@ -22,14 +22,13 @@ from elastic_cp.model.scoring.recompute import EntrySums
 from elastic_cp.tensor.arrays import is_text
 from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.reading import read_piece, read_schemas
+from elastic_cp.tensor.input.reading import Piece, pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode
 
 _SHARE_OF_MEMORY = 0.25
 
 OnStep = Callable[[str, float], None]
 """Is told the step under way, and how much of it is done."""
-Piece = tuple[InputFile, int]
 
 
 class Input:
@@ -38,7 +37,7 @@ class Input:
     def __init__(self, result: ResultFolder, files: list[InputFile], pool: ThreadPoolExecutor) -> None:
         self.pool = pool
         self.loss = loss_named(result.summary.loss_name, result.summary.epsilon)
-        self.pieces = [(file, piece) for file in files for piece in range(file.pieces)]
+        self.pieces = pieces_of(files)
         self.rows = sum(file.rows for file in files)
         self._options = msgspec.convert(result.summary.options, InputOptions)
         schema = read_schemas(files, self._options, pool, fitted=result.modes)
@@ -50,7 +49,7 @@ class Input:
         self.schema = replace(schema, modes=tuple(_as_fitted(by_name[name], result) for name in result.modes))
 
     def batches(self, piece: Piece) -> Iterator[Batch]:
-        return read_piece(*piece, self.schema, self._options, self.loss.first_bad)
+        return read_whole(piece, self.schema, self._options, self.loss.first_bad)
 
 
 def files_of(result: ResultFolder, paths: Sequence[str]) -> list[InputFile]:
@@ -129,6 +128,6 @@ class Entries:
             ]
             for mode, rows, labels in zip(self._input.schema.modes, indices, batch.labels, strict=True):
                 if rows.min(initial=0) == ABSENT:
-                    raise unknown_label(piece[0].path, mode, labels[int(rows.argmin())])
+                    raise unknown_label(piece.file.path, mode, labels[int(rows.argmin())])
             packed.append(self._buckets.pack(indices, batch.values, wanted))
         return packed

@@ -24,7 +24,6 @@ from elastic_cp.client.verify.entries import (
     Entries,
     Input,
     OnStep,
-    Piece,
     comparable,
     files_of,
     unknown_label,
@@ -35,6 +34,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.recompute import EntrySums
+from elastic_cp.tensor.input.reading import Piece
 from elastic_cp.tensor.source import Mode
 
 

@@ -19,7 +19,15 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import choose_grid
 from elastic_cp.tensor.input import files as input_files
-from elastic_cp.tensor.input.reading import FirstBad, read_piece, read_schemas
+from elastic_cp.tensor.input.reading import (
+    FirstBad,
+    Piece,
+    pieces_of,
+    read_joined,
+    read_piece,
+    read_schemas,
+    read_whole,
+)
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.survey import (
@@ -100,13 +108,13 @@ def inspect(
     with resources.thread_pool(min(cores, _MOST_THREADS)) as pool:
         _refuse_twins(files, pool)
         schema = read_schemas(files, options, pool)
-        pieces = [(file, piece) for file in files for piece in range(file.pieces)]
+        pieces = pieces_of(files)
         share = min(1, rows_read / max(1, sum(file.rows for file in files)))
         chosen = np.linspace(0, len(pieces), math.ceil(len(pieces) * share), endpoint=False).astype(int)
         census = _Census(schema, options, first_bad, rows_read)
-        list(pool.map(lambda index: census.read(*pieces[index]), chosen))
+        list(pool.map(lambda index: census.read(pieces[index]), chosen))
         if not census.complete(files):
-            list(pool.map(lambda task: census.sketch(*task), pieces))
+            list(pool.map(census.sketch, pieces))
     return census.report(files, Settings(rank=rank, loss=loss), cores)
 
 
@@ -181,7 +189,18 @@ class _Census:
         self._value_range = math.inf, -math.inf
         self._lock = threading.Lock()
 
-    def read(self, file: InputFile, piece: int) -> None:
+    def read(self, piece: Piece) -> None:
+        joined = piece.run and read_joined(piece.run, self._with_days, self._options, self._first_bad)
+        if not joined:
+            for file in piece.run or [piece.file]:
+                self._read_alone(file, piece.number)
+            return
+        self._add(joined.batch)
+        with self._lock:
+            self._rows.update({file.path: rows for file, rows in zip(piece.run, joined.rows, strict=True)})
+            self._pieces.update(file.path for file in piece.run)
+
+    def _read_alone(self, file: InputFile, piece: int) -> None:
         rows = 0
         for batch in read_piece(file, piece, self._with_days, self._options, self._first_bad):
             if rows > self._rows_a_piece:
@@ -192,7 +211,7 @@ class _Census:
             self._rows[file.path] += rows
             self._pieces[file.path] += 1
 
-    def sketch(self, file: InputFile, piece: int) -> None:
+    def sketch(self, piece: Piece) -> None:
         """A sample cannot count a long mode: in files sorted by rider, it never meets a rider twice."""
         long = [
             (mode, counts)
@@ -201,9 +220,13 @@ class _Census:
         ]
         if not long:
             return
-        schema = Schema(modes=tuple(mode for mode, _ in long), value=None)
-        for batch in read_piece(file, piece, schema, self._options, self._first_bad):
-            for (_, counts), column in zip(long, batch.labels, strict=True):
+        # Which rows are left out may depend on the other modes.
+        chosen = self._options.since or self._options.until or self._options.leave_out
+        schema = Schema(
+            modes=(*(mode for mode, _ in long), *(self._schema.modes if chosen else ())), value=None
+        )
+        for batch in read_whole(piece, schema, self._options, self._first_bad):
+            for (_, counts), column in zip(long, batch.labels, strict=False):
                 counts.sketch(Labels.from_arrow(column))
 
     def complete(self, files: list[InputFile]) -> bool:

@@ -25,12 +25,15 @@ from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
 __all__ = [
     "FirstBad",
     "Joined",
+    "Piece",
     "merge_schemas",
+    "pieces_of",
     "read_joined",
     "read_joined_schema",
     "read_piece",
     "read_schema",
     "read_schemas",
+    "read_whole",
 ]
 
 _OPENING_ROWS = 256
@@ -42,6 +45,28 @@ class Joined(NamedTuple):
     rows: list[int]
     dropped: list[int]
     """Both by file."""
+
+
+class Piece(NamedTuple):
+    """A task for a thread: a piece of a file, or a run of small files that begins with it."""
+
+    file: InputFile
+    number: int
+    run: Sequence[InputFile] = ()
+
+
+def pieces_of(files: Sequence[InputFile]) -> list[Piece]:
+    runs = small_files.runs(files, lambda file: file)
+    return [Piece(run[0], n, run if len(run) > 1 else ()) for run in runs for n in range(run[0].pieces)]
+
+
+def read_whole(piece: Piece, schema: Schema, options: InputOptions, first_bad: FirstBad) -> Iterator[Batch]:
+    """`read_piece`, for a run too."""
+    if piece.run and (joined := read_joined(piece.run, schema, options, first_bad)):
+        yield joined.batch
+        return
+    for file in piece.run or [piece.file]:
+        yield from read_piece(file, piece.number, schema, options, first_bad)
 
 
 def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
@@ -100,11 +125,11 @@ def read_joined(
     except InputError:
         return None
     # No file has more rows than lines. So if the totals agree, the lines tell whose each row is.
-    if len(found) != 1 or found[0].rows_read != sum(lines):
+    if len(found) != 1 or len(found[0].values) + found[0].dropped != sum(lines):
         return None
     batch, bounds = found[0], np.cumsum([0, *lines])
     kept = lines if batch.kept_at is None else np.diff(np.searchsorted(batch.kept_at, bounds)).tolist()
-    return Joined(batch, kept, np.diff(np.searchsorted(batch.dropped_at, bounds)).tolist())
+    return Joined(batch, kept, np.subtract(lines, kept).tolist())
 
 
 def _with_partitions(table: Table, file: InputFile, options: InputOptions) -> Table:

@@ -67,11 +67,20 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
 
     doubt = next((f"{table.path}: {doubt}" for doubt in all_doubts()), None)
     try:
-        return Schema(modes=_modes(table, asked, sample, options), value=value, doubt=doubt)
+        schema = Schema(modes=_modes(table, asked, sample, options), value=value, doubt=doubt)
     except InputError:
         if doubt:
             raise InputError(doubt) from None
         raise
+    if (options.since or options.until) and not schema.dated_mode:
+        raise InputError(
+            f"{table.path}: --since and --until need a mode that is made from dates or timestamps"
+        )
+    for name, _ in options.leave_out:
+        if not schema.mode_called(name):
+            names = ", ".join(mode.name for mode in schema.modes)
+            raise InputError(f"--leave-out {name}: there is no such mode; the modes are {names}")
+    return schema
 
 
 def _modes(

@@ -1,13 +1,17 @@
 """One batch's rows on their way from a chunk, and the way back to their places in the file."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
+from datetime import date
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import as_arrow, is_bytes, is_text
+from elastic_cp.tensor import left_out
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.input.columns import cells
 from elastic_cp.tensor.input.columns.timestamps import days_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
@@ -26,10 +30,24 @@ def batches(
         [schema.value] if schema.value else []
     )
     own = {name: table.find(name) for name in names}
+    dated = schema.dated_mode if options.since or options.until else None
+    if dated and (rows := table.rows_if_outside(piece, own[dated.source], options.since, options.until)):
+        yield Batch(_no_labels(schema), np.empty(0), rows, np.empty(0, np.intp))
+        return
     for chunk in table.chunks(piece, list(dict.fromkeys(own.values())), small=bool(most)):
         named = Chunk({name: chunk.columns[own[name]][: most or None] for name in names}, chunk.place)
         for start in range(0, len(named.columns[names[0]]), BATCH_ROWS):
             yield _Rows(table, named, start, options).batch(schema, first_bad)
+
+
+def _no_labels(schema: Schema) -> list[pa.Array]:
+    return [pa.nulls(0, pa.int64() if mode.kind == "integer" else pa.string()) for mode in schema.modes]
+
+
+def _outside(days: pa.Array, options: InputOptions) -> np.ndarray:
+    first, last = str(options.since or date.min), str(options.until or date.max)
+    outside = np.array([not first <= day <= last for day in days.dictionary.to_pylist()])
+    return outside.take(as_numpy(days.indices))
 
 
 class _Rows:
@@ -38,27 +56,34 @@ class _Rows:
         self._columns = {name: column[start : start + BATCH_ROWS] for name, column in chunk.columns.items()}
         self._count = len(next(iter(self._columns.values())))
         self._kept: np.ndarray | None = None
-        self._dropped = np.empty(0, np.intp)
         self._days: frozenset[int] = frozenset()
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
         for name in {mode.source for mode in schema.modes if not mode.time_part}:
             if is_text(words_of(self._columns[name]).type) and not self._options.labels_as_written:
                 self._columns[name] = tidied(self._columns[name])
-        rows_read = self._count
-        self._drop_incomplete(schema.value)
-        left_out = len(self._dropped), rows_read, self._kept, self._dropped
+        options, rows_read = self._options, self._count
+        if (options.since or options.until) and (dated := schema.dated_mode):
+            # First, so that flaws in the rows of other days stop nobody.
+            self._drop_incomplete(dated.sources, None)
+            self._leave_out(replace(dated, time_part="date"), lambda days: _outside(days, options))
+        self._drop_incomplete(self._columns, schema.value)
+        for name, listed in options.leave_out:
+            if mode := schema.mode_called(name):
+                self._leave_out(mode, partial(left_out.among, listed=listed))
+        dropped = rows_read - self._count, self._kept
         if not self._count:
-            nothing = [pa.nulls(0, pa.int64() if m.kind == "integer" else pa.string()) for m in schema.modes]
-            return Batch(nothing, np.empty(0), *left_out)
+            return Batch(_no_labels(schema), np.empty(0), *dropped)
+        self._days = frozenset()  # Only those of the rows that are kept.
         labels = list(map(self._labels, schema.modes))
-        return Batch(labels, self._values(schema.value, first_bad), *left_out, days=self._days)
+        return Batch(labels, self._values(schema.value, first_bad), *dropped, days=self._days)
 
-    def _drop_incomplete(self, value: str | None) -> None:
+    def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:
         gaps = {
             name: empty
             for name, column in self._columns.items()
-            if (empty := cells.empty_cells(column, self._options.markers, nan_is_empty=name != value))
+            if name in names
+            and (empty := cells.empty_cells(column, self._options.markers, nan_is_empty=name != value))
             is not None
         }
         if not gaps:
@@ -71,9 +96,11 @@ class _Rows:
                 cause = cause.replace("is empty", f"is missing ({marker})")
                 cause += "" if name == value else ". If it is a real label, say --missing ''"
             raise self._error(row, name, cause)
-        incomplete = np.logical_or.reduce(list(gaps.values()))
-        self._dropped = np.flatnonzero(incomplete)
-        self._keep(~incomplete)
+        self._keep(~np.logical_or.reduce(list(gaps.values())))
+
+    def _leave_out(self, mode: Mode, unwanted: Callable[[pa.Array], np.ndarray]) -> None:
+        if self._count and (rows := unwanted(self._labels(mode))).any():
+            self._keep(~rows)
 
     def _keep(self, wanted: np.ndarray) -> None:
         rows = np.flatnonzero(wanted)
@@ -86,7 +113,8 @@ class _Rows:
                 if mode.clock_column:
                     column = with_clock(column, self._columns[mode.clock_column])
                 seconds = local_seconds(column, mode.time_part, mode.date_order, self._options)
-                self._days = self._days or days_in(seconds)
+                if not self._days and not mode.undated:
+                    self._days = days_in(seconds)
                 return time_labels(seconds, mode.time_part)
             first_index = self._table.first_index
             if mode.kind == "integer" or first_index is not None:

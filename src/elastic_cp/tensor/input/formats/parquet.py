@@ -1,6 +1,7 @@
 """Parquet files. A piece is a run of row groups."""
 
 from collections.abc import Iterator, Sequence
+from datetime import date
 from functools import partial
 
 import msgspec
@@ -9,7 +10,13 @@ import pyarrow.parquet as pq
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_text, plain_text
-from elastic_cp.tensor.input.formats.parquet_types import INDEX_LEVEL, index_levels, meanings, wide_by
+from elastic_cp.tensor.input.formats.parquet_types import (
+    INDEX_LEVEL,
+    date_span,
+    index_levels,
+    meanings,
+    wide_by,
+)
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table, count_pieces
 from elastic_cp.tensor.source import RANGES_KEY, InputOptions
 
@@ -64,10 +71,17 @@ class ParquetTable(Table):
                 return True
         return False
 
+    def rows_if_outside(self, piece: int, name: str, since: date | None, until: date | None) -> int:
+        first, last = (since or date.min).toordinal(), (until or date.max).toordinal()
+        for group in self._groups(piece):
+            days = date_span(self._stored(group, name).statistics)
+            # A zone, or hours past midnight in another column, move a row by less than three days.
+            if days is None or (days[0] <= last + 2 and days[1] >= first - 2):
+                return 0
+        return sum(map(self._rows_in, self._groups(piece)))
+
     def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:
-        total = self._footer.num_row_groups
-        groups = range(piece * total // self.pieces, (piece + 1) * total // self.pieces)
-        if not groups:
+        if not (groups := self._groups(piece)):
             return
         start = sum(map(self._rows_in, range(groups.start)))
         stored = [self._stored_names[name] for name in names]
@@ -89,6 +103,10 @@ class ParquetTable(Table):
                     start += batch.num_rows
         except (pa.ArrowException, OSError) as error:
             raise InputError(f"{self.path}: damaged at or after row {start + 1:,} ({error})") from None
+
+    def _groups(self, piece: int) -> range:
+        total = self._footer.num_row_groups
+        return range(piece * total // self.pieces, (piece + 1) * total // self.pieces)
 
     def _rows_in(self, group: int) -> int:
         return int(self._footer.row_group(group).num_rows)

@@ -5,6 +5,7 @@ import json
 import re
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import date
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,6 +17,12 @@ from elastic_cp.tensor.arrays import as_hex, as_numpy, text_array
 INDEX_LEVEL = re.compile(r"__index_level_(\d+)__")
 _UTC_WRITERS = (b"org.apache.spark.", b"writer.time.zone")
 """Footer keys of Spark and Hive, whose INT96 holds UTC. Impala and Trino write the local clock."""
+_TICKS_A_DAY = {
+    "days": 1,
+    "milliseconds": 864 * 10**5,
+    "microseconds": 864 * 10**8,
+    "nanoseconds": 864 * 10**11,
+}
 _PERIOD_UNITS = {"Y-DEC": "Y", "A-DEC": "Y", "M": "M", "D": "D", "h": "h", "H": "h", "min": "m", "T": "m"}
 
 
@@ -37,6 +44,17 @@ def meanings(footer: pq.FileMetaData, schema: pa.Schema) -> dict[str, Meaning]:
         elif extension == "pandas.period":
             found[field.name] = _periods(json.loads(details)["freq"], field.type)
     return found
+
+
+def date_span(statistics: pq.Statistics | None) -> tuple[int, int] | None:
+    """The ordinals of the first and the last date in a column of dates or timestamps, if they are stated."""
+    if statistics is None or not statistics.has_min_max:
+        return None
+    logical = json.loads(statistics.logical_type.to_json())
+    if logical["Type"] not in ("Date", "Timestamp"):
+        return None
+    ticks, epoch = _TICKS_A_DAY[logical.get("timeUnit", "days")], date(1970, 1, 1).toordinal()
+    return epoch + statistics.min_raw // ticks, epoch + statistics.max_raw // ticks
 
 
 def index_levels(schema: pa.Schema) -> dict[str, str]:

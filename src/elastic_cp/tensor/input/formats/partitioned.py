@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterator, Sequence
+from datetime import date
 from urllib.parse import unquote
 
 import numpy as np
@@ -48,6 +49,9 @@ class PartitionedTable(Table):
 
     def ranges(self) -> dict[str, tuple[int, int]]:
         return self._own.ranges()
+
+    def rows_if_outside(self, piece: int, name: str, since: date | None, until: date | None) -> int:
+        return 0 if name in self._cells else self._own.rows_if_outside(piece, name, since, until)
 
     def exceeds_int64(self, name: str) -> bool:
         return self._own.exceeds_int64(name)

@@ -3,6 +3,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
+from datetime import date
 
 import pyarrow as pa
 
@@ -57,6 +58,10 @@ class Table(ABC):
     def ranges(self) -> dict[str, tuple[int, int]]:
         """The first label and the count, for the columns whose range the file declares."""
         return {}
+
+    def rows_if_outside(self, piece: int, name: str, since: date | None, until: date | None) -> int:
+        """A piece's rows, if it is known without reading them that none falls on these dates. Otherwise 0."""
+        return 0
 
     def exceeds_int64(self, name: str) -> bool:
         """Whether a uint64 column may hold labels of 2^63 or more."""
