@@ -188,6 +188,39 @@ def test_many_runs_a_heavy_label_and_values_that_widen(kind):
     check(calls, schema_of("integer", kind), Grid((1, 1), 1))
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_slices_of_every_length_whose_rows_come_together(seed):
+    """Groups of rows, cut by the grid and thinned by zeros, on both sides of each limit of the sort."""
+    rng = np.random.default_rng(seed)
+    lengths = rng.permutation([*range(1, 40), 255, 256, 257, 383, 384, 385, 1500])
+    riders = np.repeat(rng.integers(-(2**31), 2**31, len(lengths)), lengths)
+    others = [rng.integers(0, size, len(riders)) for size in (2**31, 40, 2**31, 2**31)[: 1 + seed % 4]]
+    calls = [
+        [
+            Batch(
+                [pa.array(each, kind) for each in (riders, *others)],
+                random_values(rng, len(riders), [1, 4, 6]),
+            )
+        ]
+        for kind in (pa.int32(), pa.int64())
+    ]
+    counts = (2, 1 + seed // 4, *[1] * (len(others) - 1))
+    check([*calls, calls[0] + calls[1]], schema_of(*["integer"] * len(counts)), Grid(counts, 0))
+
+
+def test_only_the_wanted_blocks_get_chunks():
+    batches = [batch_of(np.arange(900) // 3, np.arange(900).astype(str), values=np.arange(900))]
+    schema, grid = schema_of("integer", "text"), Grid((4, 1), 0)
+    every, some = split(batches, schema, grid), split(batches, schema, grid, [1, 3])
+    assert list(some) == [1, 3]
+    for block, chunk in some.items():
+        extents = []
+        for each in (chunk, every[block]):
+            (builder := BlockBuilder(schema, grid, block, False)).add(each)
+            extents.append(builder.sort())
+        assert extents[0] == extents[1] and extents[0].entries > 100
+
+
 def test_eight_large_modes_with_ties_deep_in_the_key():
     rng = np.random.default_rng(2)
     spread = rng.integers(0, 2**62, (8, 70_000))
@@ -284,13 +317,16 @@ def test_a_cut_off_chunk_is_refused():
                 )
 
 
-def test_the_weekly_tensor_travels_in_nine_bytes_a_row_to_even_blocks():
+@pytest.mark.parametrize(("together", "most_bytes"), [(1, 8.01), (50, 4.1)])
+def test_the_weekly_tensor_travels_in_few_bytes_a_row_to_even_blocks(together, most_bytes):
     rng = np.random.default_rng(4)
-    columns = [rng.integers(0, size, 400_000) for size in (40_000_000, 12_000, 168, 9)]
-    batch = batch_of(*columns, values=rng.integers(1, 9, 400_000))
+    rows = 400_000 * (1 if together == 1 else 10)
+    riders = rng.integers(0, 40_000_000, rows // together).repeat(together)
+    columns = [rng.integers(0, size, rows) for size in (12_000, 168, 9)]
+    batch = batch_of(riders, *columns, values=rng.integers(1, 9, rows))
     chunks = split([batch], schema_of(*["integer"] * 4), Grid((32, 1, 1, 1), 0)).values()
-    assert sum(chunk.nbytes for chunk in chunks) < 9.01 * 400_000
-    assert max(chunk.rows for chunk in chunks) < 1.05 * 400_000 / 32
+    assert sum(chunk.nbytes for chunk in chunks) < most_bytes * rows
+    assert max(chunk.rows for chunk in chunks) < 1.05 * rows / 32
 
 
 def test_a_diagonal_spreads_over_the_whole_grid():

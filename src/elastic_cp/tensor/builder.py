@@ -79,14 +79,14 @@ class BlockBuilder:
 
     def add(self, *chunks: Chunk) -> None:
         """Keeps no reference to the chunks."""
-        if any(len(chunk.fields) != 16 * (len(self._modes) + 1) for chunk in chunks):
+        if any(len(chunk.fields) != 16 * (len(self._modes) + 2) for chunk in chunks):
             raise ValueError("a chunk has the wrong number of modes")
         fields = np.frombuffer(b"".join(chunk.fields for chunk in chunks), np.int64)
         buffers = [
             (plain(chunk.records), None if chunk.texts is None else plain(chunk.texts)) for chunk in chunks
         ]
         described = [
-            (chunk.rows, *_extent(records), *_extent(texts))
+            (chunk.groups, chunk.rows, *_extent(records), *_extent(texts))
             for chunk, (records, texts) in zip(chunks, buffers, strict=True)
         ]
         with self._lock:

@@ -117,7 +117,7 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
 class Mode(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     kind: Literal["integer", "text"]
-    """How batches carry the labels: as int64, or as strings."""
+    """How batches carry the labels: as integers, or as strings."""
     label_type: str
     """The Arrow type of exported labels. `auto` is int64 if every label is a plain integer, else string."""
     declared: tuple[int, int] | None = None
@@ -169,7 +169,7 @@ class Batch:
     """Checked rows of one file."""
 
     labels: list[pa.Array]
-    """For each mode, without nulls: int64, string, or a dictionary array of strings."""
+    """For each mode, without nulls: int64 or int32, string, or a dictionary array of strings."""
     values: np.ndarray
     """Of any integer or floating type. Zeros may occur: they keep their labels but add no entry."""
     dropped: int = 0

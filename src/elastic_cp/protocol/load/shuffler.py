@@ -72,7 +72,7 @@ class Shuffler:
 
         def split_next(on_step: OnStep) -> list[m.Parcel]:
             batches, stretches = bundle.take(SPLIT_ROWS, on_step)
-            chunks = shuffle.split(batches, plan.schema, plan.grid)
+            chunks = shuffle.split(batches, plan.schema, plan.grid, blocks)
             return [m.Parcel(block, stretches, chunks.get(block)) for block in blocks]
 
         while not bundle.is_read:

@@ -117,6 +117,9 @@ class _Rows:
                     self._days = days_in(seconds)
                 return time_labels(seconds, mode.time_part)
             first_index = self._table.first_index
+            is_bounded = mode.declared is not None or first_index is not None
+            if mode.kind == "integer" and column.type == pa.int32() and not is_bounded:
+                return column  # Widening it would cost a tenth of the loading.
             if mode.kind == "integer" or first_index is not None:
                 column = cells.integer_labels(column)
             if mode.declared is not None:

@@ -1,7 +1,7 @@
 /* A block under construction.
  *
  * Arriving rows get codes for their labels and wait in `pending`. Whenever that is full it becomes a run:
- * narrow records, ordered by bucket. A bucket is a range of the hashes of the slice mode's labels, and so a
+ * groups of records, ordered by bucket. A bucket is a range of the hashes of the slice mode's labels, and so a
  * range of the block's slices. At the end, each bucket is gathered from all runs and sorted within the cache,
  * and the runs' memory is returned as the block's is filled. */
 #pragma once
@@ -9,20 +9,25 @@
 #include "records.h"
 #include "table.h"
 
-enum { BUCKET_BITS = 10, BUCKETS = 1 << BUCKET_BITS, RUN_ROWS = 1 << 17 };
+enum { BUCKET_BITS = 10, BUCKETS = 1 << BUCKET_BITS, RUN_GROUPS = 1 << 17, RUN_ROWS = 1 << 19 };
 
 typedef struct Run {
     struct Run *next;
     size_t bytes; /* of this header and the records that follow it */
     uint8_t *records;
-    Field fields[MAX_FIELDS];
-    uint32_t starts[BUCKETS + 1]; /* each bucket's first row; PADDING follows each bucket's records */
+    Packing head, body;
+    int value_type;
+    struct {
+        uint32_t group, row;
+    } starts[BUCKETS + 1]; /* a bucket has its heads, PADDING, its bodies and PADDING */
 } Run;
 
 typedef struct {
-    uint64_t values[RUN_ROWS];
-    uint32_t buckets[RUN_ROWS];
-    uint32_t codes[MAX_MODES][RUN_ROWS];
+    int64_t groups, rows;
+    Buffer slices, lengths, buckets; /* int64, uint32 and uint32 for each group */
+    Buffer bodies;
+    Field fields[MAX_FIELDS]; /* of a body: wide enough for every code and value so far */
+    Packing body;
 } Pending;
 
 typedef struct {
@@ -30,15 +35,23 @@ typedef struct {
     Table tables[MAX_MODES];
     Buffer chunk_codes[MAX_MODES]; /* for a text mode, the code of each label that the current chunk lists */
     Buffer chunk_buckets;          /* and for the slice mode, its bucket */
-    Pending *pending;
-    int64_t pending_rows;
+    Pending pending;
     int value_type; /* holds every value so far, and is the type of the pending ones */
     Run *runs;
     int64_t rows;
 } Builder;
 
-INLINE uint8_t *bucket_records(const Run *run, int bucket, int64_t stride) {
-    return run->records + run->starts[bucket] * stride + bucket * PADDING;
+INLINE uint8_t *bucket_heads(const Run *run, int bucket) {
+    return run->records + run->starts[bucket].group * run->head.stride +
+           run->starts[bucket].row * run->body.stride + bucket * 2 * PADDING;
+}
+
+INLINE int64_t bucket_groups(const Run *run, int bucket) {
+    return run->starts[bucket + 1].group - run->starts[bucket].group;
+}
+
+INLINE uint8_t *bucket_bodies(const Run *run, int bucket) {
+    return bucket_heads(run, bucket) + bucket_groups(run, bucket) * run->head.stride + PADDING;
 }
 
 /* Frees all but the runs, which then hold every row. */

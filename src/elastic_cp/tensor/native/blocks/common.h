@@ -36,6 +36,8 @@ INLINE int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
 
 INLINE int bits_for(uint64_t largest) { return largest ? 64 - __builtin_clzll(largest) : 0; }
 
+typedef uint32_t __attribute__((aligned(1), may_alias)) Unaligned32;
+
 INLINE uint64_t load(const uint8_t *from, size_t bytes) {
     uint64_t word = 0;
     memcpy(&word, from, bytes);

@@ -1,8 +1,9 @@
 /* Least-significant-digit passes, whose cost does not depend on skew, sort by the top bits of the keys.
- * Keys that still tie, which are few, are then sorted by their next bits in the same way. */
+ * Keys that still tie, which are few, are then sorted by their next bits in the same way. A few hundred keys or
+ * fewer, as in most slices, are ranked against each other instead. */
 #include "radix.h"
 
-enum { MAX_DIGIT_BITS = 10, MAX_PASSES = 4, FEW_KEYS = 40 };
+enum { MAX_DIGIT_BITS = 10, MAX_PASSES = 4, FEW_KEYS = 4, RANKED_KEYS = 384, RANKED_BITS = 31 };
 
 INLINE bool is_less(const uint64_t *a, const uint64_t *b, int words) {
     for (int w = 0; w < words - 1; w++)
@@ -47,6 +48,27 @@ VECTORISED __attribute__((noinline)) static void radix_pass(const uint64_t *from
         move_by_digit(from, to, count, words, word, shift, bits);
 }
 
+/* A key's place is the number of smaller ones. That is quadratic, but has no branch and fills the vectors. */
+VECTORISED __attribute__((noinline)) static void rank_pass(const uint64_t *from, uint64_t *to, int count,
+                                                           int words, int word, int shift, int bits) {
+    enum { LANES = 16, AT_ONCE = 8 };
+    int32_t digits[RANKED_KEYS + LANES], places[RANKED_KEYS + LANES], mask = ((int64_t)1 << bits) - 1;
+    uint16_t ties[RANKED_KEYS];
+    int padded = (count + LANES - 1) & -LANES;
+    for (int i = 0; i < count; i++) digits[i] = from[i * words + word] >> shift & mask;
+    for (int i = 0; i < LANES; i++) digits[count + i] = INT32_MAX;
+    memset(places, 0, padded * sizeof *places);
+    memset(ties, 0, count * sizeof *ties);
+    for (int first = 0; first < count; first += AT_ONCE)
+        for (int i = 0; i < padded; i++)
+            for (int other = 0; other < AT_ONCE; other++) places[i] += digits[first + other] < digits[i];
+    for (int i = 0; i < count; i++) {
+        uint64_t *place = to + words * (places[i] + ties[places[i]]++);
+        place[0] = from[i * words];
+        for (int w = 1; w < words; w++) place[w] = from[i * words + w];
+    }
+}
+
 /* The keys agree in the words before `word`, and in its top `done` bits. */
 static uint64_t *sort_from(const KeyShape *shape, uint64_t *keys, uint64_t *spare, int64_t count, int word,
                            int done) {
@@ -58,12 +80,16 @@ static uint64_t *sort_from(const KeyShape *shape, uint64_t *keys, uint64_t *spar
         return keys;
     }
 
-    int digit_bits = smaller(MAX_DIGIT_BITS, bits_for(count));
-    int bits = smaller(shape->sorted_bits[word] - done, MAX_PASSES * digit_bits);
+    bool is_ranked = count <= RANKED_KEYS;
+    int digit_bits = is_ranked ? RANKED_BITS : smaller(MAX_DIGIT_BITS, bits_for(count));
+    int bits = smaller(shape->sorted_bits[word] - done, is_ranked ? RANKED_BITS : MAX_PASSES * digit_bits);
     int lowest = 64 - done - bits, shift = lowest;
-    for (int passes = (bits + digit_bits - 1) / digit_bits; passes > 0; passes--) {
+    for (int passes = is_ranked ? 1 : (bits + digit_bits - 1) / digit_bits; passes > 0; passes--) {
         int width = (64 - done - shift) / passes;
-        radix_pass(keys, spare, count, words, word, shift, width);
+        if (is_ranked)
+            rank_pass(keys, spare, count, words, word, shift, width);
+        else
+            radix_pass(keys, spare, count, words, word, shift, width);
         shift += width;
         uint64_t *sorted = spare;
         spare = keys;
@@ -82,6 +108,7 @@ static uint64_t *sort_from(const KeyShape *shape, uint64_t *keys, uint64_t *spar
     return keys;
 }
 
-uint64_t *sort_keys(const KeyShape *shape, uint64_t *keys, uint64_t *spare, int64_t count) {
-    return sort_from(shape, keys, spare, count, 0, 0);
+void sort_keys(const KeyShape *shape, int agreed_bits, uint64_t *keys, uint64_t *sorted, int64_t count) {
+    if (sort_from(shape, keys, sorted, count, 0, agreed_bits) != sorted)
+        memcpy(sorted, keys, count * shape->words * sizeof *keys);
 }

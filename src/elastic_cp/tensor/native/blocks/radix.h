@@ -10,5 +10,5 @@ typedef struct {
     int sorted_bits[MAX_WORDS]; /* how many of each word's top bits matter */
 } KeyShape;
 
-/* `spare` is as large as `keys`. Returns whichever of the two holds the result. */
-PRIVATE uint64_t *sort_keys(const KeyShape *shape, uint64_t *keys, uint64_t *spare, int64_t count);
+/* The keys agree in their top `agreed_bits`, and are left in any order. */
+PRIVATE void sort_keys(const KeyShape *shape, int agreed_bits, uint64_t *keys, uint64_t *sorted, int64_t count);
