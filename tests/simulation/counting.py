@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.exchange import Baseline, Decision, Plan, Proposal, Report, Rule, Score, Verdict
+from elastic_cp.model.prediction.held_out import HeldOut
 from elastic_cp.protocol.core.numerics import Numerics
 
 MOST_BLOCKS = 8
@@ -48,6 +49,7 @@ def numerics(witness, spend):
         refit_private=lambda problem, replica, factors, stopped: replica.refit(factors),
         make_controller=Controller,
         objective=objective,
+        held_out=lambda *_: HeldOut(1.0, 2.0),
     )
 
 

@@ -115,7 +115,10 @@ async def lose_every_holder_of_a_shard(world):
 
 async def lose_a_holder_before_the_commit(world):
     """The holder falls silent after its last answer, so only asking again shows that its copies are gone."""
-    job, (holder, late) = await training(world, grid=(1, 1, 1), owners=3), followers(world)
+    job = await training(world, grid=(1, 1, 1), owners=3)
+    # The worker is asked to cross-validate after the save, so that is not its last answer.
+    workers = {node.member.id for node in await world.control.nodes() if "worker" in node.roles}
+    holder, late = sorted(followers(world), key=lambda place: place.id in workers)
     world.leader.platter.full = True
     world.wires.delays.append(lambda flight: flight.kind == "SaveShards" and flight.callee is late and 1.0)
     await world.when(reply("SaveShards", at=holder))

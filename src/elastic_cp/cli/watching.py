@@ -84,6 +84,8 @@ def announce(summary: "Summary", folder: Path, as_json: bool) -> None:
         outcome = "converged" if summary.converged else "NOT converged"
         phases = ", ".join(f"{phase} {duration(seconds)}" for phase, seconds in summary.seconds.items())
         answer(f"{outcome}: fit {summary.fit:.4f}, loss {summary.loss:.10g}, version {summary.version}")
+        if summary.predictive_fit is not None:
+            answer(f"predictive fit: {summary.predictive_fit:.3f} (about 0 or less means no pattern)")
         answer(f"time: {phases}")
         if summary.copies_on_one_host:
             answer("note: both saved copies were on one host")

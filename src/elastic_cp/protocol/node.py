@@ -88,6 +88,7 @@ class Roles:
             m.Work: (working.work, ("block",)),
             m.SaveShards: (serving.save, ("step", "attempt")),
             m.ScoreBlock: (working.score, ("step", "block")),
+            m.CrossValidate: (working.cross_validate, ("step", "block")),
         }
 
     async def handle(self, request: Request[Any]) -> Any:

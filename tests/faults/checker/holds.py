@@ -11,21 +11,20 @@ SPARED = "cleanup spares a version that is being exported"
 
 
 def check(record, ledger, findings, clock_error_s):
-    versions = {
-        name.rpartition("/")[0]: version
-        for (_, version), commit in ledger.commits.items()
-        for name in commit["latest"]["files"]
-    }
+    versions = defaultdict(set)  # A version that repeats an earlier one has its folder.
+    for (_, version), commit in ledger.commits.items():
+        for name in commit["latest"]["files"]:
+            versions[name.rpartition("/")[0]].add(version)
     histories, removals = _histories(record, clock_error_s), _removals(record)
     # Ordinary nodes record neither the ledger nor their disks.
     for export in (export for export in record["export"] if export["job"] in ledger.histories):
         job, reads = export["job"], export["trace"]["reads"]
         name = f"job {job}, the export begun at {export['began']:.3f}"
         if export["reply"]:
-            read = [versions.get(folder) for folder in reads]
+            read = [_version_read(export, read, versions[folder]) for folder, read in reads.items()]
             findings.require(read == [export["reply"]["version"]], "an export holds its version", name)
         for folder, read in reads.items():
-            version, history = versions.get(folder), histories[job]
+            version, history = _version_read(export, read, versions[folder]), histories[job]
             key = _check_held(export, version, read, findings, name)
             until = export["t"]
             if key:
@@ -70,8 +69,14 @@ def _removals(record):
     return removals
 
 
-def _check_held(export, version, read, findings, name):
-    """Returns the key of the export's hold. The last version of a job that has succeeded needs none."""
+def _version_read(export, read, candidates):
+    """Of the versions that share a folder, the one that the export held, or else the last."""
+    last, added = _holds_before(export, read)
+    return max(candidates & {last["holds"].get(key) for key in added} or candidates, default=None)
+
+
+def _holds_before(export, read):
+    """The last revision that the export saw before the read, and the keys of the holds that it had added."""
     before = [each for each in export["trace"]["revisions"] if each["t"] <= read["began"]]
     found = {each["revision"]: each["holds"] for each in before}
     added = {
@@ -80,7 +85,12 @@ def _check_held(export, version, read, findings, name):
         for key in swap["holds"]
         if swap["t"] <= read["began"] and key not in found[swap["replaces"]]
     }
-    last = before[-1]
+    return before[-1], added
+
+
+def _check_held(export, version, read, findings, name):
+    """Returns the key of the export's hold. The last version of a job that has succeeded needs none."""
+    last, added = _holds_before(export, read)
     key = next((key for key in added if last["holds"].get(key) == version), None)
     is_final = last["state"] in ("converged", "stopped") and last["kept"][-1:] == [version]
     findings.require(key or is_final, "an export holds its version", f"{name}: version {version}")

@@ -102,6 +102,7 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         null_loss=layout.baseline.null,
         saturated_loss=layout.baseline.saturated,
         fit=layout.baseline.fit(manifest.score.loss),
+        predictive_fit=manifest.predictive_fit,
         rank=spec.settings.rank,
         weights=exported.weights.tolist(),
         modes=modes,

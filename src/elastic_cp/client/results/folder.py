@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 
 from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.layout import PARTS, PREVIOUS
-from elastic_cp.client.results.prediction import RowsByLabel, predict
+from elastic_cp.client.results.prediction import RowsByLabel, predict, predict_smoothed
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError, require_local
 from elastic_cp.model.block import Array
@@ -46,6 +46,7 @@ class ResultFolder:
         self.converged = self.summary.converged
         self.loss = self.summary.loss
         self.fit = self.summary.fit
+        self.predictive_fit = self.summary.predictive_fit
         self.components = tuple(f"c{number}" for number in range(self.rank))
         self.exported_modes = tuple(mode for mode in self.modes if mode not in self.summary.omitted_modes)
         self._by_label: dict[str, RowsByLabel] = {}
@@ -103,6 +104,19 @@ class ResultFolder:
 
         `cells` is a table or a dict with a column of labels for each mode. What is read stays in memory.
         """
+        return predict(*self._asked(cells), self.weights)
+
+    def predict_smoothed(self, cells: Any) -> Array:
+        """As `predict`, from the model that `predictive_fit` scores, which suits counts not yet seen.
+
+        It gives no label that has counts a rate of zero. Only non-negative factors are smoothed.
+        """
+        if not self.nonnegative:
+            return self.predict(cells)
+        mean_nonzero = float(self.weights.sum()) / self.summary.nnz
+        return predict_smoothed(*self._asked(cells), self.weights, self.summary.slice_mode, mean_nonzero)
+
+    def _asked(self, cells: Any) -> tuple[pa.Table, list[RowsByLabel]]:
         try:
             table = pa.table(cells)
         except (pa.ArrowException, TypeError, ValueError) as error:
@@ -112,7 +126,7 @@ class ResultFolder:
                 raise InputError(f"the cells have no column {mode!r}; they need {', '.join(self.modes)}")
             if mode not in self._by_label:
                 self._by_label[mode] = RowsByLabel(mode, self._open(mode))
-        return predict(table, [self._by_label[mode] for mode in self.modes], self.weights)
+        return table, [self._by_label[mode] for mode in self.modes]
 
     def to_ktensor(self) -> "pyttb.ktensor":
         """For pyttb. Each mode's rows are in the order of their labels, so index i is the i-th smallest."""

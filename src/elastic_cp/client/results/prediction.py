@@ -1,6 +1,7 @@
 """The model's value at cells that are named by their labels."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Callable, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -9,6 +10,7 @@ from elastic_cp.client.results.factor import PART_NUMBERS, Factor
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
 from elastic_cp.tensor.arrays import decoded, plain_text
 
 
@@ -43,15 +45,31 @@ class RowsByLabel:
 
 def predict(cells: pa.Table, modes: Sequence[RowsByLabel], weights: Array) -> Array:
     """NaN where a label is unknown."""
+    return _at(cells, modes, lambda rows: math.prod(rows, start=weights).sum(axis=1))
+
+
+def predict_smoothed(
+    cells: pa.Table, modes: Sequence[RowsByLabel], weights: Array, slice_mode: int, mean_nonzero: float
+) -> Array:
+    shares = weights / weights.sum()
+
+    def value(rows: list[Array]) -> Array:
+        counts = rows.pop(slice_mode) * weights
+        model = math.prod(rows, start=smoothed_mix(counts, shares, mean_nonzero)).sum(axis=1)
+        return np.asarray(counts.sum(axis=1) * blended(model, math.prod(each @ shares for each in rows)))
+
+    return _at(cells, modes, value)
+
+
+def _at(cells: pa.Table, modes: Sequence[RowsByLabel], value: Callable[[list[Array]], Array]) -> Array:
+    """`value` takes each mode's rows for some cells."""
     rows = [mode.find(cells) for mode in modes]
     known = np.flatnonzero(np.all([of_mode != ABSENT for of_mode in rows], axis=0))
     values = np.full(cells.num_rows, np.nan)
-    step = PART_NUMBERS // len(weights)
+    step = PART_NUMBERS // modes[0].matrix.shape[1]
     for start in range(0, len(known), step):
-        some, product = known[start : start + step], weights
-        for mode, of_mode in zip(modes, rows, strict=True):
-            product = product * mode.matrix[of_mode[some]]
-        values[some] = product.sum(axis=1)
+        some = known[start : start + step]
+        values[some] = value([mode.matrix[of_mode[some]] for mode, of_mode in zip(modes, rows, strict=True)])
     return values
 
 

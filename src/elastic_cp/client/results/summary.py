@@ -81,6 +81,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     null_loss: float
     saturated_loss: float
     fit: float
+    predictive_fit: float | None = None
     rank: int
     weights: list[float]
     modes: list[str]

@@ -31,7 +31,7 @@ def baseline(problem: Problem, index: int, block: Block, margins: Sequence[Array
     loss = loss_of(problem)
     total = problem.totals.absolute
     all_cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
-    saturated = 0.0 if loss.binary or loss.signed else _saturated(loss, block.values)
+    saturated = saturated_loss(loss, block.values)
     if not null_needs_only_margins(loss, problem.shape, problem.totals.nnz):
         return Baseline(null_loss(loss, block, all_cells, margins, total), saturated)
 
@@ -69,7 +69,9 @@ def _entries_with_means(
         yield block.values[start:stop].astype(np.float64), mean
 
 
-def _saturated(loss: Loss, values: Array) -> float:
+def saturated_loss(loss: Loss, values: Array) -> float:
+    if loss.binary or loss.signed:
+        return 0.0
     if values.dtype != np.uint8:
         return math.fsum(loss.saturated(x).sum() for x in in_float64(values, CHUNK))
     counts = np.zeros(256)

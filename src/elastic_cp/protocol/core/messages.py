@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Score
+from elastic_cp.model.prediction.held_out import HeldOut, Trial
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member, Position, Request
@@ -563,6 +564,13 @@ class ScoreBlock(Request[Score], frozen=True):
     block: int
     named: bool
     """Whether the step names an exchange of the block."""
+
+
+class CrossValidate(Request[HeldOut], frozen=True):
+    epoch: Epoch
+    step: int
+    block: int
+    trial: Trial
 
 
 # An epoch: between nodes.

@@ -7,6 +7,7 @@ from elastic_cp.model import center, replica
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.controller import Controller
 from elastic_cp.model.exchange import Baseline, Proposal, Rule
+from elastic_cp.model.prediction.held_out import HeldOut, Trial, held_out
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring import baseline, objective
 
@@ -22,6 +23,7 @@ class Numerics:
     refit_private: Callable[[Problem, replica.Replica, list[Array], Callable[[], bool]], Array]
     make_controller: Callable[[Problem, bytes | None, int], Controller]
     objective: Callable[[Problem, float, Sequence[Array], Sequence[Array]], float]
+    held_out: Callable[[Problem, Block, Sequence[Array], Sequence[Array], Trial], HeldOut]
 
 
 GENERALIZED_CP = Numerics(
@@ -33,4 +35,5 @@ GENERALIZED_CP = Numerics(
     replica.refit_private,
     Controller,
     objective.objective,
+    held_out,
 )

@@ -147,6 +147,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     bytes_exchanged: int
     objective: float | None = None
     """The loss with the ridge penalty. None in a record from before it was kept."""
+    predictive_fit: float | None = None
     repeats: int | None = None
     """The earlier version whose rows this one has, if the fit has gone back to it."""
     undone_exchanges: float = 0.0

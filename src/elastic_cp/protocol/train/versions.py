@@ -17,7 +17,9 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Score, Verdict
+from elastic_cp.model.prediction import held_out
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member, Refused
@@ -135,12 +137,15 @@ class Versions:
         scoring = asyncio.ensure_future(self._score(pin))
         try:
             saved = await self._save_shards(pin, path)
+            norms = _add_norms(len(layout.problem.shape), saved)
+            sums, squares = np.array([(each.sums, each.squares) for each in norms]).swapaxes(0, 1)
+            if not np.isfinite(squares).all():
+                raise Diverged
+            predictive_fit = await self._cross_validate(pin, sums)
             score = await scoring
         finally:
             abandon(scoring)
-        norms = _add_norms(len(layout.problem.shape), saved)
-        sums, squares = np.array([(each.sums, each.squares) for each in norms]).swapaxes(0, 1)
-        if not math.isfinite(score.loss) or not np.isfinite(squares).all():
+        if not math.isfinite(score.loss):
             raise Diverged
         await view.confirm()
         return Manifest(
@@ -154,6 +159,7 @@ class Versions:
             controller=pin.controller,
             bytes_exchanged=pin.bytes_exchanged,
             objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
+            predictive_fit=predictive_fit,
             undone_exchanges=latest.undone_exchanges if (latest := view.writer.record.latest) else 0.0,
         )
 
@@ -188,6 +194,16 @@ class Versions:
             ]
         )
         return Score(sum(term.loss for term in terms), sum(term.variance for term in terms))
+
+    async def _cross_validate(self, pin: Pin, sums: Array) -> float:
+        view, layout = self._view, self._layout
+        trial = held_out.trial_for(layout.problem, layout.baseline, sums, pin.verdict in FINAL_STATES)
+        requests = (
+            m.CrossValidate(view.epoch, pin.step, block, trial)
+            for block in held_out.validated_blocks(layout.problem)
+        )
+        terms = await view.calls([(view.blocks[request.block], request) for request in requests])
+        return held_out.predictive_fit(layout.baseline, terms)
 
     async def _end(self, manifest: Manifest, verdict: Verdict) -> None:
         """Commits the final version, unless a better one is yet to be refitted or trained on."""

@@ -2,6 +2,7 @@
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
+from elastic_cp.model.prediction.held_out import HeldOut, validated_blocks
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.replica import Replica
 from elastic_cp.protocol.core import messages as m
@@ -16,6 +17,9 @@ from elastic_cp.protocol.train.owner import Rows
 class Working:
     def __init__(self, session: Session) -> None:
         self._session = session
+        self._to_validate: dict[int, tuple[int, list[Array]]] = {}
+        """By block: a pinned step and its rows, from its scoring until its cross-validation."""
+        self._scored = session.scope.signal()
         self._links: dict[int, Link] = {}
         self._started = session.scope.signal()
 
@@ -57,6 +61,9 @@ class Working:
         link = self._links[request.block]
         replica = await self._replica(link.work.problem, request.block)
         factors = await link.pinned_rows(request.step, named=request.named)
+        if request.block in validated_blocks(link.work.problem):
+            self._to_validate[request.block] = request.step, factors
+            self._scored.notify()
         return await self._session.threads.compute(lambda: replica.score(factors))
 
     async def recall(self, request: m.Recall) -> Rows:
@@ -74,6 +81,16 @@ class Working:
                 )
             )
         return [*factors[:mode], rows, *factors[mode + 1 :]]
+
+    async def cross_validate(self, request: m.CrossValidate) -> HeldOut:
+        await self._scored.until(lambda: self._to_validate.get(request.block, (None,))[0] == request.step)
+        session, link = self._session, self._links[request.block]
+        held, (_, factors) = session.blocks[request.block], self._to_validate.pop(request.block)
+        return await session.threads.compute(
+            lambda: session.numerics.held_out(
+                link.work.problem, held.block, held.margins, factors, request.trial
+            )
+        )
 
     async def _replica(self, problem: Problem, index: int) -> Replica:
         session = self._session

@@ -1,0 +1,45 @@
+"""Fits the slice mode's rows afresh, against other modes that do not move."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.kernel import Inner, Kernel
+
+INNER = Inner(30, 0.003, floor=0.0)
+
+
+def expected_counts(block: Block, shared: Sequence[Array], shares: Array, inner: Inner = INNER) -> Array:
+    """Each slice's total, divided among the components by Poisson EM from their `shares` of the tensor."""
+    totals = slice_totals(block)
+    counts = np.outer(totals, shares).astype(np.float32)
+    if entries := len(block.values):
+        kernel = Kernel(block, len(shares), totals.sum() / entries)
+        kernel.set_slices(counts, np.ones(len(shares)), counts)
+        kernel.start(shared, [kernel.unit / (rows.sum(axis=0, dtype=np.float64) + 1e-30) for rows in shared])
+        kernel.set_inner(inner)
+        kernel.refit(entries, drop_negligible=False)
+    return counts
+
+
+def slice_totals(block: Block) -> Array:
+    return np.bincount(slice_of_entries(block), block.values, len(block.starts) - 1)
+
+
+def slice_of_entries(block: Block) -> Array:
+    return np.repeat(np.arange(len(block.starts) - 1), np.diff(block.starts))
+
+
+def leading(block: Block, slices: int) -> Block:
+    sizes = tuple(slices if mode == block.slice_mode else size for mode, size in enumerate(block.sizes))
+    end = block.starts[slices]
+    return Block(sizes, block.slice_mode, block.starts[: slices + 1], block.indices[:end], block.values[:end])
+
+
+def selected(block: Block, kept: Array) -> Block:
+    """The same slices, with only the entries for which `kept` is true."""
+    starts = np.concatenate([[0], np.cumsum(kept)])[block.starts]
+    return Block(
+        block.sizes, block.slice_mode, starts, block.indices.compress(kept, axis=0), block.values[kept]
+    )
