@@ -10,6 +10,7 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.version import __version__
 
 if TYPE_CHECKING:
+    from elastic_cp.client.api.assigning import assign
     from elastic_cp.client.api.cluster import Cluster
     from elastic_cp.client.api.fitting import fit
     from elastic_cp.client.api.inspecting import inspect
@@ -32,6 +33,7 @@ _HOMES = {
     "Stalled": "client.status",
     "Status": "client.status",
     "Verification": "client.verify.verification",
+    "assign": "client.api.assigning",
     "fit": "client.api.fitting",
     "generate": "tensor.generate",
     "inspect": "client.api.inspecting",
@@ -53,6 +55,7 @@ __all__ = [
     "Status",
     "Verification",
     "__version__",
+    "assign",
     "fit",
     "generate",
     "inspect",

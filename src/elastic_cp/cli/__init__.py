@@ -3,10 +3,11 @@
 import io
 import signal
 import sys
+from collections.abc import Callable
 
 import typer
 
-from elastic_cp.cli import clusters, data, fitting, jobs, results
+from elastic_cp.cli import assigning, clusters, data, fitting, jobs, results
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say
 from elastic_cp.client.status import Stalled
 from elastic_cp.errors import ElasticError, InputError, require_local, require_utf8
@@ -14,9 +15,9 @@ from elastic_cp.version import __version__
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
-for panel, commands in {
+_PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Fit": (fitting.demo, data.generate, data.inspect, fitting.fit, fitting.submit),
-    "Results": (results.export, results.verify, results.report, results.strip),
+    "Results": (results.export, results.verify, results.report, assigning.assign, results.strip),
     "Jobs": (
         jobs.status,
         jobs.jobs,
@@ -29,7 +30,8 @@ for panel, commands in {
         jobs.delete,
     ),
     "Clusters": (clusters.node, clusters.dashboard),
-}.items():
+}
+for panel, commands in _PANELS.items():
     for command in commands:
         app.command(rich_help_panel=panel)(command)
 app.add_typer(clusters.app, name="cluster", rich_help_panel="Clusters")

@@ -9,6 +9,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal, Rule
 from elastic_cp.model.general import first_rows, merging, units
 from elastic_cp.model.losses import loss_named
+from elastic_cp.model.prediction.assigning import fixed_rows
 from elastic_cp.model.problem import Problem
 
 WARM_SMOOTHING = 0.002
@@ -27,6 +28,8 @@ def uniform_rows(hashes: Array, seed: int, rank: int) -> Array:
 
 def initial_rows(problem: Problem, mode: int, margins: Array, hashes: Array, earlier: Array | None) -> Array:
     """The first center for some rows of a mode. `earlier` has a row of NaN for each new label."""
+    if problem.assigning:
+        return fixed_rows(problem, margins, earlier)
     if problem.settings.is_poisson:
         return _nonnegative_rows(problem, mode, margins, hashes, earlier)
     loss = loss_named(problem.settings.loss)

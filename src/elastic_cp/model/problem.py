@@ -55,6 +55,8 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     warm: bool = False
     """Whether the first center holds an earlier result's rows, in every mode but the slice mode."""
     epsilon: float = EPSILON
+    assigning: bool = False
+    """Whether only the slice mode is fitted, and the earlier rows stay as they are."""
 
     @property
     def blocks(self) -> int:

@@ -17,6 +17,7 @@ from elastic_cp.model.groups import Groups
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.pieces import PiecewiseReplica, needs_pieces
 from elastic_cp.model.poisson import PoissonReplica
+from elastic_cp.model.prediction.assigning import AssigningReplica
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.stages import is_checked, redraws, settles, starts_as_poisson
 
@@ -76,6 +77,8 @@ class WithSyncSteps:
 
 def make_replica(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
+    if problem.assigning:
+        return AssigningReplica(problem, block)
     settings = problem.settings
     # The Poisson replica settles by itself, since only it knows the rows of a sample.
     if is_checked(problem) or (not settings.is_poisson and settles(problem)):

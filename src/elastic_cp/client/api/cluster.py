@@ -11,6 +11,7 @@ import msgspec
 
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
+from elastic_cp.client.api.fixed_result import FixedResult
 from elastic_cp.client.api.job import Job, status_of
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, Options, checked, paths_in
@@ -99,6 +100,8 @@ class Cluster:
                 time_limit_s=values.get("time_limit"),
                 notes=warm.notes_on(earlier) if earlier else {},
             )
+            if isinstance(earlier, FixedResult):
+                spec = earlier.assigning(spec)
             if not self.config.is_local:
                 self._run(self._control.until_assembled())
             uploads = self._uploads(paths, True if paths_in(data) is None else upload)

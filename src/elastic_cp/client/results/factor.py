@@ -70,8 +70,14 @@ class Factor:
 
     def parts(self) -> Iterator[tuple[pa.Array, Array]]:
         for group in self._groups:
-            for batch in self._batches(group, [LABEL, *self._components], use_threads=True):
-                yield batch.column(LABEL), self._columns(batch).T
+            yield from self._parts_of(group, use_threads=True)
+
+    def groups(self) -> list[Iterator[tuple[pa.Array, Array]]]:
+        return [self._parts_of(group, use_threads=False) for group in self._groups]
+
+    def _parts_of(self, group: _Group, use_threads: bool) -> Iterator[tuple[pa.Array, Array]]:
+        for batch in self._batches(group, [LABEL, *self._components], use_threads):
+            yield batch.column(LABEL), self._columns(batch).T
 
     def map_parts(self, work: Callable[[Array], T]) -> list[T]:
         def of_group(group: _Group) -> list[T]:

@@ -99,6 +99,10 @@ class ResultFolder:
         """`work` of the rows of each part, on all cores."""
         return self._open(mode).map_parts(work)
 
+    def groups(self, mode: str) -> list[Iterator[tuple[pa.Array, Array]]]:
+        """The same parts by row group, for threads to read side by side."""
+        return self._open(mode).groups()
+
     def predict(self, cells: Any) -> Array:
         """The model's value at each cell, or NaN where the result does not know a label.
 

@@ -67,6 +67,8 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True):
     partition: Literal["hash", "ranges"] = "hash"
     owners: int | None = None
     time_limit_s: float | None = None
+    assigns: str | None = None
+    """A mode whose rows are all that is fitted. The others stay as the warm start has them."""
     notes: dict[str, str] = {}
     """The client's own, such as where a warm start came from."""
 

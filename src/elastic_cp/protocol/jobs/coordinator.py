@@ -59,8 +59,8 @@ class Coordinator:
         self._fit: tuple[Controller, Steps, Versions] | None = None
         self._failure = None if record.state == "queued" else "the coordinator was lost"
         """Why the last epoch ended, unless that was planned."""
-        self._earned: State | None = None
-        """The state that the fit has earned, once all that is left is to refit a better version's rows."""
+        self._earned: State | None = "converged" if record.spec and record.spec.assigns else None
+        """The state that the fit has earned, once all that is left is to refit the private rows."""
         self._errors = 0
         self._stalled_in: int | None = None
         self._stalls = Stalls()

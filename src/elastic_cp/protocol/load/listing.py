@@ -123,7 +123,9 @@ async def _describe(view: View, sources: list[Source]) -> Schema:
     ]
     if not found:
         raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
-    return reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path))
+    start = view.writer.record.warm_start
+    fitted = start.modes if start and view.spec.assigns else None
+    return reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path), fitted)
 
 
 async def _list(view: View) -> list[Source]:

@@ -60,6 +60,7 @@ async def load(view: View, inputs: Inputs) -> None:
         slice_mode=grid.slice_mode,
         totals=_add_totals([block.totals for block in built]),
         warm=writer.record.warm_start is not None,
+        assigning=spec.assigns is not None,
     )
     if problem.totals.nnz == 0:
         raise _no_entries(inputs)
@@ -150,6 +151,9 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     merged = merge_surveys(surveys)
     blocks = placement.block_count(len(view.workers), rows)
     grid = choose_grid(merged, rows, inputs.schema, blocks, spec.settings.rank, spec.grid, spec.partition)
+    if spec.assigns is not None:
+        is_assigned = [mode.name == spec.assigns for mode in inputs.schema.modes]
+        grid = Grid(tuple(blocks if each else 1 for each in is_assigned), is_assigned.index(True))
     view.blocks = placement.place_blocks(grid.blocks, view.workers, {}, {})
     # Only the labels that were seen are certain. The check is repeated once all are counted.
     sizes = estimate_sizes(merged, merged.rows)

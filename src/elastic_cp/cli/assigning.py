@@ -1,0 +1,43 @@
+"""The command that says which components each label follows."""
+
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option
+
+import elastic_cp
+from elastic_cp.cli import parameters as p
+from elastic_cp.cli.output import answer, answer_json
+from elastic_cp.cli.watching import watching
+from elastic_cp.client.status import STALL_TIMEOUT_S
+
+
+def assign(
+    result_dir: p.ResultDir,
+    out: Annotated[Path, Option(help="A new folder for the Parquet files.")],
+    inputs: Annotated[
+        list[str] | None,
+        Argument(metavar="[INPUT...]", help="Fit these labels against the result's other modes."),
+    ] = None,
+    nodes: Annotated[int | None, Option(help="Of the local cluster that fits INPUT.")] = None,
+    cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
+    upload: p.Upload = None,
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    as_json: p.Json = False,
+) -> None:
+    """Write each label of the long mode with its largest component and its expected counts."""
+    with watching(cluster) as on_status:
+        elastic_cp.assign(
+            result_dir,
+            inputs or None,
+            out=out,
+            cluster=cluster,
+            nodes=nodes,
+            upload=upload,
+            stall_timeout=stall_timeout,
+            on_status=on_status,
+        )
+    if as_json:
+        answer_json({"out": str(out)})
+    else:
+        answer(str(out))

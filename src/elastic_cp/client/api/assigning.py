@@ -1,0 +1,64 @@
+"""Which components each label of the long mode follows."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.api.fitting import fit
+from elastic_cp.client.api.fixed_result import FixedResult
+from elastic_cp.client.api.result import Result
+from elastic_cp.client.options import Location
+from elastic_cp.client.results.assignment import write_assignment
+from elastic_cp.client.results.staging import staged
+from elastic_cp.client.status import STALL_TIMEOUT_S, OnStatus
+from elastic_cp.errors import InputError
+from elastic_cp.model.losses import loss_named
+
+
+def assign(
+    result: Result | Location,
+    data: Any = None,
+    *,
+    out: Location,
+    cluster: Cluster | Location | None = None,
+    nodes: int | None = None,
+    upload: bool | None = None,
+    stall_timeout: float = STALL_TIMEOUT_S,
+    on_status: OnStatus | None = None,
+) -> Path:
+    """Writes a new folder of Parquet: `label`, `component`, `count` and the expected counts `c0`, `c1`, ...
+
+    Without `data` these are the result's own labels. With it, its labels are fitted on a cluster against the
+    result's other modes, which do not move. `data` is read with the result's options, and the remaining
+    arguments are those of `fit`.
+    """
+    fixed = FixedResult(result.path if isinstance(result, Result) else result)
+    loss, folder = loss_named(fixed.summary.loss_name), Path(out)
+    if not loss.nonnegative:
+        raise InputError(f"{fixed.path} has the {loss.name} loss, whose components are not counts to assign")
+    if folder.is_dir() and any(folder.iterdir()):
+        raise InputError(f"{folder} is not empty; choose a new or empty folder")
+    with staged(folder, overwrite=False) as staging:
+        if data is None:
+            write_assignment(fixed, staging / "result", 1 / float(loss.model_for(np.ones(()))))
+            return folder
+        fitted = fit(
+            data,
+            fixed.rank,
+            staging / "fitted",
+            cluster=cluster,
+            nodes=nodes,
+            warm_start=fixed,
+            upload=upload,
+            stall_timeout=stall_timeout,
+            on_status=on_status,
+        )
+        write_assignment(fitted, staging / "result")
+    if isinstance(cluster, Cluster):
+        cluster.job(fitted.summary.job).delete()
+    elif cluster is not None:
+        with Cluster(cluster) as connected:
+            connected.job(fitted.summary.job).delete()
+    return folder

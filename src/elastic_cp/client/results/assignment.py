@@ -1,0 +1,41 @@
+"""The long mode's factor as each label's expected counts."""
+
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from elastic_cp import resources
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.factor_files import LABEL
+
+
+def write_assignment(result: ResultFolder, folder: Path, unit: float = 1.0) -> None:
+    """One file for each row group of the factor. `unit` is the count that a model of 1 stands for."""
+    groups = result.groups(result.modes[result.summary.slice_mode])
+    weights = (unit * result.weights)[:, None]
+
+    def write(number: int) -> None:
+        batches = [_batch(result, labels, rows.T * weights) for labels, rows in groups[number]]
+        pq.write_table(
+            pa.Table.from_batches(batches),
+            folder / f"part-{number:06d}.parquet",
+            compression="zstd",
+            use_dictionary=["component"],
+            write_statistics=False,
+        )
+
+    with resources.thread_pool() as pool:
+        list(pool.map(write, range(len(groups))))
+
+
+def _batch(result: ResultFolder, labels: pa.Array, counts: Array) -> pa.RecordBatch:
+    """`counts` has a row for each component. A label with no count has no component."""
+    totals, largest = counts.sum(axis=0), counts.argmax(axis=0).astype(np.int32)
+    has_count = pa.py_buffer(np.packbits(totals > 0, bitorder="little"))
+    components = pa.Array.from_buffers(pa.int32(), len(largest), [has_count, pa.py_buffer(largest)])
+    columns = [labels, components, as_arrow(totals), *map(as_arrow, counts.astype(np.float32))]
+    return pa.RecordBatch.from_arrays(columns, [LABEL, "component", "count", *result.components])
