@@ -10,6 +10,8 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.version import __version__
 
 if TYPE_CHECKING:
+    from elastic_cp.client.anomalies.findings import Anomaly
+    from elastic_cp.client.api.anomalies import anomalies
     from elastic_cp.client.api.assigning import assign
     from elastic_cp.client.api.cluster import Cluster
     from elastic_cp.client.api.fitting import fit
@@ -24,6 +26,7 @@ if TYPE_CHECKING:
     from elastic_cp.tensor.generate import generate
 
 _HOMES = {
+    "Anomaly": "client.anomalies.findings",
     "Cluster": "client.api.cluster",
     "Coordinates": "client.tables",
     "Job": "client.api.job",
@@ -34,6 +37,7 @@ _HOMES = {
     "Status": "client.status",
     "Verification": "client.verify.verification",
     "assign": "client.api.assigning",
+    "anomalies": "client.api.anomalies",
     "fit": "client.api.fitting",
     "generate": "tensor.generate",
     "inspect": "client.api.inspecting",
@@ -43,6 +47,7 @@ _HOMES = {
 }
 
 __all__ = [
+    "Anomaly",
     "Cluster",
     "Coordinates",
     "ElasticError",
@@ -55,6 +60,7 @@ __all__ = [
     "Status",
     "Verification",
     "__version__",
+    "anomalies",
     "assign",
     "fit",
     "generate",

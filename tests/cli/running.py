@@ -7,6 +7,7 @@ import sys
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 COMMAND = [sys.executable, "-m", "elastic_cp"]
 
@@ -58,6 +59,12 @@ def taps(week=0, riders=600):
             "fare": np.array(["pass", "pass", "single"])[kind],
         }
     )
+
+
+def with_outage(rows):
+    """Without Mill Lane's taps of Wednesday."""
+    is_wednesday = pc.equal(pc.day_of_week(rows["tapped_at"]), 2)
+    return rows.filter(pc.invert(pc.and_(is_wednesday, pc.equal(rows["station"], "Mill Lane"))))
 
 
 TAP_MODES = ["card", "station", "tapped_at:hour-of-week", "fare"]

@@ -17,7 +17,14 @@ app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_
 
 _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Fit": (fitting.demo, data.generate, data.inspect, fitting.fit, fitting.submit),
-    "Results": (results.export, results.verify, results.report, assigning.assign, results.strip),
+    "Results": (
+        results.export,
+        results.verify,
+        results.report,
+        assigning.assign,
+        results.anomalies,
+        results.strip,
+    ),
     "Jobs": (
         jobs.status,
         jobs.jobs,

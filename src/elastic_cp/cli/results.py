@@ -8,9 +8,11 @@ from typer import Option
 
 import elastic_cp
 from elastic_cp.cli import parameters as p
-from elastic_cp.cli.output import answer, answer_json, progress_line, say
+from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
 from elastic_cp.cli.watching import announce, status_line
 from elastic_cp.errors import ElasticError, InputError
+
+_MOST_ANOMALIES = 30
 
 
 def export(
@@ -114,3 +116,33 @@ def strip(
     """Copy a result without its cards' labels and rows, so that it can be shared."""
     stripped = elastic_cp.Result(result_dir).strip(out, omit=omit_mode or (), overwrite=overwrite)
     answer(f"{out}: without {', '.join(stripped.summary.omitted_modes) or 'its report, and with every mode'}")
+
+
+def anomalies(
+    result_dir: p.ResultDir,
+    inputs: p.Inputs,
+    by: Annotated[str, Option(metavar="MODE,MODE", help="The modes to compare by, such as station,weekday.")],
+    cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read INPUT.")] = None,
+    as_json: p.Json = False,
+) -> None:
+    """List where INPUT departs from what a result expects, worst first."""
+    from elastic_cp.client.results.modes import kind_of, label_text
+
+    result, names = elastic_cp.Result(result_dir), by.split(",")
+    with progress_line() as show:
+        show("reading", "reading the input")
+        found = elastic_cp.anomalies(result, inputs, names, cluster=cluster)
+    if as_json:
+        answer_json(found)
+    elif not found:
+        answer("no anomalies")
+    else:
+        kinds = {name: kind_of(result, name) if name in result.modes else "series" for name in names}
+        rows = [
+            [label_text(label, name, kinds[name]) for name, label in each.labels.items()]
+            + [f"{each.observed:,.0f}", f"{each.expected:,.1f}", f"{each.score:.1f}"]
+            for each in found[:_MOST_ANOMALIES]
+        ]
+        answer_table([*map(str.upper, names), "OBSERVED", "EXPECTED", "SCORE"], rows)
+        if len(found) > len(rows):
+            answer(f"({len(found) - len(rows):,} more in --json)")

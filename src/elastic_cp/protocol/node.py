@@ -9,6 +9,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
 from elastic_cp.protocol.access.rendering import Renderer
+from elastic_cp.protocol.access.summing import Summer
 from elastic_cp.protocol.core import forwarding
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
@@ -139,6 +140,7 @@ class Node:
             m.ListFolders: self._store.list_folders,
             m.ListInputs: self._reader.list_inputs,
             m.Describe: self._reader.describe,
+            m.SumBy: Summer(host, self._peers, self._reader).sum_by,
             m.HashInput: self._reader.hash_input,
             m.Render: self._render,
             m.GetTimeline: self._timeline,

@@ -59,7 +59,7 @@ class Survey(msgspec.Struct, frozen=True, eq=False):
 def survey(batch: Batch, schema: Schema) -> Survey:
     modes = []
     for column, mode in zip(batch.labels, schema.modes, strict=True):
-        labels, codes = _encode(column)
+        labels, codes = encode_column(column)
         run_codes = np.concatenate([codes[:1], codes[1:][codes[1:] != codes[:-1]]])
         tally = Tally(labels, np.bincount(codes), np.bincount(run_codes))
         span = None
@@ -108,7 +108,7 @@ def heaviest_shares(survey: Survey, total_rows: int) -> tuple[float, ...]:
     return tuple(shares)
 
 
-def _encode(column: pa.Array) -> tuple[Labels, Array]:
+def encode_column(column: pa.Array) -> tuple[Labels, Array]:
     if not pa.types.is_dictionary(column.type):
         return Labels.from_arrow(column).encode()
     used, places = Labels.from_arrow(column.indices).encode()

@@ -4,6 +4,7 @@ import contextlib
 import os
 import weakref
 from collections import defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Self, Unpack
 
@@ -26,6 +27,7 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.tensor.input.files import local_files
+from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 _JOIN_TIMEOUT_S = 120.0
@@ -141,6 +143,14 @@ class Cluster:
     def forget(self, name: str) -> None:
         """Removes a node or a machine that will not come back, so that nothing waits for it."""
         self._run(self._control.forget(name))
+
+    def margin(
+        self, paths: list[str], options: InputOptions, modes: Sequence[str], by: Sequence[str]
+    ) -> Margin:
+        """For `anomalies`: has the nodes sum the input of these `modes` over all but those in `by`."""
+        from elastic_cp.protocol.access.summing import sum_on_nodes  # A fit's client need not import a node.
+
+        return self._run(sum_on_nodes(self._control, paths, options, modes, by))
 
     def _job(self, id: str) -> Job:
         return Job(id, self, self._control, self._bridge)

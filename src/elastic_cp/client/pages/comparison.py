@@ -6,9 +6,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.client.pages.modes import Kind, kind_of, label_text
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import rows_among
+from elastic_cp.client.results.modes import Kind, kind_of, label_text
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.factor_files import LABEL
 

@@ -5,8 +5,8 @@ import itertools
 import os
 from dataclasses import dataclass
 
-from elastic_cp.client.pages.modes import DAY_NAMES, DAYS, HOURS_A_DAY, kind_of
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.modes import DAY_NAMES, DAYS, HOURS_A_DAY, kind_of
 from elastic_cp.client.scratch import is_in_scratch
 
 MOST_NAMES = 14

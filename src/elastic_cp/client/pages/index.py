@@ -6,8 +6,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.client.pages.modes import named, plural
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.modes import named, plural
 
 MOST_LABELS = 20_000
 """About 3 MB of page, which can still be mailed."""

@@ -6,8 +6,8 @@ import numpy as np
 import pyarrow.compute as pc
 
 from elastic_cp.client.pages.comparison import Comparison
-from elastic_cp.client.pages.modes import DAYS, HOURS_A_DAY, HOURS_A_WEEK, Kind, kind_of, label_text
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.modes import DAYS, HOURS_A_DAY, HOURS_A_WEEK, Kind, kind_of, label_text
 from elastic_cp.model.block import Array
 
 TOP_LABELS = 6

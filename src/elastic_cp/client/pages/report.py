@@ -4,14 +4,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.client.pages import modes
 from elastic_cp.client.pages.changes import changes
 from elastic_cp.client.pages.comparison import compare
 from elastic_cp.client.pages.coverage import coverage
 from elastic_cp.client.pages.index import LEAST_SHARE, index
 from elastic_cp.client.pages.profiles import Profile, describe_week, profiles
 from elastic_cp.client.pages.rendering import fit_curve, render
-from elastic_cp.client.results import privacy
+from elastic_cp.client.results import modes, privacy
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.summary import Spread

@@ -19,6 +19,7 @@ from elastic_cp.protocol.core.records import Lease, Norms, Source, Stored
 from elastic_cp.protocol.core.timeline import TimedSpan
 from elastic_cp.tensor.dictionary import Dictionary, Offer
 from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.needs import Extent
 from elastic_cp.tensor.receipts import Receipts, Stretch
 from elastic_cp.tensor.shuffle import Chunk
@@ -240,6 +241,23 @@ class ListInputs(Request[list[InputFile]], frozen=True):
 class Describe(Request[list[Schema | None]], frozen=True):
     sources: tuple[Source, ...]
     options: InputOptions
+
+
+class Share(msgspec.Struct, frozen=True, array_like=True):
+    """The pieces that one node is to read."""
+
+    address: str
+    pieces: tuple[tuple[Source, int], ...]
+
+
+class SumBy(Request[Margin], frozen=True):
+    """The first share is the callee's. It passes the others on, and adds up all that comes back."""
+
+    shares: tuple[Share, ...]
+    schema: Schema
+    options: InputOptions
+    modes: int
+    """How many of the schema's first modes the margin has."""
 
 
 class HashInput(Request[str], frozen=True):

@@ -129,8 +129,21 @@ async def _describe(view: View, sources: list[Source]) -> Schema:
 
 
 async def _list(view: View) -> list[Source]:
-    members = view.cluster.members
     listings, hangs = await _ask_each_machine(view)
+    known = [presence.member for presence in view.cluster.members.nodes.values()]
+    sources, unmatched, absent = compare(view.spec.inputs, listings, known)
+    if absent and (hangs or not placement.share_a_host(known)):
+        why = f": {some(sorted(hangs), 1)}" if hangs else ""
+        raise Hindrance(f"waiting for {some(absent)}, which may hold input files{why}")
+    if unmatched:
+        raise InputError(f"{unmatched[0]}: no table file is there, on any machine")
+    return sources
+
+
+def compare(
+    patterns: Sequence[str], listings: dict[Member, list[InputFile]], known: Sequence[Member]
+) -> tuple[list[Source], list[str], list[str]]:
+    """The files, the patterns that match none, and the machines without a listing that may hold more."""
     copies: dict[str, dict[str, InputFile]] = defaultdict(dict)
     for node, listing in listings.items():
         for file in listing:
@@ -139,20 +152,13 @@ async def _list(view: View) -> list[Source]:
 
     unmatched = [
         pattern
-        for pattern in view.spec.inputs
+        for pattern in patterns
         if pattern not in copies and not any(search.matches(pattern, path) for path in copies)
     ]
     # Where several machines answer and all see the very same files, they lie on a shared path.
     shared = len(listings) > 1 and not unmatched and all(source.machines is None for source in sources)
-    known = {presence.member.machine for presence in members.nodes.values()}
-    absent = sorted(known - {node.machine for node in listings})
-    one_host = placement.share_a_host([presence.member for presence in members.nodes.values()])
-    if absent and not shared and (hangs or not one_host):
-        why = f": {some(sorted(hangs), 1)}" if hangs else ""
-        raise Hindrance(f"waiting for {some(absent)}, which may hold input files{why}")
-    if unmatched:
-        raise InputError(f"{unmatched[0]}: no table file is there, on any machine")
-    return sources
+    absent = {node.machine for node in known} - {node.machine for node in listings}
+    return sources, unmatched, [] if shared else sorted(absent)
 
 
 async def _ask_each_machine(view: View) -> tuple[dict[Member, list[InputFile]], list[str]]:

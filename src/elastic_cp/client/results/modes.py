@@ -1,4 +1,4 @@
-"""What kind of thing a mode's labels are, and how a page writes them."""
+"""What kind of thing a mode's labels are, and how people read them."""
 
 from typing import Any, Literal
 

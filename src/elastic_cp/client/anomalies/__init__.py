@@ -1,0 +1,1 @@
+"""Where new input departs from what a result expects."""

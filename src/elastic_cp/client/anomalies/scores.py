@@ -1,0 +1,75 @@
+"""How surprising each count of a margin is, in standard deviations. See journal/anomalies.md.
+
+Poisson noise alone would flag hundreds of cells in any week, because a model of low rank is wrong in the same
+places every day, and because real counts vary more than Poisson's. Both are measured on the input itself.
+"""
+
+from statistics import NormalDist
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+
+DAYS, WORKDAYS = 7, 5
+LEAST_SCORE = 5.0
+FALSE_ALARMS = 0.01
+"""In a whole margin, if its scores were normal."""
+VARIATIONS = np.geomspace(0.1, 1.0, 25)
+"""The coefficients of variation, on top of Poisson noise, that an ordinary cell may have."""
+ORDINARY_SHARE = 0.75
+LEAST_TELLING_COUNT = 10
+CLOSED = 1 / 8
+"""Less than this part of what was expected, day after day, is a closure and no habit."""
+
+
+def scores(observed: Array, expected: Array, week_axis: int | None) -> Array:
+    """Positive for a surplus. Along `week_axis` are seven days from Monday, of any number of cells each."""
+    usual = expected if week_axis is None else _usual(observed, expected, week_axis)
+    nearest = np.clip(observed, np.minimum(expected, usual), np.maximum(expected, usual))
+    return _deviations(observed, nearest, _variation(observed, usual))
+
+
+def least_score(cells: int) -> float:
+    return max(LEAST_SCORE, NormalDist().inv_cdf(1 - FALSE_ALARMS / 2 / cells))
+
+
+def _deviations(observed: Array, expected: Array, variation: float) -> Array:
+    """After Anscombe's transform for the negative binomial, which gives every count a variance of about 1."""
+    steadied = [np.arcsinh(variation * np.sqrt(counts + 3 / 8)) for counts in (observed, expected)]
+    return np.asarray(2 / variation * (steadied[0] - steadied[1]))
+
+
+def _variation(observed: Array, expected: Array) -> float:
+    """The least under which most cells look ordinary."""
+    telling = np.maximum(observed, expected) >= LEAST_TELLING_COUNT
+    observed, expected = observed[telling], expected[telling]
+    bound = NormalDist().inv_cdf((1 + ORDINARY_SHARE) / 2)
+    for variation in VARIATIONS:
+        ordinary = np.count_nonzero(np.abs(_deviations(observed, expected, variation)) <= bound)
+        if ordinary >= ORDINARY_SHARE * len(observed) or len(observed) < LEAST_TELLING_COUNT:
+            break
+    return float(variation)
+
+
+def _usual(observed: Array, expected: Array, week_axis: int) -> Array:
+    """What is expected, corrected by how wrong that is at the same hour on the days that are alike.
+
+    The correction only moves counts within a week. A fit matches each label's weekly total, so a change in
+    that is real.
+    """
+    shape = np.moveaxis(expected, week_axis, -1).shape
+    seen, model = (
+        np.moveaxis(counts, week_axis, -1).reshape(-1, DAYS, shape[-1] // DAYS) + 0.5
+        for counts in (observed, expected)
+    )
+    ratios, usual = seen / model, model.copy()
+    workdays, weekend = slice(WORKDAYS), slice(WORKDAYS, DAYS)
+    for days, habit in (
+        (workdays, np.median(ratios[:, workdays], axis=1)[:, None]),
+        (weekend, ratios[:, [6, 5]]),
+    ):
+        corrected = model[:, days] * habit
+        is_open = corrected.sum(axis=(1, 2)) >= CLOSED * model[:, days].sum(axis=(1, 2))
+        usual[is_open, days] = corrected[is_open]
+    usual *= model.sum(axis=(1, 2), keepdims=True) / usual.sum(axis=(1, 2), keepdims=True)
+    return np.moveaxis(np.maximum(usual - 0.5, 0).reshape(shape), -1, week_axis)

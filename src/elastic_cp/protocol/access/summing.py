@@ -1,0 +1,133 @@
+"""Summing a margin of some input on the nodes. It is no job: nothing is stored, and a failure restarts it.
+
+Each node reads its share of the pieces. The sums come back through a tree, since a margin may be as large as
+16 MB on each of hundreds of nodes.
+"""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.ports import Host, Member, Refused, Unreachable
+from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.tasks import every, first
+from elastic_cp.protocol.core.watchdog import OnStep
+from elastic_cp.protocol.load import listing
+from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
+from elastic_cp.tensor import margins
+from elastic_cp.tensor.input.reading import merge_schemas
+from elastic_cp.tensor.margins import Margin
+from elastic_cp.tensor.source import InputOptions, Schema
+
+BRANCHES = 8
+TRIES = 4
+PAUSE_S = 3.0
+
+
+async def sum_on_nodes(
+    control: Control, patterns: Sequence[str], options: InputOptions, modes: Sequence[str], by: Sequence[str]
+) -> Margin:
+    """`modes` are all of the result's, whose `options` these are."""
+
+    async def until_one_is_lost(used: Sequence[Member]) -> Margin:
+        while set(used) <= set(await control.alive()):
+            await asyncio.sleep(CHECK_NODES_S)
+        raise Unreachable("a node was lost")
+
+    async def attempt(alive: list[Member], known: list[Member]) -> Margin:
+        shares = _shares(await _sources(control, patterns, alive, known), alive)
+
+        async def describe(share: m.Share) -> list[tuple[Source, Schema | None]]:
+            sources = tuple(source for source, piece in share.pieces if piece == 0)
+            schemas = await control.network.call(share.address, m.Describe(sources, options))
+            return list(zip(sources, schemas, strict=True))
+
+        described = itertools.chain(*await every(map(describe, shares)))
+        found = sorted(
+            ((source.file, own) for source, own in described if own), key=lambda pair: pair[0].path
+        )
+        schema = margins.schema_for(by, merge_schemas(found, modes), options)
+        return await control.network.call(shares[0].address, m.SumBy(shares, schema, options, len(by)))
+
+    for _ in range(TRIES):
+        nodes = await control.nodes()
+        alive, known = [node.member for node in nodes if node.alive], [node.member for node in nodes]
+        try:
+            return await first(attempt(alive, known), until_one_is_lost(alive))
+        except (Refused, Unreachable) as error:
+            if isinstance(error, Refused) and error.code == "input":
+                raise InputError(str(error)) from None
+            failure = error
+        await asyncio.sleep(PAUSE_S)
+    raise ElasticError(f"the nodes could not read the input: {failure}")
+
+
+async def _sources(
+    control: Control, patterns: Sequence[str], alive: list[Member], known: list[Member]
+) -> list[Source]:
+    if not alive:
+        raise Unreachable("no node of the cluster is running")
+    asked = [nodes[0] for nodes in placement.by_machine(alive)]
+    lists = await every(control.network.call(node.address, m.ListInputs(tuple(patterns))) for node in asked)
+    sources, unmatched, absent = listing.compare(patterns, dict(zip(asked, lists, strict=True)), known)
+    if absent and not placement.share_a_host(known):  # Their files would pass for an outage.
+        raise Unreachable(f"{absent[0]} is down, and may hold input files")
+    if unmatched:
+        raise InputError(f"{unmatched[0]}: no table file is there, on any machine of the cluster")
+    return sources
+
+
+def _shares(sources: Sequence[Source], alive: Sequence[Member]) -> tuple[m.Share, ...]:
+    by_machine = {nodes[0].machine: nodes for nodes in placement.by_machine(alive)}
+    pieces: dict[str, list[tuple[Source, int]]] = defaultdict(list)
+    for source in sources:
+        able = (
+            [node for machine in source.machines for node in by_machine[machine]]
+            if source.machines
+            else alive
+        )
+        for piece in range(source.file.pieces):
+            pieces[min(able, key=lambda node: len(pieces.get(node.address, ()))).address].append(
+                (source, piece)
+            )
+    if not pieces:
+        raise InputError("the input has no entries")
+    return tuple(m.Share(address, tuple(own)) for address, own in pieces.items())
+
+
+class Summer:
+    """A node's side."""
+
+    def __init__(self, host: Host, peers: Peers, reader: Reader) -> None:
+        self._host, self._peers, self._reader = host, peers, reader
+
+    async def sum_by(self, request: m.SumBy) -> Margin:
+        own, *others = request.shares
+        groups = filter(None, (tuple(others[branch::BRANCHES]) for branch in range(BRANCHES)))
+
+        def read(on_step: OnStep) -> Margin:
+            margin = Margin.empty(request.modes)
+            for source, piece in own.pieces:
+                on_step(source.name)
+                for batch in self._reader.batches(source, piece, request.schema, request.options, "poisson"):
+                    margin.add_batches([batch])
+                    on_step(source.name)
+            return margin
+
+        async def delegate(group: tuple[m.Share, ...]) -> Margin:
+            try:
+                return await self._peers.call(group[0].address, replace(request, shares=group))
+            except Unreachable as error:
+                raise Refused("missing", str(error)) from None
+
+        parts = await every([self._reader.watched("the input", read), *map(delegate, groups)])
+        return await self._host.threads.compute(lambda: Margin.total(parts))
