@@ -62,6 +62,16 @@ def test_an_outage_comes_before_a_holiday_of_the_whole_network(result):
     assert any(each.labels["hour-of-week"] < 24 for each in others)
 
 
+def test_an_outage_at_a_station_too_quiet_for_any_hour_to_tell_is_found(tmp_path):
+    rates = np.full((len(STATIONS), 168), 3.0)
+    labels = {"card": ["a", "b", "c"], "station": STATIONS, "hour-of-week": HOURS.tolist()}
+    even = [np.full((len(each), 1), 1 / len(each)) for each in labels.values()]
+    result = write_result(tmp_path, labels, even, [float(rates.sum())])
+    rates[7, 48:72] = 0
+    (found,) = anomalies(result, week(rates, 0), BY)
+    assert (found.labels["station"], found.labels["hour-of-week"] // 24) == ("S7", 2)
+
+
 def test_a_new_label_is_unexpected_and_a_new_spelling_is_not(result):
     renamed = [name.lower() for name in STATIONS] + ["New"]
     (found,) = anomalies(result, week(np.vstack([RATES, RATES[0]]), 0, renamed), "station")

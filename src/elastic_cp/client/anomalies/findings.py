@@ -65,7 +65,7 @@ def findings(result: ResultFolder, by: Sequence[str], margin: Margin) -> list[An
     np.add.at(observed, np.ix_(*(axis.places for axis in axes)), margin.sums)
 
     week_axis = next((number for number, axis in enumerate(axes) if axis.is_week), None)
-    found = np.abs(scores(observed, expected, week_axis))
+    found = scores(observed, expected, week_axis)
     anomalies = [
         Anomaly(
             {name: axis.labels[row] for name, axis, row in zip(by, axes, cell, strict=True)},

@@ -23,10 +23,27 @@ CLOSED = 1 / 8
 
 
 def scores(observed: Array, expected: Array, week_axis: int | None) -> Array:
-    """Positive for a surplus. Along `week_axis` are seven days from Monday, of any number of cells each."""
-    usual = expected if week_axis is None else _usual(observed, expected, week_axis)
+    """Along `week_axis` are seven days from Monday, of any number of cells each."""
+    if week_axis is None:
+        return _scores(observed, expected, expected)
+    shape = np.moveaxis(expected, week_axis, -1).shape
+    seen, model = (
+        np.moveaxis(counts, week_axis, -1).reshape(-1, DAYS, shape[-1] // DAYS)
+        for counts in (observed, expected)
+    )
+    found = _scores(seen, model, _usual(seen, model))
+
+    # At a quiet station no single hour of an outage stands out. So a day lends its score to its worst hour.
+    seen_a_day, model_a_day = (counts.sum(axis=2, keepdims=True) for counts in (seen, model))
+    of_days = _scores(seen_a_day, model_a_day, _usual(seen_a_day, model_a_day))
+    worst = ((seen - model) * np.sign(seen_a_day - model_a_day)).argmax(axis=2, keepdims=True)
+    np.put_along_axis(found, worst, np.maximum(of_days, np.take_along_axis(found, worst, 2)), 2)
+    return np.moveaxis(found.reshape(shape), -1, week_axis)
+
+
+def _scores(observed: Array, expected: Array, usual: Array) -> Array:
     nearest = np.clip(observed, np.minimum(expected, usual), np.maximum(expected, usual))
-    return _deviations(observed, nearest, _variation(observed, usual))
+    return np.asarray(np.abs(_deviations(observed, nearest, _variation(observed, usual))))
 
 
 def least_score(cells: int) -> float:
@@ -51,17 +68,13 @@ def _variation(observed: Array, expected: Array) -> float:
     return float(variation)
 
 
-def _usual(observed: Array, expected: Array, week_axis: int) -> Array:
+def _usual(observed: Array, expected: Array) -> Array:
     """What is expected, corrected by how wrong that is at the same hour on the days that are alike.
 
     The correction only moves counts within a week. A fit matches each label's weekly total, so a change in
-    that is real.
+    that is real. The arrays are (labels, days, hours).
     """
-    shape = np.moveaxis(expected, week_axis, -1).shape
-    seen, model = (
-        np.moveaxis(counts, week_axis, -1).reshape(-1, DAYS, shape[-1] // DAYS) + 0.5
-        for counts in (observed, expected)
-    )
+    seen, model = observed + 0.5, expected + 0.5
     ratios, usual = seen / model, model.copy()
     workdays, weekend = slice(WORKDAYS), slice(WORKDAYS, DAYS)
     for days, habit in (
@@ -72,4 +85,4 @@ def _usual(observed: Array, expected: Array, week_axis: int) -> Array:
         is_open = corrected.sum(axis=(1, 2)) >= CLOSED * model[:, days].sum(axis=(1, 2))
         usual[is_open, days] = corrected[is_open]
     usual *= model.sum(axis=(1, 2), keepdims=True) / usual.sum(axis=(1, 2), keepdims=True)
-    return np.moveaxis(np.maximum(usual - 0.5, 0).reshape(shape), -1, week_axis)
+    return np.maximum(usual - 0.5, 0)

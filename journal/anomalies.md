@@ -1,0 +1,41 @@
+# Telling an outage from a model that is merely wrong
+
+`anomalies` compares a margin of the input, such as station × hour, with the result's. The aim was that a station's day-long outage comes first, and that an
+ordinary week lists almost nothing. A result holds no counts of its own week, so whatever is known about its errors must come from the new input.
+
+The weeks are invented raw taps: 58 stations, 51,000 cards and 230,000 taps each, with known events. The table counts the 9,744 cells listed at a score of 5 or more.
+A star marks a list that is not led by the event. Each row adds to the one above; `experiments/anomaly_scores.py` prints a column.
+
+| Score | Ordinary week: rank 8 | 16 | 32 | Outage, rank 16 | Outage, from a holiday week | Outage, from its own week, rank 32 |
+|---|---|---|---|---|---|---|
+| Pearson residuals | 768 | 367 | 198 | 365* | 579* | 113* |
+| Anscombe residuals | 1,198 | 493 | 180 | 502 | 658 | 142* |
+| With a measured variation | 17 | 49 | 52 | 64 | 23 | 64* |
+| Excused by the same hour on like days | 0 | 1 | 1 | 18 | 137 | 18 |
+| **A whole day lends its score to its worst hour** | **0** | **1** | **1** | **18** | **139** | **18** |
+
+- **The first guess was overdispersion, and it was mostly wrong.** To cover the residuals, the variation had to be 0.3 to 1, where the counts themselves
+  vary by 0.1 or less. That blunted real events, and still listed dozens. The residuals are bias: a component that lumps two groups puts one's
+  station at the other's hour, on every working day alike.
+- **So the other days are the control.** A cell is excused as far as the median working day is wrong in the same way; Saturday and Sunday vouch for each
+  other. The variation is measured on what is left, as the least under which three quarters of the cells look normal, and no less than 0.1.
+- **That alone hides a closure,** which also repeats daily. A Poisson fit matches each label's weekly total, so the correction may only move counts within
+  the week, and days that together have under an eighth of their counts get none. A week-long closure then leads its list at every rank.
+- **The transform decides the order.** On a logarithmic scale, 0 for 2,331 is far worse than the tenfold Monday that follows a holiday week. Pearson residuals are led
+  by cells where the model expects almost nothing. The 139 are the outage and that Monday, which does depart from the result.
+- **Real data showed the last gap.** In a week of 7,275 San Francisco bike trips, Wednesday was removed from the busiest station. At rank 32 the result is
+  mostly noise, the variation came out at 0.7, and no hour reached 5. The day as a whole scores 13. The unchanged week lists nothing at ranks 8 and 32.
+
+## What it costs
+
+- A change that repeats on most working days, and keeps the station's weekly total, is taken for the model's error: a peak that moves by an hour, for one.
+  The warm report shows that, as a fall in similarity.
+- With no hours or weekdays among the modes there is no control. Station × fare listed 0 to 4 of 300 cells in ordinary weeks.
+- Where days are not alike the excuse is weaker. In `neighbourhoods`, each kind of rider has random weights for the days: 127 of 2 million cells were listed for the
+  result's own week, against 90,000 by Pearson residuals. An outage at the 301st station scored 35, and the worst of those 11.
+- A fit to the very week absorbs part of its events. A stadium's evening then shows as too few taps at other stations. Compare with the week before.
+
+## Why it is no job
+
+A margin needs one reading of two columns, and no shuffle, so it takes no turn and stores nothing. A failure starts it again. At full size each node's
+margin is 16 MB, and 512 of those would take 55 s on a client's link of 150 MB/s. So nodes add them up in a tree of eight branches: three levels, each under a second by the same sum.
