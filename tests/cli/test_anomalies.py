@@ -2,6 +2,7 @@ import os
 import signal
 
 import msgspec
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -37,3 +38,12 @@ def test_the_nodes_find_what_one_machine_does_also_when_one_of_them_is_paused(tm
             assert anomalies(result, tmp_path / "taps", BY, cluster=cluster) == found
         finally:
             cluster.down()
+
+
+def test_cards_that_the_fit_left_out_stay_out_and_its_dates_do_not(cluster):
+    staff = pa.concat_tables([taps(1)[:1]] * 500)
+    rows = pa.concat_tables([taps(0), taps(1), staff])
+    options = {"until": "2025-03-09", "leave_out": {"card": staff["card"][:1].to_pylist()}}
+    result = fit(rows, 3, modes=TAP_MODES, cluster=cluster, **options)
+    assert anomalies(result, rows, BY, since="2025-03-10") == anomalies(result, taps(1), BY) == []
+    assert anomalies(result, with_outage(rows), BY, since="2025-03-10")[0].observed == 0

@@ -3,6 +3,7 @@
 import os
 import re
 import shlex
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -12,7 +13,7 @@ import typer.main
 
 from elastic_cp.cli import app
 from elastic_cp.client.results.summary import Summary
-from tests.cli.running import COMMAND, run, run_json, taps
+from tests.cli.running import COMMAND, run, run_json, taps, with_outage
 
 DOCS = Path(__file__).parents[2] / "docs"
 
@@ -25,7 +26,7 @@ def blocks(page, language):
 def desk(tmp_path, monkeypatch):
     for week in (1, 2):
         (tmp_path / f"taps/week-{week}").mkdir(parents=True)
-        table = taps(week).rename_columns({"tapped_at": "time"})
+        table = (with_outage(taps(week)) if week == 2 else taps(week)).rename_columns({"tapped_at": "time"})
         pyarrow.csv.write_csv(table, tmp_path / f"taps/week-{week}/taps.csv")
     monkeypatch.chdir(tmp_path)
     yield tmp_path
@@ -33,19 +34,37 @@ def desk(tmp_path, monkeypatch):
         run("cluster", "down", "team")
 
 
-def test_the_tutorial(desk):
-    job = ""
-    for line in "".join(blocks("tutorial.md", "sh")).replace("\\\n", "").splitlines():
-        captured = re.fullmatch(r"job=\$\((.*)\)", line)
-        program, *arguments = shlex.split((captured[1] if captured else line).replace("$job", job))
+def follow(script):
+    """What each command answered, by its name."""
+    answers = {"submit": ""}
+    for line in script.replace("\\\n", "").splitlines():
+        line = re.sub(r"job=\$\((.*)\)", r"\1", line).replace("$job", answers["submit"].strip())
+        program, *arguments = shlex.split(line)
         assert program == "elastic-cp"
-        said = run(*arguments).stdout
-        job = said.strip() if captured else job
+        answers[arguments[0]] = run(*arguments).stdout
+    return answers
+
+
+def test_the_tutorial(desk):
+    answers = follow("".join(blocks("tutorial.md", "sh")))
     assert "Weekday mornings" in (desk / "results/week-1/report.html").read_text()
-    assert "Similarity" in (desk / "results/week-2/report.html").read_text()
-    assert "Mon 2025-03-17 to Sun 2025-03-23" in (desk / "results/week-2/report.html").read_text()
+    warm = (desk / "results/week-2/report.html").read_text()
+    assert "Mon 2025-03-17 to Sun 2025-03-23" in warm and "<bdi>Mill Lane</bdi> has <b>" in warm
+    assert re.fullmatch(r"STATION .*\nMill Lane +Wed +0 .*\n", answers["anomalies"])
     shared = (desk / "to-share/report.html").read_text()
     assert "Weekend middays" in shared and not (desk / "to-share/factors/card").exists()
+
+
+def test_the_tutorial_on_generated_weeks(desk):
+    shutil.rmtree("taps")
+    making = re.findall(r"^    (elastic-cp generate .*\n)", (DOCS / "tutorial.md").read_text(), re.MULTILINE)
+    commands = [block for block in blocks("tutorial.md", "sh") if "cluster" not in block]
+    answers = follow(re.sub(r"--modes \S+", "", "".join(making + commands)))
+    closed, _, observed, *_ = answers["anomalies"].splitlines()[1].split()
+    assert observed == "0"
+    assert (
+        f"<bdi>station {closed}</bdi> has <b>no</b> taps" in (desk / "results/week-2/report.html").read_text()
+    )
 
 
 def test_the_weekly_script(desk):

@@ -123,6 +123,8 @@ def anomalies(
     inputs: p.Inputs,
     by: Annotated[str, Option(metavar="MODE,MODE", help="The modes to compare by, such as station,weekday.")],
     cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read INPUT.")] = None,
+    since: Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The first date to read.")] = None,
+    until: Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The last date to read.")] = None,
     as_json: p.Json = False,
 ) -> None:
     """List where INPUT departs from what a result expects, worst first."""
@@ -131,7 +133,7 @@ def anomalies(
     result, names = elastic_cp.Result(result_dir), by.split(",")
     with progress_line() as show:
         show("reading", "reading the input")
-        found = elastic_cp.anomalies(result, inputs, names, cluster=cluster)
+        found = elastic_cp.anomalies(result, inputs, names, cluster=cluster, since=since, until=until)
     if as_json:
         answer_json(found)
     elif not found:

@@ -75,5 +75,6 @@ def schema_for(by: Sequence[str], schema: Schema, options: InputOptions) -> Sche
     modes = {mode.name: mode for mode in schema.modes}
     if missing := [name for name in by if name not in modes]:
         raise InputError(f"the input has no mode {missing[0]!r}; it has {', '.join(modes)}")
-    others = [name for name in modes if name not in by and options.drop_incomplete]
+    filtered = options.drop_incomplete or options.leave_out or options.since or options.until
+    others = [name for name in modes if name not in by and filtered]
     return replace(schema, modes=tuple(modes[name] for name in (*by, *others)))

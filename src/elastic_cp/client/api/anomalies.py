@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Sequence
+from datetime import date
 from typing import Any
 
 import msgspec
@@ -9,12 +10,12 @@ import msgspec
 from elastic_cp import resources
 from elastic_cp.client.anomalies.findings import Anomaly, findings, modes_behind
 from elastic_cp.client.api.cluster import Cluster
-from elastic_cp.client.options import Location, several
+from elastic_cp.client.options import Location, checked, several
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.verify.entries import files_of
 from elastic_cp.model.losses import loss_named
-from elastic_cp.tensor.input.reading import read_piece, read_schemas
+from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.margins import Margin, schema_for
 from elastic_cp.tensor.source import InputFile, InputOptions
 
@@ -25,14 +26,17 @@ def anomalies(
     by: Sequence[str],
     *,
     cluster: Cluster | Location | None = None,
+    since: date | str | None = None,
+    until: date | str | None = None,
 ) -> list[Anomaly]:
     """The cells of the modes in `by` whose counts in `data` are far from the result's, worst first.
 
     `data` is in any form that `fit` takes, and covers as long a time as the result's input did. It is read
-    with the result's options: on this machine, or by the nodes of `cluster`, which must see its files.
+    with the result's options, but for its dates: here, or by the nodes of `cluster`, which must see it.
     """
     result, by = result if isinstance(result, ResultFolder) else ResultFolder(result), several(by)
-    modes, options = modes_behind(result, by), msgspec.convert(result.summary.options, InputOptions)
+    modes, dates = modes_behind(result, by), checked(result.rank, {"since": since, "until": until})
+    options = msgspec.convert(result.summary.options | dates, InputOptions)
     with contextlib.ExitStack() as stack:
         paths = stack.enter_context(as_paths(data))
         if cluster is None:
@@ -42,14 +46,14 @@ def anomalies(
 
 
 def _sum_here(files: list[InputFile], options: InputOptions, modes: Sequence[str], by: list[str]) -> Margin:
-    pieces = iter([(file, piece) for file in files for piece in range(file.pieces)])
+    pieces = iter(pieces_of(files))
     with resources.thread_pool() as pool:
         schema = schema_for(by, read_schemas(files, options, pool, fitted=modes), options)
 
         def read(_: int) -> Margin:
             margin = Margin.empty(len(by))
             for piece in pieces:
-                margin.add_batches(read_piece(*piece, schema, options, loss_named("poisson").first_bad))
+                margin.add_batches(read_whole(piece, schema, options, loss_named("poisson").first_bad))
             return margin
 
         try:
