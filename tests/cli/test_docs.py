@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pyarrow.csv
+import pyarrow.parquet
 import pytest
 import typer.main
 
@@ -47,7 +48,10 @@ def follow(script):
 
 def test_the_tutorial(desk):
     answers = follow("".join(blocks("tutorial.md", "sh")))
-    assert "Weekday mornings" in (desk / "results/week-1/report.html").read_text()
+    cold = (desk / "results/week-1/report.html").read_text()
+    assert "Weekday mornings" in cold and "Predictive fit" in cold and "do not trust" not in cold
+    cards = pyarrow.parquet.read_table(desk / "cards/week-2").to_pylist()
+    assert len({(int(card["label"][1:]) % 3, card["component"]) for card in cards}) == 3
     warm = (desk / "results/week-2/report.html").read_text()
     assert "Mon 2025-03-17 to Sun 2025-03-23" in warm and "<bdi>Mill Lane</bdi> has <b>" in warm
     assert re.fullmatch(r"STATION .*\nMill Lane +Wed +0 .*\n", answers["anomalies"])

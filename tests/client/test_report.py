@@ -168,3 +168,11 @@ def test_signed_components_are_shown_positive_and_one_that_subtracts_says_so(tmp
     text = Page(page).text
     assert '<rect class="negative"' not in page.read_text() and not re.search(r"Stop \d+ ?-", text)
     assert text.count("is subtracted") == 1 and re.search(r"c1 +is subtracted", text)
+
+
+@pytest.mark.parametrize(
+    ("figure", "words"), [(0.31, "Predictive fit 31.0%."), (-0.05, "-5.0%: do not trust")]
+)
+def test_a_report_leads_with_the_predictive_fit(tmp_path, figure, words):
+    result = write_result(tmp_path, LABELS, matrices(), WEIGHTS, predictive_fit=figure)
+    assert words in Page(result.report()).text.split("Fit to its own input")[0]

@@ -16,6 +16,8 @@ from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.summary import Spread
 from elastic_cp.model.block import Array
 
+LEAST_PREDICTIVE_FIT = 0.02
+"""Shuffled columns score less."""
 FEW = 10
 CROWD = 100
 """Among fewer people than this, any component has few."""
@@ -100,6 +102,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         changes=changes(result, list(compared.values())),
         coverage=coverage(result, shown),
         indexes=[index(result, columns[0].mode) for columns in by_mode if columns[0].kind == "top"],
+        least_predictive_fit=LEAST_PREDICTIVE_FIT,
         least_share=LEAST_SHARE,
         hidden=hidden,
         curve=fit_curve([(saved.version, saved.seconds, saved.fit) for saved in summary.history]),
