@@ -24,6 +24,7 @@ from elastic_cp.cluster import local
 
 RANK = 32
 STATIONS = 12_177
+IDLE_S = 12
 FIGURES = ("cpu_ms", "requests", "mb_in", "mb_out")
 
 
@@ -40,22 +41,34 @@ def counters(node) -> tuple[float, ...]:
     return 1e3 * (cpu.user + cpu.system), requests, io.read_chars / 1e6, io.write_chars / 1e6
 
 
-def measure(cluster: elastic_cp.Cluster, job, rounds: int) -> dict:
+def idle_rates(cluster: elastic_cp.Cluster) -> np.ndarray:
+    """A second's heartbeats and greetings, which are no part of an exchange."""
+    nodes = cluster.nodes()
+    time.sleep(IDLE_S)  # For the first greetings, which open connections.
+    before, began = np.array(list(map(counters, nodes))), time.monotonic()
+    time.sleep(IDLE_S)
+    return (np.array(list(map(counters, nodes))) - before) / (time.monotonic() - began)
+
+
+def measure(cluster: elastic_cp.Cluster, job, rounds: int, idle: np.ndarray) -> dict:
     nodes = cluster.nodes()
 
     def after(exchanges: float) -> tuple[float, np.ndarray]:
         while (status := job.status()).exchanges < exchanges:
             assert not status.ended, status
-            time.sleep(0.05)
-        return status.exchanges, np.array(list(map(counters, nodes)))
+            time.sleep(0.2)
+        return status.exchanges, np.array(list(map(counters, nodes))) - idle * (time.monotonic() - began)
 
+    began = time.monotonic()
     first, before = after(3)
     last, later = after(first + rounds)
     costs = (later - before) / (last - first)
-    leads = np.array(["coordinator" in node.roles for node in nodes])
-    groups = {"median": np.median(costs, axis=0), "most": costs.max(axis=0), "coordinator": costs[leads][0]}
+    roles = [node.roles for node in cluster.nodes()]
+    groups = {"median": np.median(costs, axis=0)}
+    for role in ("owner", "coordinator"):
+        groups[role] = np.median(costs[[role in each for each in roles]], axis=0)
     figures = {name: dict(zip(FIGURES, each.round(2).tolist(), strict=True)) for name, each in groups.items()}
-    return {"owners": sum("owner" in node.roles for node in cluster.nodes()), **figures}
+    return {"owners": sum("owner" in each for each in roles), **figures}
 
 
 def main() -> None:
@@ -75,8 +88,9 @@ def main() -> None:
     ):
         cluster.wait_for_nodes()
         write_tensor(data := Path(scratch, "taps.parquet"), args.count)
+        idle = idle_rates(cluster)
         job = cluster.submit(data, RANK, modes=("rider", "station"), grid=(args.count, 1), method=args.method)
-        print(json.dumps({"nodes": args.count, **measure(cluster, job, args.rounds)}))
+        print(json.dumps({"nodes": args.count, **measure(cluster, job, args.rounds, idle)}))
 
 
 if __name__ == "__main__":
