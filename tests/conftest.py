@@ -2,6 +2,8 @@ import os
 
 # As in a node. Tests that fit in one process would otherwise have BLAS threads fight over a busy machine.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+# No test may ask a cloud's metadata service for keys or a region.
+os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 
 def pytest_collection_modifyitems(items):

@@ -13,6 +13,7 @@ LAYERS = [
     "version",
     "errors",
     "libraries",
+    "objects",
     "resources",
     "model",
     "tensor",

@@ -15,7 +15,8 @@ class InputError(ElasticError):
 def require_local(path: str | os.PathLike[str]) -> None:
     """`Path` turns `s3://bucket` into `s3:/bucket`, which would become a local folder named `s3:`."""
     if url := re.match(r"([A-Za-z][A-Za-z0-9+.-]*):/+(.*)", os.fspath(path)):
-        raise InputError(f"{url[1]}://{url[2]} is a URL; name a file or folder of this machine")
+        hint = "" if url[1] == "s3" else ". Of object stores, only s3:// is known"
+        raise InputError(f"{url[1]}://{url[2]} is a URL; name a file or folder of this machine" + hint)
 
 
 def require_utf8(name: str) -> None:

@@ -7,6 +7,7 @@ import gc
 import math
 import os
 import sys
+import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -82,3 +83,14 @@ def _cgroup_limits(controller: str, *names: str) -> list[list[int]]:
         if (folder / names[0]).exists()
     ]
     return [list(map(int, fields)) for fields in limits if fields[0] not in ("max", "-1")]
+
+
+def work_folder(preferred: Path | None = None) -> Path:
+    """A folder on a local disk: saved versions must not fill memory, and the ledger needs file locks."""
+    candidates = [*([preferred] if preferred else []), Path(tempfile.gettempdir()), Path("/var/tmp")]
+    usable = (path for path in candidates if os.access(path, os.W_OK) and _is_local_disk(path))
+    return next(usable, candidates[0])
+
+
+def _is_local_disk(folder: Path) -> bool:
+    return file_system(folder) in DISK_FILE_SYSTEMS

@@ -1,9 +1,12 @@
 """The `elastic-cp` command. Commands import what they need when they run, so that each starts quickly."""
 
+import functools
 import io
 import signal
 import sys
 from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
 import typer
 
@@ -44,6 +47,23 @@ for panel, commands in _PANELS.items():
 app.add_typer(clusters.app, name="cluster", rich_help_panel="Clusters")
 
 
+def _with_local_paths(command: Callable[..., Any]) -> Callable[..., Any]:
+    """Parameters that take a URL are text. In a `Path`, one would become a local folder."""
+
+    @functools.wraps(command)
+    def checked(**values: object) -> Any:
+        for value in values.values():
+            if isinstance(value, Path):
+                require_local(value)
+        return command(**values)
+
+    return checked
+
+
+for registered in (*app.registered_commands, *clusters.app.registered_commands):
+    registered.callback = registered.callback and _with_local_paths(registered.callback)
+
+
 def _print_version(asked: bool) -> None:
     if asked:
         print(f"elastic-cp {__version__}")
@@ -67,7 +87,6 @@ def main() -> None:
     try:
         for argument in sys.argv[1:]:
             require_utf8(argument)
-            require_local(argument.partition("=")[2] if argument.startswith("--") else argument)
         app(prog_name="elastic-cp")
     except (ElasticError, OSError) as error:
         say(f"error: {error}")

@@ -45,7 +45,8 @@ def init(
         Option(metavar="HOST[:PORT],...", help="The machines that keep the ledger: three or five."),
     ],
     data_folder: Annotated[
-        list[Path] | None, Option(help="Nodes may read input and write results under it. Repeatable.")
+        list[str] | None,
+        Option(help="Nodes may read and write under this folder or s3:// prefix. Repeatable."),
     ] = None,
     node_port: Annotated[int, Option(help="The first port of each machine's nodes.")] = DEFAULT_NODE_PORT,
 ) -> None:

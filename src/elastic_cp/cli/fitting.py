@@ -77,7 +77,7 @@ def submit(
         answer(job.id)
 
 
-def demo(out: p.Out = Path("demo-result"), overwrite: p.Overwrite = False) -> None:
+def demo(out: p.Out = "demo-result", overwrite: p.Overwrite = False) -> None:
     """Generate a small week of transit taps, fit it on a local cluster, and write the result and report."""
     check_destination(out, overwrite)
     with tempfile.TemporaryDirectory(prefix="elastic-cp-demo-") as folder:

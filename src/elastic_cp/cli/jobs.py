@@ -97,7 +97,7 @@ def versions(job: p.JobId, cluster: p.ClusterPath, as_json: p.Json = False) -> N
 def wait(
     job: p.JobId,
     cluster: p.ClusterPath,
-    out: Annotated[Path | None, Option(help="Then write the result to this folder.")] = None,
+    out: Annotated[str | None, Option(help="Then write the result to this folder.")] = None,
     overwrite: p.Overwrite = False,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,

@@ -18,15 +18,17 @@ from elastic_cp.model.problem import Method
 CLUSTER_HELP = "A local cluster's folder, or a cluster file."
 CLUSTER_VARIABLE = "ELASTIC_CP_CLUSTER"
 
-Inputs = Annotated[list[str], Argument(metavar="INPUT...", help="Files, folders or quoted globs.")]
+Inputs = Annotated[
+    list[str], Argument(metavar="INPUT...", help="Files, folders or quoted globs, here or under s3://.")
+]
 JobId = Annotated[str, Argument(metavar="JOB", help="The id that `submit` printed.")]
-ResultDir = Annotated[Path, Argument(metavar="RESULT_DIR")]
+ResultDir = Annotated[str, Argument(metavar="RESULT_DIR")]
 ClusterPath = Annotated[Path, Option("--cluster", envvar=CLUSTER_VARIABLE, help=CLUSTER_HELP)]
 Rank = Annotated[int, Option(help="The number of components, up to 256.")]
-Out = Annotated[Path, Option(help="The result folder to make.")]
+Out = Annotated[str, Option(help="The result folder, or s3:// prefix, to make.")]
 Overwrite = Annotated[bool, Option("--overwrite", help="Replace an earlier result in that folder.")]
 Json = Annotated[bool, Option("--json", help="Answer in JSON.")]
-WarmStart = Annotated[Path | None, Option(help="Start from this result, matching rows by label.")]
+WarmStart = Annotated[str | None, Option(help="Start from this result, matching rows by label.")]
 Upload = Annotated[
     bool | None,
     Option(help="Send the files to the cluster. Default: if its nodes cannot see some of them."),

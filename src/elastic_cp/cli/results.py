@@ -89,7 +89,7 @@ def _verified(found: "elastic_cp.Verification") -> str:
 
 def report(
     result_dir: p.ResultDir,
-    out: Annotated[Path | None, Option(help="Default: report.html in the result.")] = None,
+    out: Annotated[str | None, Option(help="Default: report.html in the result.")] = None,
     show_mode: Annotated[
         list[str] | None,
         Option(metavar="MODE", help="Show the labels of this mode, which are not people."),

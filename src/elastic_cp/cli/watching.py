@@ -76,7 +76,7 @@ def watching(cluster: Path | None) -> Iterator[OnStatus]:
         raise
 
 
-def announce(summary: "Summary", folder: Path, as_json: bool) -> None:
+def announce(summary: "Summary", folder: str, as_json: bool) -> None:
     """Says what was written."""
     if as_json:
         answer_json(summary)

@@ -9,6 +9,7 @@ from typing import Any, Literal, TypeAlias, TypedDict, TypeVar, cast
 
 import msgspec
 
+from elastic_cp import objects
 from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.model.problem import Method
 
@@ -126,7 +127,7 @@ def paths_in(data: object) -> list[str] | None:
         return None
     if not items or not all(map(os.fspath, items)):
         raise InputError("no input was named")
-    paths = [os.path.abspath(item) for item in items]
+    paths = [objects.absolute(item) for item in items]
     for path in paths:
         require_utf8(path)
     return paths

@@ -17,6 +17,7 @@ import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
+from elastic_cp import objects
 from elastic_cp.cluster import files
 from elastic_cp.errors import InputError
 
@@ -35,7 +36,7 @@ def scratch(parent: Path, mode: int = 0o700) -> Iterator[Path]:
     with contextlib.ExitStack() as cleanup:
         while True:
             folder = parent / _new_name()
-            cleanup.enter_context(_removed_at_death(folder))
+            cleanup.enter_context(removed_at_death(folder))
             folder.mkdir(mode)
             cleanup.callback(_remove, folder)
             with contextlib.suppress(FileNotFoundError):
@@ -68,7 +69,7 @@ def set_aside(path: Path, folder: Path) -> None:
 
 
 @contextlib.contextmanager
-def _removed_at_death(folder: Path) -> Iterator[None]:
+def removed_at_death(folder: Path | str) -> Iterator[None]:
     """The shell costs a millisecond. It starts Python only if its input ends without a line."""
     command = [
         "/bin/sh",
@@ -138,4 +139,7 @@ def _host() -> str:
 
 
 if __name__ == "__main__":
-    _remove(Path(sys.argv[1]))
+    if objects.is_url(sys.argv[1]):
+        objects.delete_under(sys.argv[1])
+    else:
+        _remove(Path(sys.argv[1]))

@@ -2,7 +2,6 @@
 
 import datetime
 import ipaddress
-import os
 import re
 import secrets
 from collections.abc import Sequence
@@ -13,6 +12,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from elastic_cp import objects
 from elastic_cp.cluster import files, sockets
 from elastic_cp.cluster.config import (
     DEFAULT_LEDGER_PORT,
@@ -43,7 +43,10 @@ _SIGNS_CERTIFICATES = x509.KeyUsage(
 
 
 def init(
-    path: Path, ledger_hosts: Sequence[str], data_folders: Sequence[Path], node_port: int = DEFAULT_NODE_PORT
+    path: Path,
+    ledger_hosts: Sequence[str],
+    data_folders: Sequence[Path | str],
+    node_port: int = DEFAULT_NODE_PORT,
 ) -> ClusterConfig:
     """Each ledger host is `host` or `host:port`. Never replaces an existing cluster's file or keys."""
     path = Path(path).absolute()
@@ -62,7 +65,7 @@ def init(
     file = ClusterFile(
         format=FORMAT,
         ledger_hosts=tuple(sockets.join_address(host, port) for host, port in members),
-        data_folders=tuple(os.path.abspath(folder) for folder in data_folders),
+        data_folders=tuple(map(objects.absolute, data_folders)),
         node_port=node_port,
     )
     try:

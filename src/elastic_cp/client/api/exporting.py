@@ -32,12 +32,16 @@ async def export_into(
     job: str,
     version: int | None,
     omit: Collection[str],
-    staging: Path,
+    places: tuple[Path, str],
     stall_timeout_s: float,
     began: float | None,
     progress: Callable[[int, int], None],
 ) -> None:
-    """The result is `<staging>/result`. `began` is when the whole job did, if this process ran all of it."""
+    """The result is `<staging>/result`. `places` has the staging folder, and where nodes write instead.
+
+    `began` is when the whole job did, if this process ran all of it.
+    """
+    staging, for_nodes = places
     export_began = time.monotonic()
     folder = staging / rendering.RESULT
 
@@ -50,7 +54,7 @@ async def export_into(
         await asyncio.to_thread(rendering.write_staged, staging, path, data)
 
     try:
-        destination = Destination(write, prepare, str(staging), omit, progress)
+        destination = Destination(write, prepare, for_nodes, omit, progress)
         exported = await export(control, job, version, destination, stall_timeout_s)
     except ExportStalled as error:
         raise Stalled(str(error)) from None

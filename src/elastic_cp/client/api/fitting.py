@@ -6,6 +6,7 @@ import weakref
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack
 
+from elastic_cp import objects
 from elastic_cp.client.api import sizing
 from elastic_cp.client.options import Location, Options, checked, paths_in
 from elastic_cp.client.results.staging import check_destination, nearest_folder
@@ -13,6 +14,7 @@ from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.status import STALL_TIMEOUT_S, OnStatus
 from elastic_cp.cluster import local
 from elastic_cp.errors import InputError
+from elastic_cp.resources import work_folder
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.cluster import Cluster
@@ -49,13 +51,13 @@ def fit(
 
     with contextlib.ExitStack() as stack, contextlib.ExitStack() as unless_returned:
         if out is None:
-            out = unless_returned.enter_context(working_folder(sizing.work_folder())) / "result"
-        folder = Path(out)
-        check_destination(folder, overwrite)
+            out = unless_returned.enter_context(working_folder(work_folder())) / "result"
+        check_destination(out, overwrite)
 
         starting = None
         if cluster is None:
-            work = Path(work_dir) if work_dir is not None else sizing.work_folder(nearest_folder(folder))
+            beside = None if objects.is_url(out) else nearest_folder(Path(out))
+            work = Path(work_dir) if work_dir is not None else work_folder(beside)
             work = stack.enter_context(working_folder(work))
             if (paths := paths_in(data)) is None:
                 from elastic_cp.client.tables import as_paths
@@ -75,7 +77,7 @@ def fit(
             cluster.wait_for_nodes()
         job = cluster.submit(data, rank, warm_start=warm_start, upload=upload, **options)
         result = job.finish(
-            folder, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
+            out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
         )
         weakref.finalize(result, unless_returned.pop_all().close)
         return result

@@ -12,7 +12,7 @@ from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.exporting import events_of, export_into, history_of
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, several
-from elastic_cp.client.results.staging import check_destination, staged
+from elastic_cp.client.results.staging import check_destination, for_nodes, staged
 from elastic_cp.client.results.summary import Event, SavedVersion
 from elastic_cp.client.status import STALL_TIMEOUT_S, JobFailed, OnStatus, Stalled, Status
 from elastic_cp.client.wording import duration
@@ -100,7 +100,7 @@ class Job:
         on_status: OnStatus | None = None,
     ) -> Result:
         """`wait`, then `export`. On a large cluster this is sooner, since it connects while it waits."""
-        check_destination(Path(out), overwrite)
+        check_destination(out, overwrite)
         with self._bridge.meanwhile(keep_connected(self._control)):
             self.wait(stall_timeout=stall_timeout, on_status=on_status)
         return self.export(
@@ -130,9 +130,10 @@ class Job:
             if on_status and status:
                 on_status(replace(status, phase="export", phase_done=done / total))
 
-        with staged(Path(out), overwrite) as staging:
+        with staged(out, overwrite) as staging:
+            places = staging, for_nodes(out, staging)
             self._run(
-                export_into(self._control, self.id, version, omit, staging, stall_timeout, began, progress)
+                export_into(self._control, self.id, version, omit, places, stall_timeout, began, progress)
             )
         return Result(out)
 

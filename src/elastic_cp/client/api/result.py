@@ -3,8 +3,9 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+from elastic_cp import objects
 from elastic_cp.client.options import Location, several
-from elastic_cp.client.results import stripping
+from elastic_cp.client.results import remote, stripping
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import REPORT, is_report
 from elastic_cp.client.results.privacy import hidden_modes
@@ -20,15 +21,19 @@ class Result(ResultFolder):
 
     def report(
         self, path: Location | None = None, *, show: Sequence[str] = (), hide: Sequence[str] = ()
-    ) -> Path:
+    ) -> Path | str:
         """Writes the HTML report, by default into the result. Modes that may be people are left out."""
         from elastic_cp.client.pages.report import report_page
 
-        target = self.path / REPORT if path is None else Path(path)
-        write_whole(target, report_page(self, self.hidden_modes(show, hide)), is_report, "report")
-        return target
+        page = report_page(self, self.hidden_modes(show, hide))
+        target = f"{self.location}/{REPORT}" if path is None else path
+        if objects.is_url(target):
+            remote.put_report(url := objects.absolute(target), page)
+            return url
+        write_whole(Path(target), page, is_report, "report")
+        return Path(target)
 
     def strip(self, out: Location, *, omit: Sequence[str] = (), overwrite: bool = False) -> "Result":
         """Copies the result without the modes in `omit`: by default, those that a report would hide."""
-        stripping.strip(self, Path(out), several(omit), overwrite)
+        stripping.strip(self, out, several(omit), overwrite)
         return Result(out)

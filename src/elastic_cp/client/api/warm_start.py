@@ -28,11 +28,11 @@ def rows_of(earlier: ResultFolder, settings: Settings) -> dict[str, EarlierRows]
     """A mode that is clearly the longest is not sent: its rows are refitted from the others in one pass."""
     if earlier.rank != settings.rank:
         raise InputError(
-            f"{earlier.path} has rank {earlier.rank}, so a warm start needs --rank {earlier.rank}"
+            f"{earlier.location} has rank {earlier.rank}, so a warm start needs --rank {earlier.rank}"
         )
     if earlier.nonnegative != loss_named(settings.loss).nonnegative:
         raise InputError(
-            f"{earlier.path} has the {earlier.summary.loss_name} loss, whose factors cannot start "
+            f"{earlier.location} has the {earlier.summary.loss_name} loss, whose factors cannot start "
             f"a fit with the {settings.loss} loss"
         )
     *_, (second, _), (longest, long_mode) = sorted(zip(earlier.shape, earlier.modes, strict=True))
@@ -47,13 +47,15 @@ def rows_of(earlier: ResultFolder, settings: Settings) -> dict[str, EarlierRows]
             labels = labels.cast(pa.int64() if as_integers else pa.large_string())
             matrix = earlier.matrix(mode).astype(np.float32, copy=False)
             if not np.isfinite(matrix).all() or (earlier.nonnegative and matrix.min() < 0):
-                raise InputError(f"{earlier.path} is damaged: {mode!r} has rows that its loss does not allow")
+                raise InputError(
+                    f"{earlier.location} is damaged: {mode!r} has rows that its loss does not allow"
+                )
             rows[mode] = EarlierRows(Labels.from_arrow(labels), matrix)
     return rows
 
 
 def notes_on(earlier: ResultFolder) -> dict[str, str]:
-    origin = Origin(str(earlier.path), earlier.summary.job, earlier.summary.version, earlier.summary.weights)
+    origin = Origin(earlier.location, earlier.summary.job, earlier.summary.version, earlier.summary.weights)
     return {_NOTE: msgspec.json.encode(origin).decode()}
 
 

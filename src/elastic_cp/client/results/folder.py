@@ -1,6 +1,8 @@
 """A result folder, read lazily."""
 
+import contextlib
 import os
+import weakref
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -10,13 +12,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from elastic_cp import objects
 from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.layout import PARTS, PREVIOUS
 from elastic_cp.client.results.prediction import RowsByLabel, predict, predict_smoothed
+from elastic_cp.client.results.remote import Mirror
 from elastic_cp.client.results.summary import Summary
-from elastic_cp.errors import InputError, require_local
+from elastic_cp.client.scratch import working_folder
+from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
+from elastic_cp.resources import work_folder
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.factor_files import mode_folder
 
@@ -35,8 +41,14 @@ class ResultFolder:
     """
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
-        require_local(path)
-        self.path = Path(path).absolute()
+        self.location = objects.absolute(path)
+        self._mirror = None
+        if objects.is_url(path):
+            cleanup = contextlib.ExitStack()
+            weakref.finalize(self, cleanup.close)
+            self._mirror = Mirror(self.location, cleanup.enter_context(working_folder(work_folder())))
+        self.path = self._mirror.folder if self._mirror else Path(path).absolute()
+        """A folder of this machine. If `location` is a URL, it is a copy that is filled as needed."""
         self.summary = Summary.read(self.path)
         """Everything in `result.json`."""
         self.modes = tuple(self.summary.modes)
@@ -52,7 +64,7 @@ class ResultFolder:
         self._by_label: dict[str, RowsByLabel] = {}
 
     def __repr__(self) -> str:
-        return f"<Result {self.path}: rank {self.rank}, fit {self.fit:.4f}, converged={self.converged}>"
+        return f"<Result {self.location}: rank {self.rank}, fit {self.fit:.4f}, converged={self.converged}>"
 
     @property
     def nonnegative(self) -> bool:
@@ -67,14 +79,16 @@ class ResultFolder:
 
     def mode_index(self, mode: str) -> int:
         if mode not in self.modes:
-            raise InputError(f"{self.path} has no mode {mode!r}; its modes are {', '.join(self.modes)}")
+            raise InputError(f"{self.location} has no mode {mode!r}; its modes are {', '.join(self.modes)}")
         return self.modes.index(mode)
 
     def files(self, mode: str) -> list[Path]:
         """The Parquet files of a mode's factor, in the order of its rows."""
         self.mode_index(mode)
         if mode not in self.exported_modes:
-            raise InputError(f"{self.path} was exported without the mode {mode!r}")
+            raise InputError(f"{self.location} was exported without the mode {mode!r}")
+        if self._mirror:
+            self._mirror.fetch(mode_folder(mode))
         return sorted((self.path / mode_folder(mode)).glob(PARTS))
 
     def factor(self, mode: str) -> pa.Table:

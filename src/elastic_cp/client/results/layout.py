@@ -26,15 +26,26 @@ class _Stamp(msgspec.Struct):
 def modes_in(folder: Path) -> list[str] | None:
     """None unless the folder is a result."""
     try:
-        return msgspec.json.decode((folder / SUMMARY).read_bytes(), type=_Stamp).modes
-    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return modes_of((folder / SUMMARY).read_bytes())
+    except OSError:
+        return None
+
+
+def modes_of(summary: bytes) -> list[str] | None:
+    try:
+        return msgspec.json.decode(summary, type=_Stamp).modes
+    except (msgspec.DecodeError, UnicodeDecodeError):
         return None
 
 
 def is_report(path: Path) -> bool:
     with path.open("rb") as file:
         file.seek(max(0, path.stat().st_size - 256))
-        return _REPORT_ENDING.search(file.read()) is not None
+        return ends_as_report(file.read())
+
+
+def ends_as_report(content: bytes) -> bool:
+    return _REPORT_ENDING.search(content) is not None
 
 
 def strangers(result: Path, modes: list[str], within: Path | None = None) -> Iterator[Path]:

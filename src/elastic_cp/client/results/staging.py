@@ -4,10 +4,11 @@ import errno
 import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
-from elastic_cp.client.results import layout
+from elastic_cp import objects
+from elastic_cp.client.results import layout, remote
 from elastic_cp.client.scratch import scratch, set_aside
 from elastic_cp.cluster import files
 from elastic_cp.errors import ElasticError, InputError, require_local, require_utf8
@@ -15,9 +16,13 @@ from elastic_cp.errors import ElasticError, InputError, require_local, require_u
 _SYNC_THREADS = 16
 
 
-def check_destination(folder: Path, overwrite: bool) -> None:
+def check_destination(out: str | os.PathLike[str], overwrite: bool) -> None:
     """Refuses a folder that a result could not be put in, so that nobody waits for a fit to learn it."""
-    require_local(folder)
+    if objects.is_url(out):
+        remote.check_destination(objects.absolute(out), overwrite)
+        remote.check_writable(objects.absolute(out))
+        return
+    require_local(folder := Path(out))
     require_utf8(os.path.realpath(folder))
     try:
         if folder.exists():
@@ -52,9 +57,22 @@ def _check_replaceable(folder: Path, overwrite: bool) -> None:
         raise InputError(f"{folder} also holds {name}, which overwriting would delete; move it first")
 
 
+def staged(out: str | os.PathLike[str], overwrite: bool) -> AbstractContextManager[Path]:
+    """Yields a hidden folder whose `result` becomes `out` if the block ends without an error."""
+    return (
+        remote.staged(objects.absolute(out), overwrite)
+        if objects.is_url(out)
+        else _staged(Path(out), overwrite)
+    )
+
+
+def for_nodes(out: str | os.PathLike[str], staging: Path) -> str:
+    """Where nodes write their files of a result that is `staged`."""
+    return remote.hidden_prefix(objects.absolute(out), staging) if objects.is_url(out) else str(staging)
+
+
 @contextmanager
-def staged(folder: Path, overwrite: bool) -> Iterator[Path]:
-    """Yields a hidden folder whose `result` becomes `folder` if the block ends without an error."""
+def _staged(folder: Path, overwrite: bool) -> Iterator[Path]:
     check_destination(folder, overwrite)
     folder = folder.resolve()
     existing = nearest_folder(folder)

@@ -1,5 +1,6 @@
 """A copy of a finished result without some of its modes, made without a cluster."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -12,14 +13,16 @@ from elastic_cp.client.results.staging import staged
 from elastic_cp.errors import InputError
 
 
-def strip(result: ResultFolder, out: Path, omit: list[str], overwrite: bool) -> None:
+def strip(result: ResultFolder, out: str | os.PathLike[str], omit: list[str], overwrite: bool) -> None:
     """Only what is known to be harmless is copied: not a report, which may show any mode."""
     for mode in omit:
         result.mode_index(mode)
     omit = omit or [mode for mode in result.modes if why_hidden(result, mode)]
     kept = [mode for mode in result.exported_modes if mode not in omit]
     if not kept:
-        raise InputError(f"no mode of {result.path} would be left; name those to leave out with --omit-mode")
+        raise InputError(
+            f"no mode of {result.location} would be left; name those to leave out with --omit-mode"
+        )
     spread = {mode: found for mode in result.modes if (found := spread_of(result, mode))}
     with staged(out, overwrite) as staging:
         for mode in kept:

@@ -5,6 +5,7 @@ import secrets
 from functools import partial
 from pathlib import Path
 
+from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core.messages import Render
@@ -59,7 +60,10 @@ class Renderer:
 
         def write() -> None:
             search.check_allowed(staging, self._host.data_folders)
-            write_staged(Path(staging), path, data)
+            if objects.is_url(staging):
+                _put_staged(staging, path, data)
+            else:
+                write_staged(Path(staging), path, data)
 
         try:
             await self._watchdog.watch(
@@ -68,6 +72,14 @@ class Renderer:
         except (InputError, OSError, Overdue):
             return False
         return True
+
+
+def _put_staged(staging: str, path: str, data: bytes) -> None:
+    """This node's settings may lead to another server than the client's, or the export may be over."""
+    target = f"{staging}/{RESULT}/{path}"
+    if not objects.is_within(target, staging) or not objects.is_object(f"{staging}/{objects.OPEN}"):
+        raise InputError(f"{target} is in no export that is under way")
+    objects.put(target, data)
 
 
 def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:

@@ -5,7 +5,7 @@ import itertools
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 
-from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.errors import ElasticError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.messages import Keeper, Put
@@ -15,6 +15,7 @@ from elastic_cp.protocol.core.tasks import Scope, first
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.store import SAVED_AT_COPIES, replicate
 from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile
 
 PUT_TIMEOUT_S = 600.0
@@ -34,10 +35,7 @@ class Uploader:
         self._rota = itertools.cycle(placement.spread(members))
 
     async def send_input(self, job: str, index: int, file: InputFile) -> Upload:
-        path = Path(file.path)
-        name, data = f"{packing.upload_path(job)}/{index}-{path.name}", path.read_bytes()
-        if (len(data), path.stat().st_mtime_ns) != (file.size, file.mtime_ns):
-            raise InputError(f"{file.path}: the file changed while it was being sent")
+        name, data = f"{packing.upload_path(job)}/{index}-{Path(file.path).name}", whole_content(file)
         return Upload(file, name, await self._send(name, packing.as_array(data)))
 
     async def send_warm_start(

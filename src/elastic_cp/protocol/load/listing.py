@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
@@ -179,6 +180,10 @@ async def _ask_each_machine(view: View) -> tuple[dict[Member, list[InputFile]], 
 
     machines = placement.by_machine(view.cluster.members.alive())
     asked = [max(nodes, key=lambda node: node.id in view.by_id) for nodes in machines]
+    if all(
+        map(objects.is_url, patterns)
+    ):  # No machine has objects of its own, and each listing costs requests.
+        asked = sorted(asked, key=lambda node: node.id not in view.by_id)[:2]
     replies = await every(map(listing, asked))
     return {node: reply for node, reply in zip(asked, replies, strict=True) if reply is not None}, hangs
 

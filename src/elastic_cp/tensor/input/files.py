@@ -8,16 +8,20 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import cache, partial
+from typing import TypeVar
 
-import pyarrow as pa
 import xxhash
 
+from elastic_cp import objects
 from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.tensor.input.formats import extent
-from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, codec_of, open_bytes
+from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, codec_of, open_bytes, open_stored
 from elastic_cp.tensor.input.formats.partitioned import partitions_in
 from elastic_cp.tensor.input.search import Search, check_allowed, common_root, is_allowed, matches, readable
 from elastic_cp.tensor.source import InputFile, InputOptions
+
+A = TypeVar("A")
+B = TypeVar("B")
 
 SMALL_BYTES = 1 << 18
 """A file up to this size is read in one call."""
@@ -47,7 +51,7 @@ def list_files(
     `on_step` is told which pattern or file is waited for next.
     """
     found, search = set(), Search(allowed, by_suffix=by_suffix)
-    patterns = list(map(os.path.abspath, patterns))
+    patterns = list(map(objects.absolute, patterns))
     for pattern in patterns:
         on_step(pattern)
         for path in search.expand(pattern):
@@ -63,17 +67,15 @@ def list_files(
     return listed
 
 
-def _in_threads_if_slow(
-    describe: Callable[[str], InputFile], paths: list[str]
-) -> Generator[InputFile, None, None]:
+def _in_threads_if_slow(read: Callable[[A], B], files: Sequence[A]) -> Generator[B, None, None]:
     """Threads hide the waits of a cold disk or a network. Over cached files they only fight for the GIL."""
     began, cpu_before = time.monotonic(), time.thread_time()
-    for done, path in enumerate(paths, 1):
-        yield describe(path)
+    for done, file in enumerate(files, 1):
+        yield read(file)
         working_s = time.thread_time() - cpu_before
         if time.monotonic() - began > _WAITS_WORTH_THREADS * working_s + _SHORT_WAIT_S:
             with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
-                yield from pool.map(describe, paths[done:])
+                yield from pool.map(read, files[done:])
             return
 
 
@@ -82,7 +84,7 @@ def local_files(patterns: Sequence[str], *, by_suffix: bool = False) -> list[Inp
     files = list_files(patterns, None, by_suffix=by_suffix)
     paths = {file.path for file in files}
     for pattern in patterns:
-        whole = os.path.abspath(pattern)
+        whole = objects.absolute(pattern)
         if whole not in paths and not any(matches(whole, path) for path in paths):
             raise InputError(f"{pattern}: no such file, or no table in it")
     return files
@@ -144,19 +146,38 @@ def unchanged(file: InputFile) -> Iterator[None]:
     _check_unchanged(file)
 
 
-def small_content(file: InputFile) -> bytes:
-    """All of a file of up to SMALL_BYTES, as it was listed."""
-    content = _check_unchanged(file)
-    assert content is not None
-    return content
+def small_contents(files: Sequence[InputFile]) -> list[bytes]:
+    """All of some files of up to SMALL_BYTES, as they were listed."""
+
+    def content(file: InputFile) -> bytes:
+        with readable(file.path):
+            *identity, content = _identify(file.path)
+        if content is None or identity != [file.size, file.mtime_ns, file.fingerprint]:
+            raise _changed(file)
+        return content
+
+    return list(_in_threads_if_slow(content, files))
 
 
-def _check_unchanged(file: InputFile) -> bytes | None:
+def whole_content(file: InputFile) -> bytes:
+    with unchanged(file), open_stored(file.path) as stream:
+        return bytes(stream.read())
+
+
+def _check_unchanged(file: InputFile) -> None:
+    """An object is only ever replaced whole, under a new tag, so its content needs no second look."""
     with readable(file.path):
-        size, mtime_ns, fingerprint, content = _identify(file.path)
-    if (size, mtime_ns, fingerprint) != (file.size, file.mtime_ns, file.fingerprint):
-        raise InputError(f"{file.path}: the file changed after the job listed it")
-    return content
+        if objects.is_url(file.path):
+            with _opened(file.path) as (size, mtime_ns, _):
+                same = (size, mtime_ns) == (file.size, file.mtime_ns)
+        else:
+            same = _identify(file.path)[:3] == (file.size, file.mtime_ns, file.fingerprint)
+    if not same:
+        raise _changed(file)
+
+
+def _changed(file: InputFile) -> InputError:
+    return InputError(f"{file.path}: the file changed after the job listed it")
 
 
 def _describe(path: str, root: str, check: Callable[[str], None]) -> InputFile:
@@ -177,22 +198,32 @@ def _describe(path: str, root: str, check: Callable[[str], None]) -> InputFile:
         )
 
 
-def _identify(path: str) -> tuple[int, int, str, bytes | None]:
-    """A file's size, time and fingerprint; and its content, if it is small."""
+@contextmanager
+def _opened(path: str) -> Iterator[tuple[int, int, Callable[[int, int], bytes]]]:
+    """A size, a time, and `pread`. An object's time is in whole seconds, so a hash of its tag stands in."""
+    if objects.is_url(path):
+        with objects.open_object(path) as stream:
+            yield stream.size(), xxhash.xxh3_64_intdigest(stream.metadata()["ETag"]) >> 1, stream.read_at
+        return
     descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
     try:
         status = os.fstat(descriptor)
         if not stat.S_ISREG(status.st_mode):
             raise InputError(f"{path}: not a regular file; a pipe cannot be read in pieces, so save it first")
-        size, read = status.st_size, partial(os.pread, descriptor)
+        yield status.st_size, status.st_mtime_ns, partial(os.pread, descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _identify(path: str) -> tuple[int, int, str, bytes | None]:
+    """A file's size, time and fingerprint; and its content, if it is small."""
+    with _opened(path) as (size, mtime_ns, read):
         content = read(size + 1, 0) if size <= SMALL_BYTES else None
         spans = [(0, _END_BYTES), (max(0, size - _END_BYTES), _END_BYTES)]
         spans += [(size * sample // _SAMPLES, _SAMPLE_BYTES) for sample in range(1, _SAMPLES)]
         samples = [read(length, at) if content is None else content[at : at + length] for at, length in spans]
-    finally:
-        os.close(descriptor)
     fingerprint = xxhash.xxh3_128_hexdigest(b"".join([size.to_bytes(8, "little"), *samples]))
-    return size, status.st_mtime_ns, fingerprint, content
+    return size, mtime_ns, fingerprint, content
 
 
 def _likeness(path: str, size: int, content: bytes | None) -> str:
@@ -202,6 +233,6 @@ def _likeness(path: str, size: int, content: bytes | None) -> str:
         with open_bytes(path, content) as stream:
             content = stream.read(_END_BYTES)
     if codec == "gzip" and size >= 4:
-        with pa.OSFile(path) as file:
+        with open_stored(path) as file:
             size = int.from_bytes(file.read_at(4, size - 4), "little")
     return f"{xxhash.xxh3_128_hexdigest(content[:_END_BYTES])}-{size % 2**32}"

@@ -3,10 +3,13 @@
 import glob
 import os
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from fnmatch import fnmatchcase
+from itertools import takewhile
 
+from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.formats import PLAIN_TEXT, TABLE_SUFFIXES, suffix_of
@@ -31,12 +34,41 @@ class Search:
         self._plain_folders: set[str] = set()
 
     def expand(self, pattern: str) -> Iterator[str]:
+        if objects.is_url(pattern):
+            yield from self.objects_of(pattern)
+            return
         for path in self._expand(pattern):
             if not self._by_suffix:
                 self._refuse_lakes(os.path.dirname(path))
                 yield path
             elif (suffix := suffix_of(path)) in TABLE_SUFFIXES or suffix == suffix_of(pattern) in PLAIN_TEXT:
                 yield path
+
+    def objects_of(self, pattern: str) -> dict[str, int]:
+        """With their sizes. One listing serves for the glob, the folders and the marks of a lake's table."""
+        check_allowed(root := _fixed_part(pattern), self._allowed)
+        with readable(pattern):
+            listed = objects.sizes_under(root)
+            if not listed and root == pattern and objects.is_object(root):
+                with objects.open_object(root) as stream:
+                    listed = {root: stream.size()}
+        names: dict[str, set[str]] = defaultdict(set)
+        for url in listed:
+            while len(url) > len(root):
+                url, name = url.rsplit("/", 1)
+                names[url].add(name)
+        found = {url: size for url, size in listed.items() if matches(pattern, url)}
+        for folder in {os.path.dirname(url) for url in found}:
+            while folder not in self._plain_folders and is_allowed(folder, self._allowed) and "/" in folder:
+                if folder in names:
+                    lakes.refuse_lake(folder, names.__contains__, names.__getitem__)
+                    lakes.refuse_lake_names(folder, names[folder])
+                else:
+                    with suppress(OSError):  # The keys may not reach above what was named.
+                        lakes.refuse_lake(folder, objects.is_prefix, _objects_in)
+                self._plain_folders.add(folder)
+                folder = os.path.dirname(folder)
+        return found
 
     def _expand(self, pattern: str) -> Iterator[str]:
         literal = os.path.lexists(pattern)
@@ -77,12 +109,13 @@ class Search:
 def common_root(patterns: Sequence[str]) -> str:
     """The deepest folder that holds all that the patterns name. Folders below it may be partitions."""
     roots = {pattern if os.path.lexists(pattern) else _fixed_part(pattern) for pattern in patterns}
-    return os.path.commonpath(list(roots)) if roots else os.sep
+    levels = zip(*(root.split(os.sep) for root in roots), strict=False)
+    return os.sep.join(names[0] for names in takewhile(lambda names: len(set(names)) == 1, levels))
 
 
 def matches(pattern: str, path: str) -> bool:
     """Whether listing `pattern` could have given `path`. It touches no disk."""
-    pattern = os.path.normpath(pattern)
+    pattern = pattern if objects.is_url(pattern) else os.path.normpath(pattern)
     return pattern == path or (_is_data(path, pattern) and _is_reached(pattern, path))
 
 
@@ -93,8 +126,11 @@ def matching(patterns: Sequence[str], paths: Iterable[str]) -> list[str]:
 def is_allowed(path: str, allowed: Sequence[str] | None) -> bool:
     if allowed is None:
         return True
+    alike = [folder for folder in allowed if objects.is_url(folder) == objects.is_url(path)]
+    if objects.is_url(path):
+        return any(objects.is_within(path, prefix) for prefix in alike)
     real = os.path.realpath(path)
-    return any(os.path.commonpath([real, folder]) == folder for folder in map(os.path.realpath, allowed))
+    return any(os.path.commonpath([real, folder]) == folder for folder in map(os.path.realpath, alike))
 
 
 def check_allowed(path: str, allowed: Sequence[str] | None) -> None:
@@ -115,6 +151,10 @@ def readable(path: str) -> Iterator[None]:
 
 def _names_in(folder: str) -> list[str]:
     return os.listdir(folder) if os.access(folder, os.R_OK) else []
+
+
+def _objects_in(prefix: str) -> list[str]:
+    return [url[len(prefix) + 1 :] for url in objects.sizes_under(prefix)]
 
 
 def _fixed_part(pattern: str) -> str:

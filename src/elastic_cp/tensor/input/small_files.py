@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input.files import SMALL_BYTES, small_content
+from elastic_cp.tensor.input.files import SMALL_BYTES, small_contents
 from elastic_cp.tensor.input.formats import DELIMITED, open_table, suffix_of
 from elastic_cp.tensor.input.formats.delimited import DelimitedTable
 from elastic_cp.tensor.input.formats.lines import TextFile, decompressed
@@ -18,6 +18,8 @@ from elastic_cp.tensor.source import InputFile, InputOptions
 T = TypeVar("T")
 
 FEWEST_JOINED = 16
+_MOST_JOINED = 500
+"""A run is one step to the watch on reads that hang, so it must be short on a slow network too."""
 _MOST_JOINED_BYTES = 1 << 22
 _BYTES_A_ROW = 32
 """Compressed files count by their rows, so that a run is one batch."""
@@ -28,7 +30,7 @@ def runs(items: Sequence[T], file_of: Callable[[T], InputFile | None]) -> Iterat
     start = 0
     while start < len(items):
         stop, size, first = start, 0, file_of(items[start])
-        while stop < len(items) and size < _MOST_JOINED_BYTES:
+        while stop < min(len(items), start + _MOST_JOINED) and size < _MOST_JOINED_BYTES:
             file = file_of(items[stop])
             if not (first and file and _is_small(file) and file.partitions == first.partitions):
                 break
@@ -40,13 +42,14 @@ def runs(items: Sequence[T], file_of: Callable[[T], InputFile | None]) -> Iterat
 
 def joined(files: Sequence[InputFile], options: InputOptions) -> tuple[DelimitedTable, list[int]]:
     """The table, and each file's lines in it. Raises InputError also if sound files do not begin alike."""
+    contents = dict(zip(files, small_contents(files), strict=True))
     first = next((file for file in files if file.rows), files[0])
-    table = open_table(first.path, options, small_content(first))
+    table = open_table(first.path, options, contents[first])
     if not isinstance(table, DelimitedTable) or not table.heading:
         raise InputError(f"{first.path} has no header")
     heading, parts, lines = table.heading, [], []
-    for file in files:
-        text = decompressed(file.path, small_content(file))
+    for file, content in contents.items():
+        text = decompressed(file.path, content)
         # A quote that one file leaves open must not be closed by the next.
         if not text.startswith(heading) or text.count(b'"') % 2 or b"\0" in text:
             raise InputError(f"{file.path} cannot be joined to {first.path}")

@@ -1,6 +1,5 @@
 """Text files as pieces, and pieces as blocks of whole records."""
 
-import os
 import re
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -8,6 +7,7 @@ from contextlib import AbstractContextManager, contextmanager
 import pyarrow as pa
 import pyarrow.csv as arrow_csv
 
+from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input.formats.table import count_pieces
 
@@ -19,6 +19,7 @@ SMALLEST_PIECE_BYTES = 1 << 20
 LARGEST_PIECE_BYTES = 1 << 26
 
 _CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
+_REQUEST_BYTES = 1 << 22
 _USUAL_COMPRESSION = 4
 _LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
 PARQUET_MAGIC = b"PAR1"
@@ -32,11 +33,15 @@ def codec_of(path: str) -> str | None:
     return _CODECS.get(path[path.rfind(".") :].lower())
 
 
+def open_stored(path: str) -> pa.NativeFile:
+    return objects.open_object(path) if objects.is_url(path) else pa.OSFile(path)
+
+
 def first_bytes(path: str, content: bytes | None) -> bytes:
     """As many as PARQUET_MAGIC has."""
     if content is not None:
         return content[: len(PARQUET_MAGIC)]
-    with pa.OSFile(path) as raw:
+    with open_stored(path) as raw:
         return bytes(raw.read(len(PARQUET_MAGIC)))
 
 
@@ -44,12 +49,17 @@ def first_bytes(path: str, content: bytes | None) -> bytes:
 def open_bytes(path: str, content: bytes | None = None) -> Iterator[pa.NativeFile]:
     """The file's content, decompressed. Parquet is compressed inside, whatever its name says."""
     try:
-        with pa.OSFile(path) if content is None else pa.BufferReader(content) as raw:
+        with open_stored(path) if content is None else pa.BufferReader(content) as raw:
             packed = (codec := codec_of(path)) and raw.read_at(len(PARQUET_MAGIC), 0) != PARQUET_MAGIC
             raw.seek(0)
-            yield pa.CompressedInputStream(raw, codec) if packed else raw
+            yield pa.CompressedInputStream(_buffered(raw, path), codec) if packed else raw
     except (pa.ArrowException, OSError) as error:
         raise InputError(f"{path}: cut off, damaged or unreadable ({error})") from None
+
+
+def _buffered(raw: pa.NativeFile, path: str) -> pa.NativeFile:
+    """A codec reads 64 KiB at a time, each of which would be a request."""
+    return pa.BufferedInputStream(raw, _REQUEST_BYTES) if objects.is_url(path) else raw
 
 
 def decompressed(path: str, content: bytes) -> bytes:
@@ -65,7 +75,8 @@ class TextFile:
         self.path, self._in_memory = path, text
         self._compressed = text is None and codec_of(path) is not None
         if text is None:
-            self.size = os.path.getsize(path)
+            with open_stored(path) as stream:
+                self.size: int = stream.size()
             with self._open() as stream:
                 text = stream.read(HEAD_BYTES)
         else:

@@ -8,8 +8,10 @@ import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_text, plain_text
+from elastic_cp.tensor.input.formats.lines import open_stored
 from elastic_cp.tensor.input.formats.parquet_types import (
     INDEX_LEVEL,
     date_span,
@@ -32,7 +34,7 @@ class ParquetTable(Table):
         # Nanoseconds, which Arrow would take, wrap around outside the years 1678 to 2262.
         self._int96_unit = None if options.first_edition else "us"
         try:
-            with pq.ParquetFile(pa.OSFile(path), coerce_int96_timestamp_unit=self._int96_unit) as file:
+            with pq.ParquetFile(open_stored(path), coerce_int96_timestamp_unit=self._int96_unit) as file:
                 self._footer, self._schema = file.metadata, file.schema_arrow
         except (pa.ArrowException, OSError) as error:
             raise InputError(f"{path}: cut off, damaged or not a Parquet file ({error})") from None
@@ -84,16 +86,17 @@ class ParquetTable(Table):
         if not (groups := self._groups(piece)):
             return
         start = sum(map(self._rows_in, range(groups.start)))
+        remote = objects.is_url(self.path)  # Then Arrow fetches the piece's columns in a few large requests.
         stored = [self._stored_names[name] for name in names]
         coded = [self._stored_names[name] for name in names if self._is_coded_text(groups.start, name)]
         try:
-            with pa.OSFile(self.path) as stream:
+            with open_stored(self.path) as stream:
                 file = pq.ParquetFile(
                     stream,
                     metadata=self._footer,
                     read_dictionary=coded,
-                    buffer_size=_READ_BUFFER_BYTES,
-                    pre_buffer=False,
+                    buffer_size=0 if remote else _READ_BUFFER_BYTES,
+                    pre_buffer=remote,
                     page_checksum_verification=True,
                     coerce_int96_timestamp_unit=self._int96_unit,
                 )

@@ -1,0 +1,266 @@
+"""Input and results in S3, on a server of the tests' own on loopback."""
+
+import gzip
+import os
+import random
+import socket
+import subprocess
+import sys
+import threading
+
+import boto3
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+from elastic_cp import Cluster, ElasticError, InputError, Result, fit, inspect, objects, verify
+from elastic_cp.client.results import remote
+from elastic_cp.protocol.access import rendering
+from elastic_cp.tensor.input.files import list_files, whole_content
+from tests.cli.running import COMMAND, MODES, TAP_MODES, run, run_json, taps
+from tests.cluster.machines import loopback_subnet
+from tests.cluster.waiting import eventually
+from tests.tensor.reading_support import read
+
+TABLE = b"a,b\nx,y\np,q\n"
+
+
+class Bucket:
+    """Seen through another client library than the product's."""
+
+    def __init__(self):
+        self._client = boto3.client("s3")
+        self._client.create_bucket(Bucket="lake")
+
+    def put(self, key, content):
+        if isinstance(content, pa.Table):
+            pq.write_table(content, sink := pa.BufferOutputStream(), row_group_size=4000)
+            content = bytes(sink.getvalue())
+        self._client.put_object(Bucket="lake", Key=key, Body=content)
+        return f"s3://lake/{key}"
+
+    def keys(self, prefix):
+        found = self._client.list_objects_v2(Bucket="lake", Prefix=f"{prefix}/").get("Contents", [])
+        return [each["Key"][len(prefix) + 1 :] for each in found if not each["Key"].endswith("/")]
+
+
+@pytest.fixture(scope="module")
+def bucket(tmp_path_factory):
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    folder = tmp_path_factory.mktemp("s3")
+    settings = {
+        "AWS_ENDPOINT_URL": f"http://127.0.0.1:{port}",
+        "AWS_REGION": "us-east-1",
+        "AWS_DEFAULT_REGION": "us-east-1",
+        "AWS_ACCESS_KEY_ID": "test",
+        "AWS_SECRET_ACCESS_KEY": "test",
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_CONFIG_FILE": os.devnull,
+        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+    }
+    with pytest.MonkeyPatch.context() as patch, (folder / "log").open("w") as log:
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            patch.delenv(name)
+        for name, value in settings.items():
+            patch.setenv(name, value)
+        command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(port)]
+        server = subprocess.Popen(command, stdout=log, stderr=log)
+        try:
+            eventually(lambda: "Running on" in (folder / "log").read_text())
+            yield Bucket()
+        finally:
+            server.kill()
+            server.wait()
+
+
+@pytest.fixture(scope="module")
+def site(bucket, tmp_path_factory):
+    """A cluster of three machines that may use `s3://lake/team`."""
+    folder, subnet = tmp_path_factory.mktemp("site"), loopback_subnet()
+    path = folder / "cluster.json"
+    run("cluster", "init", path, "--ledger", f"{subnet}.1", "--data-folder", "s3://lake/team/")
+    machines = []
+    try:
+        for number in (1, 2, 3):
+            options = f"--nodes 1 --machine m{number} --address {subnet}.{number}".split()
+            command = [*COMMAND, "node", "--cluster", path, "--data-dir", folder / f"m{number}", *options]
+            machines.append(subprocess.Popen(command))
+        with Cluster(path) as cluster:
+            eventually(lambda: sum(node.alive for node in cluster.nodes()) == 3)
+            yield cluster
+    finally:
+        for machine in reversed(machines):
+            machine.terminate()
+            machine.wait()
+
+
+@pytest.fixture
+def through_client(monkeypatch):
+    """The files of exports that nodes sent to this process instead of writing them."""
+    paths, write = [], rendering.write_staged
+    monkeypatch.setattr(rendering, "write_staged", lambda *given: (paths.append(given[1]), write(*given)))
+    return paths
+
+
+def test_two_weeks_from_objects_to_objects(bucket, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    bucket.put("taps/1/a.parquet", taps(0))
+    pyarrow.csv.write_csv(taps(1), sink := pa.BufferOutputStream())
+    bucket.put("taps/2/a.csv.gz", gzip.compress(sink.getvalue()))
+    first, second, options = "s3://lake/fits/1", "s3://lake/fits/2", (*MODES, "--rank", 3)
+    run("fit", "s3://lake/taps/1/", *options, "--out", first)
+    summary = run_json("fit", "s3://lake/taps/2/*.gz", *options, "--out", second, "--warm-start", first)
+    assert summary["warm_start"]["path"] == first
+    assert sum(summary["weights"]) == pytest.approx(len(taps(1)), rel=1e-3)
+    run("verify", second, "s3://lake/taps/2")
+    assert run("report", second).stdout.strip() == f"{second}/report.html"
+    run("strip", second, "--out", "s3://lake/fits/shared")
+    assert Result("s3://lake/fits/shared").exported_modes == ("station", "hour-of-week", "fare")
+    assert {key.split("/")[0] for key in bucket.keys("fits/2")} == {
+        *("factors", "previous", "report.html", "result.json")
+    }
+    assert "is a URL" in run("fit", first, *options, "--out", "x", "--work-dir", first, status=2).stderr
+    assert not list(tmp_path.iterdir())
+
+
+def test_nodes_read_and_write_under_their_prefix_and_nowhere_else(bucket, site, through_client):
+    for prefix, allowed in (("team", True), ("team-b", False)):
+        data, out = bucket.put(f"{prefix}/taps.parquet", taps()), f"s3://lake/{prefix}/out"
+        job = site.submit(data, 3, modes=TAP_MODES)
+        assert verify(job.finish(out), data).agrees
+        assert (not job._record().uploads, not through_client) == (allowed, allowed)
+    with pytest.raises(InputError, match="outside the data folders"):
+        site.submit(data, 3, modes=TAP_MODES, upload=False).wait()
+
+
+@pytest.mark.parametrize("url", ["s3://lake/team/../x", "s3://lake//team", "s3://", "s3://me:pw@lake/team"])
+def test_a_url_is_a_bucket_and_a_plain_key(bucket, url):
+    with pytest.raises(InputError, match="write s3://bucket/prefix"):
+        list_files([url], ["s3://lake/team"])
+
+
+def test_objects_are_listed_as_files_are(bucket):
+    names = ["day=1/a.csv", "day=2/a.csv", "day=2/_SUCCESS", "_temporary/b.csv", "README.md"]
+    for name in names:
+        bucket.put(f"tree/{name}", TABLE)
+    bucket.put("tree2/a.csv", TABLE)
+    both = [(*cells, day, 1) for day in "12" for cells in ("xy", "pq")]
+    for pattern in ("tree", "tree/day=*", "tree/**/*.csv"):
+        assert read(f"s3://lake/{pattern}").rows == both
+    assert read("s3://lake/tree/day=1/a.csv").rows == [("x", "y", 1), ("p", "q", 1)]
+    for absent in ("s3://lake/tre", "s3://no-such-bucket/x"):
+        with pytest.raises(InputError, match=absent):
+            inspect(absent)
+    (file,) = list_files(["s3://lake/tree2"], None)
+    bucket.put("tree2/a.csv", TABLE.replace(b"x", b"z"))
+    with pytest.raises(InputError, match="changed"):
+        whole_content(file)
+    bucket.put("tree/_delta_log/0.json", b"{}")
+    for pattern in ("tree", "tree/day=1", "tree/day=1/a.csv", "t*ee"):
+        with pytest.raises(InputError, match="Delta"):
+            read(f"s3://lake/{pattern}")
+
+
+def test_many_small_objects(bucket, site):
+    for number in range(100):
+        bucket.put(f"team/small/{number}.csv", f"a,b\n{number % 7},x{number}\n".encode())
+    result = fit("s3://lake/team/small", 1, cluster=site, modes=["a", "b"])
+    assert result.shape == (7, 100)
+
+
+def publish(url, job, parts, overwrite=True):
+    """A stand-in for a result, each of whose parts names its job."""
+    with remote.staged(url, overwrite) as folder:
+        (folder / "result/factors/a").mkdir(parents=True)
+        for part in range(parts):
+            (folder / f"result/factors/a/part-{part:06d}.parquet").write_text(job)
+        summary = f'{{"software_version": "{parts}", "job": "{job}", "modes": ["a"]}}'
+        (folder / "result/result.json").write_text(summary)
+
+
+def published(bucket, prefix):
+    """The job whose result is there, which must be whole, or None."""
+    keys = [key for key in bucket.keys(prefix) if not key.startswith(".")]
+    if "result.json" not in keys:
+        return None
+    _, _, _, parts, _, _, _, job, *_ = objects.get(f"s3://lake/{prefix}/result.json").decode().split('"')
+    found = [objects.get(f"s3://lake/{prefix}/{key}").decode() for key in keys if key != "result.json"]
+    assert found == [job] * int(parts)
+    return job
+
+
+def test_a_result_is_whole_or_absent_wherever_its_export_fails(bucket, monkeypatch):
+    seen = []
+    for failing in range(100):
+        publish("s3://lake/whole", "old", 3)
+        left = iter(range(failing))
+
+        def fallible(request, left=left):
+            def call(*arguments):
+                if next(left, None) is None:
+                    raise OSError("the server is gone")
+                request(*arguments)
+
+            return call
+
+        with monkeypatch.context() as patch:
+            for name in ("put", "copy", "delete"):
+                patch.setattr(objects, name, fallible(getattr(objects, name)))
+            try:
+                publish("s3://lake/whole", "new", 2)
+                break
+            except ElasticError:
+                seen.append(published(bucket, "whole"))
+    assert list(dict.fromkeys([*seen, published(bucket, "whole")])) == ["old", None, "new"]
+    assert len(bucket.keys("whole")) == 3
+
+
+def test_of_racing_exports_at_most_one_is_published(bucket):
+    for seed in range(5):
+        won = []
+
+        def export(job, seed=seed, won=won):
+            try:
+                publish(f"s3://lake/race/{seed}", job, random.Random(f"{seed}{job}").randint(1, 4), False)
+                won.append(job)
+            except ElasticError:
+                pass
+
+        threads = [threading.Thread(target=export, args=[job]) for job in "abc"]
+        for step in (threading.Thread.start, threading.Thread.join):
+            list(map(step, threads))
+        assert (won or [None]) == [published(bucket, f"race/{seed}")]
+
+
+def test_nothing_else_is_replaced(bucket):
+    publish("s3://lake/kept", "old", 1)
+    with pytest.raises(InputError, match="already holds a result"):
+        publish("s3://lake/kept", "new", 1, overwrite=False)
+    with pytest.raises(InputError, match="is a whole bucket"):
+        publish("s3://lake", "new", 1)
+    for url in ("s3://lake/kept/result.json", "s3://lake/kept/factors/a/part-000007.parquet"):
+        with pytest.raises(InputError, match="report"):
+            remote.put_report(url, "page")
+    bucket.put("kept/factors/mine.txt", b"mine")
+    with pytest.raises(InputError, match=r"holds factors/mine\.txt"):
+        publish("s3://lake/kept", "new", 1)
+    assert len(bucket.keys("kept")) == 3
+
+
+def test_a_reader_notices_a_replacement(bucket, tmp_path):
+    publish("s3://lake/read", "old", 1)
+    mirror = remote.Mirror("s3://lake/read", tmp_path)
+    publish("s3://lake/read", "new", 1)
+    with pytest.raises(InputError, match="overwritten after it was opened"):
+        mirror.fetch("factors/a")
+
+
+def test_a_killed_export_leaves_nothing(bucket):
+    program = (
+        "import os; from elastic_cp.client.results import remote\n"
+        "with remote.staged('s3://lake/killed', False): os.kill(os.getpid(), 9)"
+    )
+    assert subprocess.run([sys.executable, "-c", program]).returncode == -9
+    eventually(lambda: not bucket.keys("killed"))
