@@ -14,7 +14,7 @@ from elastic_cp.client.status import STALL_TIMEOUT_S
 
 def assign(
     result_dir: p.ResultDir,
-    out: Annotated[Path, Option(help="A new folder for the Parquet files.")],
+    out: Annotated[str, Option(help="A new folder for the Parquet files.")],
     inputs: Annotated[
         list[str] | None,
         Argument(metavar="[INPUT...]", help="Fit these labels against the result's other modes."),

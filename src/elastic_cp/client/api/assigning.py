@@ -1,10 +1,12 @@
 """Which components each label of the long mode follows."""
 
+import os
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from elastic_cp import objects
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.fixed_result import FixedResult
@@ -27,18 +29,20 @@ def assign(
     upload: bool | None = None,
     stall_timeout: float = STALL_TIMEOUT_S,
     on_status: OnStatus | None = None,
-) -> Path:
+) -> Path | str:
     """Writes a new folder of Parquet: `label`, `component`, `count` and the expected counts `c0`, `c1`, ...
 
     Without `data` these are the result's own labels. With it, its labels are fitted on a cluster against the
     result's other modes, which do not move. `data` is read with the result's options, and the remaining
     arguments are those of `fit`.
     """
-    fixed = FixedResult(result.path if isinstance(result, Result) else result)
-    loss, folder = loss_named(fixed.summary.loss_name), Path(out)
+    fixed = FixedResult(result.location if isinstance(result, Result) else result)
+    loss, folder = loss_named(fixed.summary.loss_name), os.fspath(out) if objects.is_url(out) else Path(out)
     if not loss.nonnegative:
-        raise InputError(f"{fixed.path} has the {loss.name} loss, whose components are not counts to assign")
-    if folder.is_dir() and any(folder.iterdir()):
+        raise InputError(
+            f"{fixed.location} has the {loss.name} loss, whose components are not counts to assign"
+        )
+    if isinstance(folder, Path) and folder.is_dir() and any(folder.iterdir()):
         raise InputError(f"{folder} is not empty; choose a new or empty folder")
     with staged(folder, overwrite=False) as staging:
         if data is None:

@@ -86,12 +86,16 @@ def _claim(url: str, hidden: str) -> None:
 
 
 def _publish(draft: str, url: str, earlier: Collection[str]) -> None:
-    parts = set(_names_under(draft)) - {layout.SUMMARY}
+    names = set(_names_under(draft))
+    parts = names - {layout.SUMMARY}
     if layout.SUMMARY in earlier:
         objects.delete(f"{url}/{layout.SUMMARY}")
     _each(lambda name: objects.delete(f"{url}/{name}"), set(earlier) - parts - {layout.SUMMARY})
     _each(lambda name: objects.copy(f"{draft}/{name}", f"{url}/{name}"), parts)
-    objects.copy(f"{draft}/{layout.SUMMARY}", f"{url}/{layout.SUMMARY}")
+    if layout.SUMMARY in names:
+        objects.copy(f"{draft}/{layout.SUMMARY}", f"{url}/{layout.SUMMARY}")
+    else:  # A plain table, such as an assignment, ends with Hadoop's mark.
+        objects.put(f"{url}/_SUCCESS", b"")
 
 
 def put_report(url: str, page: str) -> None:
