@@ -2,8 +2,9 @@
 
     python benchmarks/takeover.py INPUT [--nodes 512] [--with-deputy]
 
-The coordinator is killed, then five workers, then an owner. It needs root and `etcd`: the nodes that may lead
-or own rows get a high priority, which stands in for a core of their own. INPUT needs 5,000 rows a node.
+The coordinator is killed, then five workers, then an owner; then a worker and the next coordinator are
+paused. It needs root and `etcd`: the nodes that may lead or own rows get a high priority, which stands in
+for a core of their own. INPUT needs 5,000 rows a node.
 """
 
 import argparse
@@ -62,11 +63,11 @@ def until(job, condition):
     return status
 
 
-def time_recovery(job, name, victims):
+def time_recovery(job, name, victims, how=signal.SIGKILL):
     epoch, began = job.status().epoch, time.monotonic()
     for node in victims:
-        os.kill(node.pid, signal.SIGKILL)
-    until(job, lambda status: status.state == "stalled")
+        os.kill(node.pid, how)
+    until(job, lambda status: status.state == "stalled" or status.epoch > epoch)
     stalled_s = time.monotonic() - began
     resumed = until(job, lambda status: status.epoch > epoch and status.state == "running" and status.phase)
     until(job, lambda status: status.phase == "train" and status.exchanges > resumed.exchanges)
@@ -97,9 +98,12 @@ def main():
         until(job, lambda status: status.version)
         time.sleep(8)
         time_recovery(job, "coordinator", having("coordinator") + everyone[-1:] * args.with_deputy)
-        time_recovery(job, "five workers, at once", having("worker")[50:100:10])
+        time_recovery(job, "five workers, at once", having("worker")[args.nodes // 2 :: 3][:5])
         time.sleep(10)
         time_recovery(job, "owner", having("owner")[:1])
+        for role in ("worker", "coordinator"):
+            time.sleep(10)
+            time_recovery(job, f"{role}, paused", having(role)[-1:], signal.SIGSTOP)
 
 
 if __name__ == "__main__":

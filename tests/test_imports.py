@@ -106,3 +106,14 @@ def test_what_must_start_quickly_imports_nothing_that_it_does_not_need(modules, 
     program = f"import sys, {', '.join(names)}; print(*sys.modules)"
     loaded = set(subprocess.check_output([sys.executable, "-c", program], text=True).split())
     assert loaded >= set(names) and not loaded & set(spared.split())
+
+
+def test_no_two_requests_share_the_name_by_which_they_travel():
+    names = [
+        node.name
+        for path in MODULES.values()
+        for node in ast.parse(path.read_text()).body
+        if isinstance(node, ast.ClassDef)
+        and any(ast.unparse(base).startswith("Request[") for base in node.bases)
+    ]
+    assert len(names) == len(set(names)) > 30

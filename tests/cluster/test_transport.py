@@ -1,7 +1,9 @@
 import asyncio
 import contextlib
+import gc
 import random
 import shutil
+import socket
 import ssl
 import subprocess
 import sys
@@ -12,7 +14,7 @@ import psutil
 import pytest
 import uvloop
 
-from elastic_cp.cluster import connection, frames, sockets, transport
+from elastic_cp.cluster import connection, frames, server, sockets, transport
 from elastic_cp.cluster.server import serve
 from elastic_cp.cluster.setup import init
 from elastic_cp.cluster.transport import TcpNetwork
@@ -259,3 +261,24 @@ def test_the_kernel_notices_a_silent_machine(tmp_path):
         pytest.skip("needs `ip` and network namespaces")
     code = f"import {__name__} as tests; tests.lose_all_packets({str(tmp_path)!r})"
     subprocess.run([*isolated, sys.executable, "-c", code], check=True)
+
+
+def test_a_connection_to_a_machines_earlier_life_fails_no_call(peer, monkeypatch):
+    """A machine that has lost power resets its old connections only when it next gets a packet on them."""
+    receive, old = server._Caller.data_received, set()
+
+    def reset_if_old(caller, data):
+        if caller not in old:
+            return receive(caller, data)
+        caller._stream.get_extra_info("socket").setsockopt(
+            socket.SOL_SOCKET, socket.SO_LINGER, b"\1" + bytes(7)
+        )
+        return caller.close(ConnectionError())
+
+    async def scenario():
+        await peer.call(Act(""))
+        old.update(each for each in gc.get_objects() if isinstance(each, server._Caller))
+        assert await peer.call(Act("")) == 1 and peer.handled == 2
+
+    monkeypatch.setattr(server._Caller, "data_received", reset_if_old)
+    peer.run(scenario)

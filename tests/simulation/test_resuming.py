@@ -56,7 +56,7 @@ def test_survivors_keep_their_work_without_any_version(victim, fault, width):
 
 def test_a_fit_ends_although_nodes_keep_failing_between_any_two_versions():
     async def story(world):
-        job, draw = await users.submit(world, exchanges=60, grid=(BLOCKS, 1, 1)), world.random("victims")
+        job, draw = await users.submit(world, exchanges=75, grid=(BLOCKS, 1, 1)), world.random("victims")
         await after_exchanges(world, job, 15)
         began = world.now
         while not world.records[job].ended:

@@ -270,7 +270,7 @@ async def test_a_stall_ends_when_one_holder_returns(world):
 async def test_a_large_cluster_loses_its_leader_and_all_its_successors(world):
     job = await training(world)
     await asyncio.sleep(1)
-    for place in [place for place in world.places if place.node._election._pulse.successor] + [world.leader]:
+    for place in [place for place in world.places if place.node._following.pulse.successor] + [world.leader]:
         place.pause()
     await users.until(world, lambda: not world.leader.process.paused, within_s=30)
     for place in world.places:

@@ -26,7 +26,7 @@ def watch_connections(world):
 
 
 def deputy_of(world):
-    return world.wires.by_address[world.leader.node._election.pulse.deputy]
+    return world.wires.by_address[world.leader.node._following.pulse.deputy]
 
 
 async def long_job(world):

@@ -154,7 +154,7 @@ async def test_a_large_cluster_changes_its_leader_without_a_rush_on_the_ledger(w
 async def test_a_large_cluster_outlives_its_leader_and_all_successors(world):
     job = await users.submit(world, exchanges=2)
     await finished(world, job)
-    lost = [world.leader, *(place for place in followers(world) if place.node._election.pulse.successor)]
+    lost = [world.leader, *(place for place in followers(world) if place.node._following.pulse.successor)]
     assert len(lost) == 1 + leader.SUCCESSORS
     for place in lost:
         place.kill()

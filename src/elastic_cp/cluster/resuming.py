@@ -48,7 +48,7 @@ class AskReport(Request[Report], frozen=True):
     pass
 
 
-class Announce(Request[Standing], frozen=True):
+class AnnounceResumption(Request[Standing], frozen=True):
     resumption: Resumption
 
 
@@ -107,7 +107,7 @@ class Gate:
         match request:
             case AskReport():
                 return await self._report()
-            case Announce():
+            case AnnounceResumption():
                 await self._adopt(request.resumption)
             case Resume() if not self.votes:
                 log.warning("the operator has told the ledger to resume")
@@ -196,7 +196,7 @@ class Gate:
             )
         resumption = latest if latest.at == assured else Resumption(latest.number + 1, assured)
         told = [self._others[name] for name in voters if name != self._me]
-        standings = await ask_each(self._network, sorted(told), Announce(resumption))
+        standings = await ask_each(self._network, sorted(told), AnnounceResumption(resumption))
         agreed = sum(each is not None and each.resumed.number == resumption.number for each in standings)
         if agreed + 1 < self._majority or not await self._adopt(resumption):
             return f"waiting for a majority of the ledger's members to serve{silence}"

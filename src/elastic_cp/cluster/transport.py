@@ -38,12 +38,11 @@ class TcpNetwork:
 
     async def call(self, address: str, request: Request[T]) -> T:
         body = codec.buffers(request)
-        while (address, request.urgent) not in self._lines and 0 < self._most_lines <= len(self._lines):
-            await self._make_room()
-        line = self._lines.get((address, request.urgent)) or self._open(address, request.urgent)
-        if self._tls is not None:
-            line.watch(self.silence_s)
-        reply = await line.call(type(request).__name__.encode(), body)
+        was_open = (address, request.urgent) in self._lines
+        line, reply = await self._attempt(address, request, body)
+        if reply is None and was_open and isinstance(line.failure, ConnectionResetError | BrokenPipeError):
+            # The connection was to the machine's earlier life, which says nothing of the present one.
+            line, reply = await self._attempt(address, request, body)
         if reply is None:
             gone = isinstance(line.failure, ConnectionRefusedError)
             raise Unreachable(f"{address} is unreachable: {line.failure}", gone=gone)
@@ -62,6 +61,16 @@ class TcpNetwork:
         for line in lines:
             line.close(ConnectionError("the network was closed"))
         await asyncio.gather(*(line.connecting for line in lines), asyncio.sleep(0), return_exceptions=True)
+
+    async def _attempt(
+        self, address: str, request: Request[T], body: list[memoryview]
+    ) -> tuple["_Line", Message | None]:
+        while (address, request.urgent) not in self._lines and 0 < self._most_lines <= len(self._lines):
+            await self._make_room()
+        line = self._lines.get((address, request.urgent)) or self._open(address, request.urgent)
+        if self._tls is not None:
+            line.watch(self.silence_s)
+        return line, await line.call(type(request).__name__.encode(), body)
 
     async def _make_room(self) -> None:
         if idle := [line for line in self._lines.values() if not line.waiting]:

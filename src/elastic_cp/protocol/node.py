@@ -27,6 +27,8 @@ from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.labeller import Labeller
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.shuffler import Shuffler
+from elastic_cp.protocol.nodes.following import Following
+from elastic_cp.protocol.nodes.observing import Observing
 from elastic_cp.protocol.nodes.standby import Standby
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.announcing import Announcing
@@ -120,8 +122,10 @@ class Node:
         self._peers = Peers(host, self.handle)
         self._store = Store(host, self._peers)
         self._reader = Reader(host, self._store)
-        self._election = Election(host, self._registry, self._peers, self._make_leader)
-        self._standby = Standby(host.me, self._peers, lambda: self._election.pulse)
+        self._observing = Observing(self._peers)
+        self._following = Following(host, self._peers, self._observing.missed)
+        self._election = Election(host.me, self._registry, self._following, self._make_leader)
+        self._standby = Standby(host.me, self._peers, lambda: self._following.pulse)
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
         self._handlers: dict[type, Handler] = {
@@ -149,7 +153,10 @@ class Node:
 
     async def run(self) -> None:
         try:
-            await every([self._election.run(), self._keep_sweeping(), self._standby.keep_greeting()])
+            following = self._following
+            observing = self._observing.run(lambda: following.pulse, following.hurry)
+            duties = (self._election.run(), self._keep_sweeping(), self._standby.keep_greeting())
+            await every([following.run(), observing, *duties])
         finally:
             for roles in self._roles.values():
                 roles.session.scope.close()
@@ -188,7 +195,8 @@ class Node:
         return self._host.witness.position
 
     async def _probe(self, request: m.Probe) -> Member:
-        self._election.look_again(request.lease)
+        if request.lease is not None:
+            self._election.hear_call(request.lease)
         return self._host.me
 
     async def _stage_and_read(self, request: m.StageAndRead) -> Rows:
@@ -231,9 +239,9 @@ class Node:
     async def _keep_sweeping(self) -> None:
         swept = None
         while True:
-            if swept == self._election.pulse.catalog:
-                await self._election.catalog_changed.wait(SWEEP_EVERY_S)
-            catalog = self._election.pulse.catalog
+            if swept == self._following.pulse.catalog:
+                await self._following.catalog_changed.wait(SWEEP_EVERY_S)
+            catalog = self._following.pulse.catalog
             try:
                 await self._sweep()
                 swept = catalog
@@ -259,10 +267,10 @@ class Node:
         jobs = tuple(sorted({*self._roles, *stored}))
         if not jobs:
             return
-        if self._election.lease is None:
+        if self._following.lease is None:
             raise Unreachable("there is no leader")
         async with asyncio.timeout(10):
-            retentions = await self._peers.call(self._election.lease.leader.address, m.Sweep(jobs))
+            retentions = await self._peers.call(self._following.lease.leader.address, m.Sweep(jobs))
         for job, retention in retentions.items():
             self._open_from[job] = max(self._open_from.get(job, 0), retention.open_from)
             roles = self._roles.get(job)

@@ -34,6 +34,8 @@ T = TypeVar("T")
 LEDGER_PATIENCE_S = 30.0
 ASSEMBLY_PATIENCE_S = 60.0
 ASK_TIMEOUT_S = 2.0
+PROGRESS_TIMEOUT_S = 3.5
+"""No answer shows as a stall. That is due within 5 s, and a busy leader must not cause it."""
 PROBES_AT_ONCE = 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
 LISTING_TIMEOUT_S = 60.0
@@ -126,7 +128,7 @@ class Control:
         return record
 
     async def progress(self, job: str) -> m.Progress | None:
-        return await self._ask_leader(m.GetProgress(job))
+        return await self._ask_leader(m.GetProgress(job), PROGRESS_TIMEOUT_S)
 
     async def await_change(self, record: JobRecord, at_most_s: float) -> None:
         """A pause that ends early when the job's record is written again."""
@@ -240,9 +242,9 @@ class Control:
             with contextlib.suppress(LedgerUnavailable):
                 await self.update(job, lambda record: replace(record))
 
-    async def _ask_leader(self, request: Request[T]) -> T | None:
+    async def _ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
         lease, _ = await self.registry.lease()
-        return await ask(self.network, lease.leader.address, request, ASK_TIMEOUT_S) if lease else None
+        return await ask(self.network, lease.leader.address, request, timeout_s) if lease else None
 
     def _noted(self, record: JobRecord, text: str) -> JobRecord:
         return record.with_event(Event(self.wall_clock(), "note", text))

@@ -65,6 +65,10 @@ class Pulse(msgspec.Struct, frozen=True):
     """Whether the leader reaches the ledger, and the receiver should not take its lease over a cut."""
     catalog: str
     """Changes whenever a node should `Sweep` again."""
+    silence_s: float = 4.0
+    """How long a silence is taken for a failure at present, if others confirm it. At most a patience."""
+    subjects: tuple[Keeper, ...] = ()
+    """The nodes that this one is to observe."""
     position: Position | None = None
     """Of the ledger, after the latest write to a job's record."""
     deputy: str | None = None
@@ -80,6 +84,8 @@ class Heartbeat(Request[Pulse], frozen=True):
     member: Member
     unreachable: tuple[str, ...]
     """Addresses that the node keeps failing to call."""
+    missed: tuple[str, ...] = ()
+    """The incarnations that it observes and does not hear."""
 
 
 class Probe(Request[Member], frozen=True):

@@ -1,14 +1,16 @@
 """Calls to other nodes, repeated until they are answered."""
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
 from typing import Any, Protocol, TypeVar
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core.messages import Greet, GreetUrgently
 from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
-from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.core.tasks import abandon, now
 
 T = TypeVar("T")
 
@@ -43,7 +45,7 @@ class Peers:
     def __init__(self, host: Host, handle: Callable[[Request[Any]], Awaitable[Any]]) -> None:
         self._host = host
         self._handle = handle
-        self._failing: dict[object, tuple[str, float]] = {}
+        self._failing: dict[object, str] = {}
 
     @property
     def silence_s(self) -> float:
@@ -69,7 +71,7 @@ class Peers:
         `for_s` is for peers that may be outside the view, whose loss would not end the epoch.
         """
         delay_s, until = FIRST_RETRY_S, now() + for_s
-        key = object()
+        key, greeting = object(), None
         try:
             while True:
                 try:
@@ -79,17 +81,22 @@ class Peers:
                         raise
                     if key not in self._failing and address not in self.unreachable():
                         log.info("repeating %s: %s", type(request).__name__, error)
-                    self._failing[key] = (address, now())
+                    self._failing[key] = address
                 await asyncio.sleep(delay_s)
                 delay_s = min(2 * delay_s, LONGEST_RETRY_S)
+                if greeting is None or greeting.done():
+                    greeting = asyncio.create_task(self._greet(key, address, urgent=request.urgent))
         finally:
+            self._failing.pop(key, None)
+            if greeting is not None:
+                abandon(greeting)
+
+    async def _greet(self, key: object, address: str, *, urgent: bool) -> None:
+        """A repeat may rightly wait long for its answer. A greeting after it shows that it got through."""
+        with contextlib.suppress(Unreachable, Refused):
+            await self.call(address, GreetUrgently() if urgent else Greet())
             self._failing.pop(key, None)
 
     def unreachable(self) -> tuple[str, ...]:
-        """Peers whose calls have failed and have not got through since.
-
-        A repeat that has been out for longer than the network's silence did get through: it is only waiting
-        for its answer.
-        """
-        since = now() - self.silence_s - 2 * LONGEST_RETRY_S
-        return tuple(sorted({address for address, failed_at in self._failing.values() if failed_at > since}))
+        """Peers whose calls have failed and have not got through since."""
+        return tuple(sorted(set(self._failing.values())))

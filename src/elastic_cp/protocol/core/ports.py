@@ -56,7 +56,7 @@ class Network(Protocol):
     """How long a peer's machine may acknowledge nothing before calls to it fail."""
 
     async def call(self, address: str, request: Request[T]) -> T:
-        """One attempt, with no deadline on the handler. Raises Unreachable or Refused."""
+        """One attempt to reach the peer, with no deadline on the handler. Raises Unreachable or Refused."""
 
 
 @dataclass(frozen=True)

@@ -39,6 +39,10 @@ def decode(entry: Entry, kind: type[T]) -> T:
     return msgspec.msgpack.decode(zlib.decompress(entry.value[1:]), type=kind)
 
 
+def _lease(entry: Entry | None) -> tuple[Lease | None, int]:
+    return (decode(entry, Lease), entry.revision) if entry else (None, 0)
+
+
 class Registry:
     """Retries while the ledger is unavailable: for `patience_s`, or without end if that is None."""
 
@@ -111,8 +115,11 @@ class Registry:
 
     async def lease(self) -> tuple[Lease | None, int]:
         """The lease and its revision."""
-        entry = await self._retry(lambda: self._ledger.read("seat"))
-        return (decode(entry, Lease), entry.revision) if entry else (None, 0)
+        return _lease(await self._retry(lambda: self._ledger.read("seat")))
+
+    async def peek_lease(self) -> tuple[Lease | None, int]:
+        """The same in one cheap attempt."""
+        return _lease(await self._ledger.peek("seat"))
 
     async def claim_lease(self, lease: Lease, revision: int) -> int | None:
         """One attempt. None if it lost or is undecided: read the lease to learn more."""

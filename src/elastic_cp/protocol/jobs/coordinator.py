@@ -61,6 +61,8 @@ class Coordinator:
         """Why the last epoch ended, unless that was planned."""
         self._earned: State | None = "converged" if record.spec and record.spec.assigns else None
         """The state that the fit has earned, once all that is left is to refit the private rows."""
+        self._shown: tuple[str, set[object]] | None = None
+        """What holds the job up, and the nodes or cuts that it names."""
         self._errors = 0
         self._stalled_in: int | None = None
         self._stalls = Stalls()
@@ -180,7 +182,7 @@ class Coordinator:
             await asyncio.sleep(batch_until - now())
             members = cluster.members
             for _ in range(math.ceil(LONGEST_BATCH_S / TICK_S)):
-                if not members.silent_for(members.interval_s + 2 * TICK_S):
+                if not members.may_be_down():
                     break
                 await asyncio.sleep(TICK_S)
 
@@ -339,13 +341,22 @@ class Coordinator:
         await every([end_on_loss(), show_state()])
 
     def _holdup(self, view: View) -> str | None:
-        late = [node for node in self._cluster.members.in_doubt(now()) if node.id in view.by_id]
+        """The reason stays as it is for as long as it is true, also when more nodes join in."""
+        members = self._cluster.members
+        late = [node for node in members.suspects() if node.id in view.by_id]
+        cuts = members.confirmed_cuts(CUT_SHOWN_AFTER_S)
+        cuts = [pair for pair in cuts if all(node.id in view.by_id for node in pair)]
+        if self._shown and self._shown[1] <= {*late, *cuts}:
+            return self._shown[0]
+        self._shown = None
         if late:
-            return f"no answer from {_described(view, late)}"
-        cuts = self._cluster.members.cuts(CUT_SHOWN_AFTER_S)
-        if cuts := [pair for pair in cuts if all(node.id in view.by_id for node in pair)]:
+            self._shown = f"no answer from {_described(view, late)}", set(late)
+        elif cuts:
             callers, callees = (list(dict.fromkeys(ends)) for ends in zip(*cuts, strict=True))
-            return f"{some([node.id for node in callers])} cannot reach {_described(view, callees)}"
+            reason = f"{some([node.id for node in callers])} cannot reach {_described(view, callees)}"
+            self._shown = reason, set(cuts)
+        if self._shown:
+            return self._shown[0]
         return view.obstacle or (self._fit[2].overdue() if self._fit else None)
 
     async def _explain(self, refusal: Refused) -> str:

@@ -3,162 +3,170 @@
 The leader rewrites its lease in the ledger twice a second. A node takes the lease only if its heartbeats go
 unanswered and it sees the lease's revision stand still for its length, by its own clock. Two nodes may both
 believe that they lead; the epoch in each job's record keeps that harmless.
+
+Only the successors, whom the leader names, watch the lease closely. Every other node asks the ledger one
+cheap question at a time, at random moments and ever more rarely, so that no number of them can swamp it.
 """
 
 import asyncio
 import logging
 import math
+import random
 from collections.abc import Callable
 
-from elastic_cp.protocol.core.messages import Heartbeat, Pulse
-from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Host, Member, Refused, Unreachable
+from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import Signal, first, now
+from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.jobs.leader import Leader
+from elastic_cp.protocol.nodes.following import GRACE_S, Following
 
 RENEW_EVERY_S = 0.5
 LEASE_IF_GONE_S = 1.25
 """When the leader's process is known to be gone, the lease only has to rule out a misleading refusal."""
 LOOK_EVERY_S = 0.25
+RAREST_LOOKS_S = 4.0
 DEPOSED_S = 60.0
-DEPUTYS_HEAD_START = 2.0
-"""In heartbeat intervals. The deputy may be the last to miss the leader, by up to one."""
+DEPUTYS_HEAD_START = 1.0
+"""In heartbeat intervals."""
 WAIT_FOR_CALL = 1.5
 """In patiences, from the last answer. A successor replaces a silent leader within one."""
+NEWCOMERS_LEASE = 2.0
+"""In patiences. A leader that is silent to a newcomer may be shaking hands with hundreds of others."""
 SLOW_ANSWERS_ALLOWED = 4
 """A slow ledger delays any leader, so one that can be reached gets this many of its answers' time on top."""
-FIRST_PULSE = Pulse(interval_s=0.5, patience_s=4.0, successor=True, fit_to_lead=True, catalog="")
 
 log = logging.getLogger(__name__)
 
 
 class Election:
     def __init__(
-        self, host: Host, registry: Registry, peers: Peers, make_leader: Callable[[Lease], Leader]
+        self, me: Member, registry: Registry, following: Following, make_leader: Callable[[Lease], Leader]
     ) -> None:
-        self.lease: Lease | None = None
         self.leader: Leader | None = None
         """Set while this node leads."""
-        self.catalog_changed = Signal()
-        self._me = host.me
-        self._witness = host.witness
+        self._me = me
         self._registry = registry
-        self._peers = peers
+        self._following = following
         self._make_leader = make_leader
-        self._pulse = FIRST_PULSE
-        self._prompted = Signal()
-        self._caller: Lease | None = None
-        """The lease of the last leader that called, until this node has tried it."""
-        self._answered_at = -math.inf
+        self._random = random.Random(me.incarnation)
+        self._turn = self._random.random()
+        """Its place among nodes that would otherwise all act at once."""
+        self._led_until = -math.inf
 
-    @property
-    def pulse(self) -> Pulse:
-        """The latest from any leader."""
-        return self._pulse
-
-    def look_again(self, caller: Lease | None) -> None:
-        self._caller = caller or self._caller
-        self._prompted.notify()
+    def hear_call(self, caller: Lease) -> None:
+        """A leader has missed this node."""
+        known = self._following.lease
+        if self.leader is None and (known is None or caller.term >= known.term):
+            self._following.follow(caller)
+        self._following.hurry()
 
     async def run(self) -> None:
-        watched, watched_since, led_until = -1, now(), -math.inf
         while True:
-            self.lease, revision = await self._registry.lease()
-            if revision != watched:
-                watched, watched_since = revision, now()
-            if self.lease is not None and self.lease.leader == self._me:
-                await self._lead(self.lease, revision)
-                led_until = now()
-                continue
-            lease_s = await self._follow(self.lease)
-            await self._follow_callers()
-            if now() - watched_since >= lease_s + self._deference_s(now() - led_until < DEPOSED_S):
-                await self._registry.claim_lease(
-                    Lease(self._me, self.lease.term + 1 if self.lease else 1), revision
-                )
-            else:
-                # Every read is a write to etcd's log, so most nodes wait for a new leader to call them.
-                await self._prompted.wait(LOOK_EVERY_S if self._pulse.successor else self._pulse.patience_s)
+            while (calm_s := self._calm_for_s()) > 0:
+                await self._following.trouble.wait(calm_s)
+            if won := await self._contest():
+                await self._lead(*won)
 
-    def _deference_s(self, deposed: bool) -> float:
+    def _calm_for_s(self) -> float:
+        """For how much longer this node leaves the ledger alone."""
+        following, pulse = self._following, self._following.pulse
+        if following.lease is not None and following.lease.leader == self._me:
+            return 0.0
+        if pulse.successor:
+            return following.calm_for_s()
+        # The others wait for the new leader to call them. An unfit leader may have no better successor.
+        patiences = WAIT_FOR_CALL * pulse.fit_to_lead + self._turn / 2
+        return max(following.calm_for_s(), following.fit_at + patiences * pulse.patience_s - now())
+
+    async def _contest(self) -> tuple[Lease, int] | None:
+        """Returns the lease and its revision if this node has it, or None when another leads well."""
+        following, began = self._following, now()
+        watched, watched_since, stagger_s, complaint = -1, began, 0.0, None
+        while not self._calm_for_s():
+            due_in_s, followed = 0.0, following.lease
+            try:
+                lease, revision = await self._look()
+            except LedgerUnavailable as error:
+                if complaint is None:
+                    log.info("%s", complaint := str(error))
+            else:
+                if lease is not None and lease.leader == self._me:
+                    return lease, revision
+                if following.lease != followed:  # A leader has called meanwhile.
+                    continue
+                following.follow(lease)
+                if revision != watched:
+                    watched, watched_since = revision, now()
+                    # Whoever has had to wait was not alone in that.
+                    stagger_s = (
+                        0 if following.pulse.successor else self._turn * min(now() - began, RAREST_LOOKS_S)
+                    )
+                if self._calm_for_s():
+                    return None
+                due_in_s = self._due_in_s(now() - watched_since - stagger_s)
+                if due_in_s <= 0:
+                    mine = Lease(self._me, lease.term + 1 if lease else 1)
+                    if claimed := await self._registry.claim_lease(mine, revision):
+                        return mine, claimed
+            await asyncio.sleep(self._pause_s(now() - began, due_in_s))
+        return None
+
+    async def _look(self) -> tuple[Lease | None, int]:
+        return await (
+            self._registry.lease() if self._following.pulse.successor else self._registry.peek_lease()
+        )
+
+    def _pause_s(self, waited_s: float, due_in_s: float) -> float:
+        if self._following.pulse.successor:
+            return min(LOOK_EVERY_S, due_in_s) if due_in_s > 0 else LOOK_EVERY_S
+        if due_in_s > 0:
+            return min(due_in_s, RAREST_LOOKS_S)
+        return min(max(LOOK_EVERY_S, waited_s / 2), RAREST_LOOKS_S) * self._random.uniform(0.5, 1.5)
+
+    def _due_in_s(self, stood_still_s: float) -> float:
+        """Until this node may take a lease whose revision has stood still for so long."""
+        following, pulse = self._following, self._following.pulse
+        lease, failure = following.lease, following.failure
+        stood_still_s -= self._deference_s()
+        if lease is None or lease.leader.id == self._me.id:
+            return -stood_still_s
+        if isinstance(failure, Unreachable) and failure.gone:
+            return LEASE_IF_GONE_S - stood_still_s
+        if isinstance(failure, Refused):
+            return LEASE_IF_GONE_S + self._slack_s() - stood_still_s
+        if not pulse.fit_to_lead and following.silent_s < following.interval_s + GRACE_S:
+            return pulse.patience_s * 2 / 3 + self._slack_s() - stood_still_s
+        silence_s = pulse.silence_s if following.has_joined else NEWCOMERS_LEASE * pulse.patience_s
+        return max(silence_s * 2 / 3 - stood_still_s, silence_s - following.silent_s)
+
+    def _deference_s(self) -> float:
         """How long past the lease this node lets others go first: the deputy, and last whoever just led.
 
         Otherwise a machine that keeps crashing would keep leading, and two nodes that are cut off from each
         other would pass the lease between them for ever. A patience covers others that a slow ledger delays.
         """
-        me, pulse, leader = self._me, self._pulse, self.lease.leader if self.lease else None
+        me, pulse, lease = self._me, self._following.pulse, self._following.lease
         waits = (
             (pulse.deputy not in (None, me.address), DEPUTYS_HEAD_START * pulse.interval_s),
-            (leader is not None and leader.machine == me.machine, LEASE_IF_GONE_S),
-            (leader is not None and leader.id == me.id, pulse.patience_s),
-            (deposed, pulse.patience_s),
+            (lease is not None and lease.leader.machine == me.machine, LEASE_IF_GONE_S),
+            (lease is not None and lease.leader.id == me.id, pulse.patience_s),
+            (now() - self._led_until < DEPOSED_S, pulse.patience_s),
         )
         return sum(seconds for applies, seconds in waits if applies)
-
-    async def _follow(self, lease: Lease | None) -> float:
-        """Sends heartbeats while they are answered. Returns the lease that the leader then deserves."""
-        if lease is None or lease.leader.id == self._me.id:
-            return 0.0
-        try:
-            while (await self._beat(lease.leader)).fit_to_lead:
-                await self._prompted.wait(self._pulse.interval_s)
-            return self._pulse.patience_s * 2 / 3 + self._slack_s()
-        except Unreachable as error:
-            if error.gone:
-                return LEASE_IF_GONE_S
-        except Refused:
-            return LEASE_IF_GONE_S + self._slack_s()
-        except TimeoutError:
-            pass
-        return self._pulse.patience_s * 2 / 3
-
-    async def _follow_callers(self) -> None:
-        """Leaves the ledger to the successors for a while, since it cannot answer all nodes at once."""
-        while self.lease is not None and self._pulse.fit_to_lead and not self._pulse.successor:
-            left_s = self._answered_at + WAIT_FOR_CALL * self._pulse.patience_s - now()
-            if left_s <= 0:
-                return
-            if self._caller is None:
-                await self._prompted.wait(left_s)
-            caller, self._caller = self._caller, None
-            if caller is not None and caller.term >= self.lease.term:
-                self.lease = caller
-                await self._follow(caller)
 
     def _slack_s(self) -> float:
         return SLOW_ANSWERS_ALLOWED * self._registry.slowness_s
 
-    async def _beat(self, leader: Member) -> Pulse:
-        # A slow answer is not given up on at once: a busy machine may need this long to connect.
-        async with asyncio.timeout(self._pulse.patience_s / 3):
-            pulse = await self._peers.call(leader.address, Heartbeat(self._me, self._peers.unreachable()))
-        changed = pulse.catalog != self._pulse.catalog
-        self._pulse, self._answered_at = pulse, now()
-        self._peers.silence_s = pulse.patience_s * 3 / 4
-        if pulse.position and pulse.fit_to_lead:  # Not the later of the two: an operator may give history up.
-            self._witness.note(pulse.position)
-        if changed:
-            self.catalog_changed.notify()
-        return pulse
-
     async def _lead(self, lease: Lease, revision: int) -> None:
-        log.info("leading in term %d", lease.term)
         self.leader = self._make_leader(lease)
         self.leader.renewal_due_at += self._slack_s()
+        self._following.follow(lease)
+        self._following.hurry()
         try:
-            await first(self.leader.run(), self._renew(self.leader, lease, revision), self._follow_myself())
+            await first(self.leader.run(), self._renew(self.leader, lease, revision))
         finally:
-            self.leader = None
-        log.info("no longer leading")
-
-    async def _follow_myself(self) -> None:
-        while True:
-            try:
-                await asyncio.sleep((await self._beat(self._me)).interval_s)
-            except TimeoutError:
-                continue
+            self.leader, self._led_until = None, now()
 
     async def _renew(self, leader: Leader, lease: Lease, revision: int) -> None:
         """Returns when another node has the lease."""
@@ -169,5 +177,6 @@ class Election:
             else:
                 found, revision = await self._registry.lease()
                 if found != lease:
+                    self._following.follow(found)
                     return
             leader.renewal_due_at = now() + self._slack_s()

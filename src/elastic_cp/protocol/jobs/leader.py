@@ -119,6 +119,8 @@ class Leader:
             case m.AwaitChange():
                 return await self._await_change(request)
             case m.GetProgress():
+                while self._members.is_waking(now()):
+                    await asyncio.sleep(TICK_S / 4)
                 coordinator = self._coordinators.get(request.job)
                 return coordinator.progress() if coordinator else None
 
@@ -134,7 +136,7 @@ class Leader:
 
     def _pulse(self, heartbeat: m.Heartbeat) -> m.Pulse:
         members, me = self._members, self._cluster.host.me
-        members.hear(heartbeat.member, heartbeat.unreachable)
+        members.hear(heartbeat.member, heartbeat.unreachable, heartbeat.missed)
         # A node that was set aside for a cut may hold what the stalled jobs need, and lead better.
         may_hold_more = self._all_stalled() and members.is_aside_for_cut(heartbeat.member)
         may_do_better = members.is_aside(me) or may_hold_more
@@ -144,6 +146,8 @@ class Leader:
             successor=len(members.nodes) <= 32 or heartbeat.member.id in self._successors,
             fit_to_lead=now() - self.renewal_due_at < members.patience_s and not may_do_better,
             catalog=f"{self._cluster.term}.{self._catalog}",
+            silence_s=members.silence_s,
+            subjects=tuple(map(m.Keeper.of, members.subjects_of(heartbeat.member))),
             position=self._position,
             deputy=self._deputy.address if self._deputy else None,
             leader=None if self._one_host else me.address,
@@ -209,16 +213,15 @@ class Leader:
                 await asyncio.sleep(self._members.interval_s)
                 probing.discard(member)
 
-        late = [presence.member for presence in self._members.nodes.values() if presence.alive is None]
+        self._members.tick(now())
         while True:
-            for member in late:
+            for member in self._members.worth_probing():
                 if member not in probing:
                     probing.add(member)
                     self._scope.spawn(probe(member))
             await asyncio.sleep(TICK_S)
             self._members.tick(now())
             self._members.mend_cuts(self._cluster.host.me)
-            late = self._members.silent_for(self._members.interval_s + 2 * TICK_S)
 
     async def _keep_roster(self) -> None:
         """Records who has joined, so that the next leader waits for them and clients can find them."""

@@ -1,9 +1,11 @@
 """The leader's view of which nodes are alive.
 
 Silence is measured on a clock that runs only while the leader itself does, so a paused or starved leader
-blames nobody. A wrong verdict costs time, never safety.
+blames nobody. On a large cluster it also takes the word of each node's observers.
+A wrong verdict costs time, never safety.
 """
 
+import logging
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -12,9 +14,15 @@ from elastic_cp.protocol.core.mesh import Mesh, arrange
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal
+from elastic_cp.protocol.nodes import observing, standby
 
 TICK_S = 0.25
 SUSPECT_AFTER_S = 3.0
+UNCONFIRMED_AFTER_S = 4.25
+"""A node that only the leader misses holds a job up as well, which must show within 5 s."""
+MARGIN = 1.5
+"""A confirmed silence is a failure when it is this many times the longest that has lately proved harmless."""
+HARMLESS_REMEMBERED_S = 30.0
 ASLEEP_AFTER_S = 2.0
 """A leader that stood still for so long vouches for no node until it hears from it again."""
 PATIENCE_S = 4.0
@@ -22,10 +30,14 @@ PATIENCE_PER_NODE_S = 1 / 128
 CONGESTED_SHARE = 0.1
 """When more of the nodes than this are late together, the cause is more likely load than death."""
 CONGESTED_PATIENCE = 3.0
+FEW_SHARE = 0.01
+MOST_PROBED = 8
 FLAKY_LOSSES = 3
 FLAKY_WINDOW_S = 120.0
 SET_ASIDE_S = 30.0
 LONGEST_SET_ASIDE_S = 600.0
+
+log = logging.getLogger(__name__)
 
 
 @dataclass
@@ -36,6 +48,8 @@ class Presence:
     """None for a node from the roster that this leader has not heard from yet."""
     unreachable: dict[str, float] = field(default_factory=dict)
     """The addresses that the node cannot reach, and since when."""
+    missed: tuple[str, ...] = ()
+    """The incarnations that the node observes and does not hear."""
     losses: list[float] = field(default_factory=list)
     aside_until: float = 0.0
     aside_for_s: float = 0.0
@@ -58,6 +72,12 @@ class Membership:
         self._ticked_at = now
         self._awake_from = -math.inf
         self._set_aside_at = 0.0
+        self._harmless = (0.0, 0.0)
+        """The longest silence that a node has lately come back from, and when."""
+        self._ring_generation = -1
+        self._observers: dict[str, list[Member]] = {}
+        self._subjects: dict[str, list[Member]] = {}
+        self._suspects: list[Member] = []
         self._mesh = (-1, arrange((), ()))
 
     @property
@@ -67,6 +87,16 @@ class Membership:
     @property
     def patience_s(self) -> float:
         return PATIENCE_S + PATIENCE_PER_NODE_S * len(self.nodes)
+
+    @property
+    def silence_s(self) -> float:
+        """After which a node is given up if its observers miss it too."""
+        if not self._observers:
+            return self.patience_s
+        return min(max(SUSPECT_AFTER_S, MARGIN * self._harmless_s()), self.patience_s)
+
+    def subjects_of(self, observer: Member) -> list[Member]:
+        return self._subjects.get(observer.id, [])
 
     def adopt(self, roster: Roster) -> None:
         """Takes in the ledger's roster: nodes to expect, to forget and to drain."""
@@ -82,17 +112,22 @@ class Membership:
         if (before.members.keys(), before.drained) != (roster.members.keys(), roster.drained):
             self._change()
 
-    def hear(self, member: Member, unreachable: tuple[str, ...]) -> None:
+    def hear(self, member: Member, unreachable: tuple[str, ...], missed: tuple[str, ...] = ()) -> None:
         presence = self.nodes.setdefault(member.id, Presence(member, self.clock, alive=None))
         if presence.member.incarnation != member.incarnation:
             if presence.alive and member.incarnation in presence.retired:
                 return
             presence.retired.add(presence.member.incarnation)
-            self._lose(presence)
+            self._lose(presence, "it has started again")
             presence.member = member
-        presence.heard_at = self.clock
+        elif presence.alive is not None:
+            self._note_harmless(self.clock - presence.heard_at)
+        presence.heard_at, presence.missed = self.clock, missed
         presence.unreachable = {peer: presence.unreachable.get(peer, self.clock) for peer in unreachable}
         if not presence.alive:
+            log.info(
+                "%s %s, at %s", member.id, "is back" if presence.alive is False else "joins", member.address
+            )
             presence.alive = True
             self._change()
 
@@ -100,33 +135,81 @@ class Membership:
         """The member's process is known to have ended."""
         presence = self.nodes.get(member.id)
         if presence is not None and presence.member == member:
-            self._lose(presence)
+            self._lose(presence, "its process has ended")
 
     def tick(self, now: float) -> None:
-        self.clock += min(now - self._ticked_at, 2 * TICK_S)
-        if now - self._ticked_at > ASLEEP_AFTER_S:
+        passed_s, self._ticked_at = now - self._ticked_at, now
+        self.clock += min(passed_s, 2 * TICK_S)
+        self._note_harmless(passed_s)
+        if passed_s > ASLEEP_AFTER_S:
+            log.info("the leader stood still for %.1f s", passed_s)
             self._awake_from = self.clock + TICK_S / 2  # Heartbeats read before the next tick may be old.
-        self._ticked_at = now
+        self._assign_observers()
         late = self.silent_for(SUSPECT_AFTER_S)
         congested = len(late) > max(2, CONGESTED_SHARE * len(self.nodes))
-        patience_s = self.patience_s * (CONGESTED_PATIENCE if congested else 1)
+        patience_s, silence_s = self.patience_s * (CONGESTED_PATIENCE if congested else 1), self.silence_s
         for presence in self.nodes.values():
-            if presence.alive is not False and self.clock - presence.heard_at > patience_s:
-                self._lose(presence)
+            if presence.alive is not False:
+                silent_s = self.clock - presence.heard_at
+                if silent_s > patience_s:
+                    self._lose(presence, f"silent for {silent_s:.1f} s")
+                # One that this leader has never heard was silent before it began.
+                elif (
+                    (silent_s >= silence_s or not presence.alive)
+                    and not congested
+                    and self._all_miss(presence)
+                ):
+                    self._lose(presence, f"silent for {silent_s:.1f} s, also to its observers")
             if 0 < presence.aside_until <= self.clock:
                 presence.aside_until = 0.0
                 self._change()
+        if (suspects := self.suspects()) != self._suspects:
+            log.info("suspected of being down: %s", " ".join(member.id for member in suspects) or "none")
+            self._suspects = suspects
 
     def silent_for(self, seconds: float) -> list[Member]:
         """Nodes that are late but not yet given up."""
         since = self.clock - seconds
         return [p.member for p in self.nodes.values() if p.alive is not False and p.heard_at < since]
 
-    def in_doubt(self, now: float) -> list[Member]:
-        """Nodes that may be down, for all that the leader knows."""
+    def suspects(self) -> list[Member]:
+        """Nodes that are not given up yet, and whose silence is not just the leader's load."""
+        awake_s = max(self.clock - self._awake_from, self._round_s)
+        late = self.silent_for(min(SUSPECT_AFTER_S, awake_s))
+        if not (late and self._observers):
+            return late
+        # If very few are late, or nearly all, a cut explains it better than load.
+        unheard = self.silent_for(UNCONFIRMED_AFTER_S)
+        is_cut = min(len(late), len(self.nodes) - len(self.absent()) - len(late)) <= 2 + FEW_SHARE * len(
+            self.nodes
+        )
+        unconfirmed = set(unheard if is_cut else self.silent_for(self.patience_s))
+        return [member for member in late if member in unconfirmed or any(self._opinions(member))]
+
+    def may_be_down(self) -> bool:
+        """Whether a node has missed a heartbeat, and is missed by an observer if it has any."""
+        late = self.silent_for(self._round_s)
+        return any(not self._observers or any(self._opinions(member)) for member in late)
+
+    def is_waking(self, now: float) -> bool:
+        """Whether the leader has stood still, and has yet to hear who is there."""
         if now - self._ticked_at > ASLEEP_AFTER_S:
-            return self.silent_for(-math.inf)
-        return self.silent_for(min(SUSPECT_AFTER_S, self.clock - self._awake_from))
+            return True
+        awake_s = self.clock - self._awake_from
+        return awake_s <= self._round_s and bool(self.silent_for(awake_s))
+
+    def worth_probing(self) -> list[Member]:
+        """Nodes that may have ended, or may not know who leads."""
+        late = self.silent_for(self._round_s)
+        reported = {item for each in self.nodes.values() for item in (*each.missed, *each.unreachable)}
+        if self._observers:  # Hundreds of probes would add to the load that makes them late.
+            late = late[:MOST_PROBED]
+        return late + [
+            each.member
+            for each in self.nodes.values()
+            if each.alive is None
+            or (each.alive and {each.member.incarnation, each.member.address} & reported)
+        ]
 
     def settled(self) -> bool:
         """Whether every node of the roster has been heard from or given up."""
@@ -180,6 +263,14 @@ class Membership:
         by_address = {member.address: member for member in self.alive()}
         return [(member, by_address[address]) for member, address in complaints if address in by_address]
 
+    def confirmed_cuts(self, lasting_s: float) -> list[tuple[Member, Member]]:
+        """Those whose callee has been heard since the complaint, so that it is not simply down."""
+        return [
+            (caller, callee)
+            for caller, callee in self.cuts(lasting_s)
+            if self.nodes[callee.id].heard_at > self.nodes[caller.id].unreachable[callee.address]
+        ]
+
     def mend_cuts(self, leader: Member) -> None:
         """Sets aside one end of each cut that lasts.
 
@@ -196,6 +287,38 @@ class Membership:
                     self._judge_again(worst, cut_from)
                 return
             self._blame(worst)
+
+    @property
+    def _round_s(self) -> float:
+        """In which every node's heartbeat is due."""
+        return self.interval_s + 2 * TICK_S
+
+    def _assign_observers(self) -> None:
+        if self._ring_generation != self.generation:
+            members = [presence.member for presence in self.nodes.values() if presence.alive is not False]
+            self._ring_generation, self._subjects = self.generation, {}
+            self._observers = observing.assign_observers(members) if standby.is_needed(members) else {}
+            for subject, observers in self._observers.items():
+                for observer in observers:
+                    self._subjects.setdefault(observer.id, []).append(self.nodes[subject].member)
+
+    def _opinions(self, subject: Member) -> list[bool]:
+        """Whether it is missed, from each of its observers that is being heard itself."""
+        observers = (self.nodes.get(observer.id) for observer in self._observers.get(subject.id, ()))
+        heard = [each for each in observers if each and self.clock - each.heard_at < SUSPECT_AFTER_S]
+        return [subject.incarnation in each.missed for each in heard]
+
+    def _all_miss(self, presence: Presence) -> bool:
+        return set(self._opinions(presence.member)) == {True}
+
+    def _harmless_s(self) -> float:
+        silent_s, noted_at = self._harmless
+        return silent_s if self.clock - noted_at < HARMLESS_REMEMBERED_S else 0.0
+
+    def _note_harmless(self, silent_s: float) -> None:
+        """A silence of over a patience was a failure, however it ended."""
+        if self._harmless_s() <= silent_s < self.patience_s:
+            self._harmless = (silent_s, self.clock)
 
     def _past_blame(self, end: Member) -> tuple[int, float]:
         presence = self.nodes[end.id]
@@ -236,19 +359,22 @@ class Membership:
             presence.aside_for_s = min(2 * presence.aside_for_s or SET_ASIDE_S, LONGEST_SET_ASIDE_S)
         presence.aside_until = self.clock + presence.aside_for_s
         presence.blamed_for_cut = for_cut
+        why = "a cut" if for_cut else "failing again and again"
+        log.info("%s is set aside for %.0f s, for %s", presence.member.id, presence.aside_for_s, why)
         self._set_aside_at = self.clock
         self._change()
 
-    def _lose(self, presence: Presence) -> None:
+    def _lose(self, presence: Presence, why: str) -> None:
         if presence.alive is False:
             return
+        log.info("%s is given up: %s", presence.member.id, why)
         if presence.alive:
             recent = [time for time in presence.losses if self.clock - time < FLAKY_WINDOW_S]
             presence.losses = [*recent, self.clock]
             if len(presence.losses) >= FLAKY_LOSSES:
                 self._set_aside(presence, for_cut=False)
         presence.alive = False
-        presence.unreachable = {}
+        presence.unreachable, presence.missed = {}, ()
         self._change()
 
     def _change(self) -> None:

@@ -26,8 +26,9 @@ def is_needed(members: Sequence[Member]) -> bool:
 
 
 def choose_deputy(usable: Sequence[Member], leader: Member) -> Member | None:
-    """Who is to lead next: the node that is least likely to be an owner."""
+    """Who is to lead next: the node that is least likely to be an owner, or to share its core with etcd."""
     others = [member for member in usable if member.machine != leader.machine]
+    others = [member for member in others if not member.on_ledger_host] or others
     return placement.spread(others)[-1] if others and is_needed(usable) else None
 
 
