@@ -30,12 +30,17 @@ TINY = 1e-300
 
 
 def held_out_deviances(
-    problem: Problem, block: Block, margins: Sequence[Array], factors: Sequence[Array], wanted: int
+    problem: Problem,
+    block: Block,
+    margins: Sequence[Array],
+    factors: Sequence[Array],
+    wanted: int,
+    folds: range,
 ) -> tuple[float, float]:
-    """For about `wanted` entries and the absent cells around them: the deviance explained, and all of it."""
+    """The deviance explained in these folds, and all of it. `wanted` bounds the entries that are visited."""
     loss, own = loss_of(problem), block.slice_mode
     column = int(np.argmax(other_sizes(block)))
-    mode, slices = column + (column >= own), slices_holding(block, 0, wanted // FOLDS)
+    mode, slices = column + (column >= own), slices_holding(block, 0, wanted // (2 * len(folds)))
     sample = leading(block, slices)
     margins, factors = (_with(each, own, each[own][:slices]) for each in (margins, factors))
 
@@ -44,7 +49,7 @@ def held_out_deviances(
         return _part(sample, column, mode, rows), kept_margins, kept_factors
 
     explained = deviance = 0.0
-    for fold in range(min(FOLDS, block.sizes[mode]) if block.sizes[mode] > 1 else 0):
+    for fold in {each % min(FOLDS, block.sizes[mode]) for each in folds if block.sizes[mode] > 1}:
         held = np.arange(block.sizes[mode]) % FOLDS == fold
         seen, seen_margins, seen_factors = part(~held)
         unseen, unseen_margins, model = part(held)

@@ -23,6 +23,8 @@ class Trial(msgspec.Struct, frozen=True, eq=False):
     """What a block needs to know of the whole."""
 
     entries: int
+    folds: int
+    """For each block, of those that a loss other than Poisson has. Each costs a fixed time."""
     sums: np.ndarray
     """Each factor's column sums."""
     baseline: Baseline
@@ -41,18 +43,30 @@ def validated_blocks(problem: Problem) -> list[int]:
 
 
 def trial_for(problem: Problem, baseline: Baseline, sums: Array, final: bool) -> Trial:
-    entries = np.clip(TESTED_PART * problem.totals.nnz, *TESTED_ENTRIES) / len(validated_blocks(problem))
-    return Trial(math.ceil(entries * (1 if final else PART_WHILE_RUNNING)), sums, baseline)
+    count = len(validated_blocks(problem))
+    entries = np.clip(TESTED_PART * problem.totals.nnz, *TESTED_ENTRIES) / count
+    if final:
+        return Trial(math.ceil(entries), math.ceil(general.FOLDS / count), sums, baseline)
+    return Trial(math.ceil(entries * PART_WHILE_RUNNING), 1, sums, baseline)
 
 
 def held_out(
-    problem: Problem, block: Block, margins: Sequence[Array], factors: Sequence[Array], trial: Trial
+    problem: Problem,
+    index: int,
+    block: Block,
+    margins: Sequence[Array],
+    factors: Sequence[Array],
+    trial: Trial,
 ) -> HeldOut:
     if not len(block.values):
         return HeldOut()
     with np.errstate(all="ignore"):
         if not problem.settings.is_poisson:
-            return HeldOut(*general.held_out_deviances(problem, block, margins, factors, trial.entries))
+            first = validated_blocks(problem).index(index) * trial.folds
+            folds = range(first, first + trial.folds)
+            return HeldOut(
+                *general.held_out_deviances(problem, block, margins, factors, trial.entries, folds)
+            )
         totals, bounds = problem.totals, trial.baseline
         unit = totals.total / totals.nnz
         gain, total = poisson.held_out_gain(block, margins, factors, trial.sums, unit, trial.entries)

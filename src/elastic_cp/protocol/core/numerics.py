@@ -23,7 +23,7 @@ class Numerics:
     refit_private: Callable[[Problem, replica.Replica, list[Array], Callable[[], bool]], Array]
     make_controller: Callable[[Problem, bytes | None, int], Controller]
     objective: Callable[[Problem, float, Sequence[Array], Sequence[Array]], float]
-    held_out: Callable[[Problem, Block, Sequence[Array], Sequence[Array], Trial], HeldOut]
+    held_out: Callable[[Problem, int, Block, Sequence[Array], Sequence[Array], Trial], HeldOut]
 
 
 GENERALIZED_CP = Numerics(

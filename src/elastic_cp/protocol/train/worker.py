@@ -88,7 +88,7 @@ class Working:
         held, (_, factors) = session.blocks[request.block], self._to_validate.pop(request.block)
         return await session.threads.compute(
             lambda: session.numerics.held_out(
-                link.work.problem, held.block, held.margins, factors, request.trial
+                link.work.problem, request.block, held.block, held.margins, factors, request.trial
             )
         )
 
