@@ -21,12 +21,14 @@ _DIGITS_SHOWN_IN_FULL = 11
 
 
 def trimmed(texts: pa.Array) -> pa.Array:
+    if _bytes(texts).min(initial=127) > ord(" "):
+        return texts
     firsts, lasts = _ends(texts)
     plain = min(firsts.min(initial=127), lasts.min(initial=127)) > ord(" ")
     return texts if plain else pc.utf8_trim_whitespace(texts)
 
 
-def tidied(column: pa.Array) -> pa.Array:
+def tidied(column: pa.Array, *, padded: bool = True) -> pa.Array:
     """Text, coded or not, without padding or invisible marks, with plain spaces and composed accents."""
 
     def tidy(words: pa.Array) -> pa.Array:
@@ -37,6 +39,8 @@ def tidied(column: pa.Array) -> pa.Array:
     words = words_of(column)
     if _bytes(words).min(initial=0) < 0:
         return _by_word(column, tidy)
+    if not padded:
+        return column
     return trimmed(column) if words is column else _by_word(column, trimmed)
 
 
@@ -55,7 +59,7 @@ def with_whole_numbers(column: pa.Array) -> pa.Array:
 def may_hold_floats(column: pa.Array) -> bool:
     words = words_of(column)
     text = _bytes(words)
-    if not (text == ord(".")).any() and not (text == ord("+")).any():
+    if text.min(initial=127) > ord(".") or not any((text == mark).any() for mark in b".+"):
         return False
     firsts, lasts = _ends(words)
     return bool(((firsts <= ord("9")) & (lasts >= ord("0")) & (lasts <= ord("9"))).any())
@@ -94,12 +98,14 @@ def words_of(column: pa.Array) -> pa.Array:
     return column.dictionary if pa.types.is_dictionary(column.type) else column
 
 
-def lengths_and_first_bytes(texts: pa.Array) -> tuple[np.ndarray, np.ndarray]:
-    """An empty cell gets any byte."""
-    if not len(_bytes(texts)):
-        return np.zeros(len(texts), np.int32), np.zeros(len(texts), np.uint8)
-    offsets = _offsets(texts)
-    return np.diff(offsets), np.frombuffer(texts.buffers()[2], np.uint8).take(offsets[:-1], mode="clip")
+def short_cells(texts: pa.Array, most_bytes: int) -> tuple[np.ndarray, np.ndarray]:
+    """Their positions, and their first bytes: -1 for an empty cell."""
+    lengths = np.diff(offsets := _offsets(texts)) if len(texts) else np.empty(0, np.int32)
+    rows = np.flatnonzero(lengths <= most_bytes)
+    if not len(rows) or not len(text := _bytes(texts)):
+        return rows, np.full(len(rows), -1)
+    firsts = text.view(np.uint8).take(offsets[rows] - offsets[0], mode="clip")
+    return rows, np.where(lengths[rows] > 0, firsts, np.int16(-1))
 
 
 def _in_full(word: str) -> str:

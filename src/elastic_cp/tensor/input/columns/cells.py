@@ -10,9 +10,9 @@ from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_byt
 from elastic_cp.tensor.spellings import (
     WITH_EXPONENT,
     fractions_in,
-    lengths_and_first_bytes,
     may_hold_floats,
     same_number,
+    short_cells,
     with_whole_numbers,
     words_of,
 )
@@ -62,12 +62,11 @@ def empty_cells(column: pa.Array, markers: Sequence[str], *, nan_is_empty: bool)
 
 def _among(texts: pa.Array, words: Sequence[str]) -> np.ndarray:
     """Nulls count too. Only cells of a likely length and first byte are looked up, which is slow."""
-    nulls = as_numpy(texts.is_null()) if texts.null_count else False
-    starts = np.zeros(256, np.bool_)
-    starts[[word.encode()[0] for word in words if word]] = True
-    lengths, firsts = lengths_and_first_bytes(texts)
-    found: np.ndarray = (lengths == 0) | nulls
-    suspects = np.flatnonzero(starts.take(firsts) & (lengths <= max(len(word.encode()) for word in words)))
+    found = as_numpy(texts.is_null()).copy() if texts.null_count else np.zeros(len(texts), np.bool_)
+    starts = np.zeros(257, np.bool_)
+    starts[[word.encode()[0] if word else -1 for word in words]] = True
+    rows, firsts = short_cells(texts, max(len(word.encode()) for word in words))
+    suspects = rows[starts[firsts]]
     if len(suspects):
         found[suspects] |= as_numpy(pc.is_in(texts.take(as_arrow(suspects)), text_array(words)))
     return found

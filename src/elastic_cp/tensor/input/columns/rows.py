@@ -61,7 +61,9 @@ class _Rows:
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
         for name in {mode.source for mode in schema.modes if not mode.time_part}:
             if is_text(words_of(self._columns[name]).type) and not self._options.labels_as_written:
-                self._columns[name] = tidied(self._columns[name])
+                self._columns[name] = tidied(
+                    self._columns[name], padded=name not in self._table.stored.untyped
+                )
         options, rows_read = self._options, self._count
         if (options.since or options.until) and (dated := schema.dated_mode):
             # First, so that flaws in the rows of other days stop nobody.
