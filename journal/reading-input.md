@@ -62,12 +62,24 @@ files split by day and sorted by rider seldom show a rider twice in a sample. No
 the end, into a sketch of the 65,536 lowest hashes. That gave 398,636, and the sampled run went from 0.3 s to 1.3 s on 12
 shared cores.
 
-## Spreadsheet forms
+## Many small files
 
-Re-saving small samples in 129 other forms found two things to fix. Column names in another case were refused. A plain
-column of dates got different labels for each spelling, so that two files could split one day in two. Thinking through
-the form that writes `7.0` for `7` gave two more. A file like that beside one with `7` is now an error, since it would
-double every rider. And a column of fractions no longer becomes a mode by default.
+10,000 CSV files of 100 rows, against one file of the same million rows; `fit --rank 2` on three cores of a busy machine.
 
-Left as they are: `NA` is a label, since it can be a real code; a no-break space inside a label makes a different label;
-and UTF-16 is refused rather than detected.
+| Step | Whole fit | Listing and schema | Shuffle |
+|---|---|---|---|
+| One file | 2.9 to 3.3 s | 0.1 s | 0.3 s |
+| Files joined for the schema only | 30 s | 3.5 s | 23.5 s |
+| Joined for reading too | 6.5 s | 3.0 s | 0.6 s |
+| And listed without threads | 4.7 s | 1.3 s | 0.6 s |
+
+A file cost over 2 ms before its first row, spread over header detection and dozens of Arrow calls, so no one
+fix would do. Files that begin with the same bytes are joined below one header instead. Any error makes the run be read file by
+file, so messages are unchanged. A resumed load needs each file's row count. No file has more rows than lines, so equal totals
+prove that lines and rows agree; runs with quoted line breaks or empty lines inside are read singly.
+
+The surprise was the pool of 16 threads that hides a cold disk: over cached files it took 3.6 s where one thread takes 0.64 s.
+The listing now turns to threads once it has waited five times as long as it has worked. `verify` and `inspect` had the same
+trouble in larger form, at 106 s and 284 s, and take 6 s each in runs.
+
+Not joined: Parquet, uploads, and partitions with fewer than 16 files. The 1.3 s that remain are Python's time a file.

@@ -95,3 +95,10 @@ def test_dates_and_cards_are_left_out_and_the_list_is_not_kept(cluster, tmp_path
     assert inspect(path, modes=["card", "t:hour"], leave_out={"card": pd.Series(["K1"])}).rows == 20
     with pytest.raises(InputError, match="--since cannot be '3/3/2025'"):
         inspect(path, since="3/3/2025")
+
+
+def test_predict_knows_the_labels_as_they_were_written(cluster, tmp_path):
+    data = {"card": ["7.0", "8.0", "7.0"], "stop": ["Mill  ", "Mill", "Cafe\u0301"]}
+    text = "card,stop\n" + "".join(map("{},{}\n".format, *data.values()))
+    for given in (data, write(tmp_path / "a.csv", text)):
+        np.testing.assert_allclose(fitted(cluster, given).predict(data), [4 / 3, 2 / 3, 2 / 3], rtol=1e-3)

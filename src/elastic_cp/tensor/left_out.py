@@ -10,14 +10,14 @@ import pyarrow as pa
 
 from elastic_cp.tensor.arrays import as_numpy, text_array
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.spellings import tidied, with_whole_numbers
+from elastic_cp.tensor.spellings import as_read
 
 _SIEVE_PLACES = 1 << 20
 
 
 def packed(labels: Sequence[str]) -> str:
     """Each label counts as it is written, as the readers would spell it, and as an integer."""
-    spelled = with_whole_numbers(tidied(text_array(labels))).to_pylist()
+    spelled = as_read(text_array(labels)).to_pylist()
     numbers = [int(label) for label in spelled if re.fullmatch("-?[0-9]+", label)]
     integers = np.array([number for number in numbers if abs(number) < 2**63], np.int64)
     hashes = np.union1d(Labels.from_strings([*labels, *spelled]).hashes(), Labels(integers).hashes())

@@ -11,7 +11,8 @@ from elastic_cp.client.results.lookup import ABSENT, RowLookup
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
-from elastic_cp.tensor.arrays import decoded, plain_text
+from elastic_cp.tensor.arrays import as_arrow, decoded, is_text, plain_text
+from elastic_cp.tensor.spellings import as_read
 
 
 class RowsByLabel:
@@ -29,13 +30,19 @@ class RowsByLabel:
         column = cells[self._mode]
         if column.null_count:
             raise InputError(f"the column {self._mode!r} has an empty label")
+        asked = decoded(plain_text(column.combine_chunks()))
+        if is_text(asked.type) and not is_text(self._label_type):
+            asked = as_read(asked)
         try:
-            labels = decoded(plain_text(column.combine_chunks())).cast(self._label_type)
+            labels = asked.cast(self._label_type)
         except pa.ArrowException as error:
             raise InputError(
                 f"the labels of {self._mode!r} are of type {self._label_type}: {error}"
             ) from None
         rows = self._lookup.rows(_comparable(labels))
+        if is_text(labels.type) and len(unknown := np.flatnonzero(rows == ABSENT)):
+            respelled = as_read(plain_text(labels.take(as_arrow(unknown))))
+            rows[unknown] = self._lookup.rows(_comparable(respelled))
         if groups := self._factor.groups_of(rows[rows != ABSENT]) - self._filled_groups:
             self._factor.check_unchanged()
             self._factor.fill(self.matrix, groups)
