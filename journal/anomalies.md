@@ -10,9 +10,9 @@ A star marks a list that is not led by the event. Each row adds to the one above
 |---|---|---|---|---|---|---|
 | Pearson residuals | 768 | 367 | 198 | 365* | 579* | 113* |
 | Anscombe residuals | 1,198 | 493 | 180 | 502 | 658 | 142* |
-| With a measured variation | 17 | 49 | 52 | 64 | 23 | 64* |
-| Excused by the same hour on like days | 0 | 1 | 1 | 18 | 137 | 18 |
-| **A whole day lends its score to its worst hour** | **0** | **1** | **1** | **18** | **139** | **18** |
+| With a measured variation | 17 | 5 | 52 | 32 | 15 | 64* |
+| Excused by the same hour on like days | 0 | 1 | 1 | 18 | 31 | 18 |
+| **A whole day lends its score to its worst hour** | **0** | **1** | **1** | **18** | **83** | **18** |
 
 - **The first guess was overdispersion, and it was mostly wrong.** To cover the residuals, the variation had to be 0.3 to 1, where the counts themselves
   vary by 0.1 or less. That blunted real events, and still listed dozens. The residuals are bias: a component that lumps two groups puts one's
@@ -22,17 +22,20 @@ A star marks a list that is not led by the event. Each row adds to the one above
 - **That alone hides a closure,** which also repeats daily. A Poisson fit matches each label's weekly total, so the correction may only move counts within
   the week, and days that together have under an eighth of their counts get none. A week-long closure then leads its list at every rank.
 - **The transform decides the order.** On a logarithmic scale, 0 for 2,331 is far worse than the tenfold Monday that follows a holiday week. Pearson residuals are led
-  by cells where the model expects almost nothing. The 139 are the outage and that Monday, which does depart from the result.
+  by cells where the model expects almost nothing. The 83 are the outage and that Monday, which does depart from the result.
 - **Real data showed the last gap.** In a week of 7,275 San Francisco bike trips, Wednesday was removed from the busiest station. At rank 32 the result is
   mostly noise, the variation came out at 0.7, and no hour reached 5. The day as a whole scores 13. The unchanged week lists nothing at ranks 8 and 32.
+- **A large network showed the tail.** On 297 million nonzeros of `neighbourhoods`, an ordinary next week listed 831 of 2 million cells. Its riders have random weights for the days,
+  so like days are less alike, and the bulk of the cells says little about the worst. Excusing each day's level left 498, and adding the median of all seven days, 113.
+  Raising the variation until the 99th percentile looks normal too left **10**, and an outage at the median station scores 42 where those have 7. The raise spares 200 cells,
+  and is at most twofold, or an event would hide itself.
 
 ## What it costs
 
 - A change that repeats on most working days, and keeps the station's weekly total, is taken for the model's error: a peak that moves by an hour, for one.
   The warm report shows that, as a fall in similarity.
 - With no hours or weekdays among the modes there is no control. Station × fare listed 0 to 4 of 300 cells in ordinary weeks.
-- Where days are not alike the excuse is weaker. In `neighbourhoods`, each kind of rider has random weights for the days: 127 of 2 million cells were listed for the
-  result's own week, against 90,000 by Pearson residuals. An outage at the 301st station scored 35, and the worst of those 11.
+- An event across the whole network passes in part for variation. With Monday cut to 40% at all 12,000 stations, only 18 cells were listed. `--by weekday` and the warm report are for that.
 - A fit to the very week absorbs part of its events. A stadium's evening then shows as too few taps at other stations. Compare with the week before.
 
 ## Why it is no job

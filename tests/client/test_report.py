@@ -7,6 +7,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import InputError
+from elastic_cp.client.pages import index
+from elastic_cp.client.results import factor
 from elastic_cp.client.results.summary import Event, Fingerprint, Origin
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
 from tests.client.handmade import random_matrices, write_result
@@ -148,6 +150,18 @@ def test_every_station_can_be_looked_up(tmp_path):
         shares = amounts / amounts.sum()
         line = next(line for line in text.splitlines() if line.startswith(label))
         assert all((f"c{c} {share:.0%}" in line) == (share >= 0.02) for c, share in enumerate(shares))
+
+
+def test_a_long_index_keeps_the_busiest(tmp_path, monkeypatch):
+    monkeypatch.setattr(index, "MOST_LABELS", 20)
+    monkeypatch.setattr(factor, "PART_NUMBERS", 64)
+    labels = {"card": numbered("P{}", 4), "station": list(range(300))}
+    factors = random_matrices(labels, 2)
+    found = index.index(write_result(tmp_path, labels, factors, WEIGHTS), "station")
+    busiest = sorted(np.argsort(-factors[1] @ WEIGHTS)[:20])
+    assert [entry.label for entry in found.entries] == [
+        f"station {row}" for row in busiest
+    ] and found.left_out == 280
 
 
 def test_a_report_counts_riders_and_points_out_two_staff_cards_also_once_stripped(tmp_path):

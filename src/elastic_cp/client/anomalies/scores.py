@@ -16,7 +16,9 @@ FALSE_ALARMS = 0.01
 """In a whole margin, if its scores were normal."""
 VARIATIONS = np.geomspace(0.1, 1.0, 25)
 """The coefficients of variation, on top of Poisson noise, that an ordinary cell may have."""
-ORDINARY_SHARE = 0.75
+BULK, TAIL = 0.75, 0.99
+CELLS_OF_AN_EVENT = 200
+"""A station that is closed for a week."""
 LEAST_TELLING_COUNT = 10
 CLOSED = 1 / 8
 """Less than this part of what was expected, day after day, is a closure and no habit."""
@@ -57,15 +59,23 @@ def _deviations(observed: Array, expected: Array, variation: float) -> Array:
 
 
 def _variation(observed: Array, expected: Array) -> float:
-    """The least under which most cells look ordinary."""
+    """Enough for the bulk of the cells, and for their tail too, as far as that is not an event."""
     telling = np.maximum(observed, expected) >= LEAST_TELLING_COUNT
     observed, expected = observed[telling], expected[telling]
-    bound = NormalDist().inv_cdf((1 + ORDINARY_SHARE) / 2)
-    for variation in VARIATIONS:
-        ordinary = np.count_nonzero(np.abs(_deviations(observed, expected, variation)) <= bound)
-        if ordinary >= ORDINARY_SHARE * len(observed) or len(observed) < LEAST_TELLING_COUNT:
-            break
-    return float(variation)
+
+    def least_for(share: float, spared: int) -> float:
+        """Under which no more cells than `spared` lie further out than this share of normal ones."""
+        bound = NormalDist().inv_cdf((1 + share) / 2)
+        for variation in VARIATIONS:
+            outside = np.count_nonzero(np.abs(_deviations(observed, expected, variation)) > bound)
+            if outside <= (1 - share) * len(observed) + spared:
+                break
+        return float(variation)
+
+    if len(observed) < LEAST_TELLING_COUNT:
+        return float(VARIATIONS[0])
+    bulk = least_for(BULK, 0)
+    return min(max(bulk, least_for(TAIL, CELLS_OF_AN_EVENT)), 2 * bulk)
 
 
 def _usual(observed: Array, expected: Array) -> Array:

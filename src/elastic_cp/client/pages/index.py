@@ -32,11 +32,15 @@ class Index:
 
 def index(result: ResultFolder, mode: str) -> Index:
     labels, amounts = pa.array([], result.labels(mode).type), np.empty((0, result.rank))
+    least = -1.0
     for more_labels, rows in result.parts(mode):
-        labels = pa.concat_arrays([labels, more_labels.cast(labels.type)])
-        amounts = np.concatenate([amounts, np.abs(rows * result.weights)])
-        busiest = np.argsort(-amounts.sum(axis=1))[:MOST_LABELS]
-        labels, amounts = labels.take(busiest), amounts[busiest]
+        rivals = np.flatnonzero(np.abs(rows) @ np.abs(result.weights).astype(rows.dtype) > least)
+        labels = pa.concat_arrays([labels, more_labels.take(rivals).cast(labels.type)])
+        amounts = np.concatenate([amounts, np.abs(rows[rivals] * result.weights)])
+        if len(labels) > MOST_LABELS:
+            busiest = np.argsort(-amounts.sum(axis=1))[:MOST_LABELS]
+            labels, amounts = labels.take(busiest), amounts[busiest]
+            least = amounts[-1].sum()
     entries = []
     for row in pc.sort_indices(labels).to_pylist():
         total = amounts[row].sum()

@@ -16,12 +16,17 @@ def spread_of(result: ResultFolder, mode: str) -> Spread | None:
     weights = result.weights.astype(np.float32)
 
     def sums(rows: Array) -> Array:
-        amounts = rows * weights
-        largest = amounts.argmax(axis=1)[amounts.any(axis=1)]
-        squares = np.einsum("ij,ij->j", rows, rows, dtype=np.float64)
-        members, heavy = np.bincount(largest, None, result.rank), rows >= HEAVY_SHARE
-        total = rows.sum(axis=0, dtype=np.float64)
-        return np.stack([total, squares, members, heavy.sum(axis=0), rows.sum(axis=0, where=heavy)])
+        columns = rows.T  # As they lie in memory.
+        amounts = columns * weights[:, None]
+        largest = amounts.max(axis=0)
+        unclaimed, figures = largest > 0, []
+        for column, own in zip(columns, amounts, strict=True):
+            members, heavy = unclaimed & (own == largest), column[column >= HEAVY_SHARE]
+            unclaimed ^= members
+            figures.append(
+                [column.sum(), np.square(column).sum(), np.count_nonzero(members), len(heavy), heavy.sum()]
+            )
+        return np.array(figures, np.float64).T
 
     total, squares, members, counts, shares = np.sum(result.map_parts(mode, sums), axis=0).tolist()
     heavy = [(int(count), round(share, 4)) for count, share in zip(counts, shares, strict=True)]
