@@ -43,7 +43,14 @@ def resident_bytes(root: psutil.Process) -> int:
 
 
 def timed_fit(
-    data: Path, options: list[str], *, command=COMMAND, verify=True, scratch=None, sample_s=0.2
+    data: Path,
+    options: list[str],
+    *,
+    command=COMMAND,
+    verify=True,
+    scratch=None,
+    sample_s=0.2,
+    on_end=lambda: None,
 ) -> dict:
     with tempfile.TemporaryDirectory(dir=scratch) as folder, tempfile.TemporaryFile("w+") as log:
         out = Path(folder, "result")
@@ -56,6 +63,7 @@ def timed_fit(
             if time.perf_counter() - sampled > sample_s:
                 peak_bytes, sampled = max(peak_bytes, resident_bytes(fit)), time.perf_counter()
         seconds = time.perf_counter() - began
+        on_end()
         if fit.returncode not in (0, 3):
             log.seek(0)
             raise SystemExit(f"the fit ended with status {fit.returncode}:\n{log.read()[-2000:]}")

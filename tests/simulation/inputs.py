@@ -1,5 +1,6 @@
 """The tiny tensor that every simulated job fits, as real Parquet files whose reading is cached."""
 
+import asyncio
 import contextlib
 import functools
 import os
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import files, reading
+from elastic_cp.tensor.source import Batch
 
 MODES = ("rider", "station", "fare")
 FILE_COUNT = 4
@@ -77,6 +79,15 @@ _schema = functools.cache(reading.read_schema)
 _batches = functools.cache(lambda *arguments: list(_real_read_piece(*arguments)))
 
 
+def _cut(batches):
+    """Into smaller ones, whose size differs from node to node: only the rows of a piece are fixed."""
+    size = 11 + 6 * (xxhash.xxh3_64_intdigest(asyncio.get_running_loop().name.encode()) % 6)
+    for batch in batches:
+        for start in range(0, len(batch.values), size):
+            rows = slice(start, start + size)
+            yield Batch([labels[rows] for labels in batch.labels], batch.values[rows])
+
+
 def all_files():
     return _listed((folder(),))
 
@@ -113,6 +124,6 @@ def seen_through(mtime_shift, hangs):
     with (
         mock.patch.object(files, "list_files", list_files),
         mock.patch.object(reading, "read_schema", lambda file, options: _schema(original(file), options)),
-        mock.patch.object(reading, "read_piece", lambda file, *rest: iter(_batches(original(file), *rest))),
+        mock.patch.object(reading, "read_piece", lambda file, *rest: _cut(_batches(original(file), *rest))),
     ):
         yield

@@ -34,17 +34,6 @@ from tests.simulation.scenarios import (
 from tests.simulation.world import World
 
 
-@pytest.fixture
-def plant(monkeypatch):
-    """`@plant(Class, "method")` puts a function in a method's place, and gives it the original first."""
-
-    def planter(owner, name):
-        original = getattr(owner, name)
-        return lambda bug: monkeypatch.setattr(owner, name, lambda *arguments: bug(original, *arguments))
-
-    return planter
-
-
 async def one_job(world):
     await finished(world, await users.submit(world))
 

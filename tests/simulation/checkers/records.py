@@ -1,6 +1,7 @@
 """P1 to P5, judged at every write of a job's record, every deletion of a file, and every export."""
 
 import math
+import re
 from collections import defaultdict
 
 import msgspec
@@ -63,6 +64,8 @@ class RecordChecker:
             self._complain("queue: one leader works on two jobs at once")
         if record.layout and not old.layout:
             self._check_layout(record.layout)
+        if record.layout and old.layout and record.layout.loaded > old.layout.loaded:
+            self._check_loaded(record)
         if record.version != old.version:
             self._check_version(record, record.manifests[-1])
         if record.state in FINISHED and record.state != old.state:
@@ -122,6 +125,14 @@ class RecordChecker:
         if found != wanted:
             self._complain(f"loading: found {found} (nonzeros, total, repeats, shape), and not {wanted}")
         self._check_durable(layout.dictionaries, "a dictionary")
+
+    def _check_loaded(self, record):
+        """The job says on how many machines its blocks are. Their labels must be on as many."""
+        promised = int(re.fullmatch(r"loaded: .* (\d) machines", record.events[-1].text)[1])
+        self._check_durable(record.layout.blocks, "a block")
+        for name in folder_files(record.layout.blocks) | folder_files(record.layout.dictionaries):
+            if len({file.place.machine for file in self._written[name]}) < promised:
+                self._complain(f"loading: the job is loaded, and {name} is on fewer than {promised} machines")
 
     def _check_durable(self, folder, what):
         """There was a moment, after the last file was complete, when every file was on two machines."""

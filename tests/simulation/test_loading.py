@@ -1,0 +1,207 @@
+"""What a failure costs while a job loads, and what the job survives once it says that it is loaded."""
+
+import itertools
+from collections import Counter
+
+import pytest
+
+from elastic_cp.protocol.load import shuffler, shuffling
+from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.storage import inventory
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.tensor.draft import Draft
+from elastic_cp.tensor.receipts import Receipts
+from tests.simulation import inputs, users
+from tests.simulation.scenarios import finished, followers, play, request, written
+from tests.simulation.test_checkers import assert_caught
+from tests.simulation.world import World
+
+BLOCKS = 6
+GRID = (3, 2, 1)
+
+
+@pytest.fixture(autouse=True)
+def a_chunk_for_each_batch(monkeypatch):
+    monkeypatch.setattr(shuffler, "SPLIT_ROWS", 1)
+
+
+def requests(world, *kinds):
+    """The list that collects such requests as they arrive."""
+    flights = []
+    world.watchers.append(
+        lambda seen: seen.what == "request" and seen.name in kinds and flights.append(seen.detail)
+    )
+    return flights
+
+
+def restart(place):
+    place.kill()
+    place.start()
+
+
+def nth(condition, number):
+    count = itertools.count(1)
+    return lambda seen: condition(seen) and next(count) == number
+
+
+async def restart_in_the_shuffle(world):
+    world.when(nth(request("Deliver"), 14), lambda seen: restart(seen.place))
+    await finished(world, await users.submit(world, exchanges=2, grid=GRID))
+
+
+@pytest.mark.parametrize("leader", [False, True])
+@pytest.mark.parametrize(
+    ("kind", "number"),
+    [("Deliver", 9), ("Deliver", 30), ("CountLabels", 1), ("Offers", 3), ("MeasureBaseline", 1)],
+)
+def test_a_survivor_is_never_sent_a_row_again(kind, number, leader, plant):
+    sent_again = []
+
+    @plant(Draft, "accept")
+    def watched(accept, draft, stretches, chunk):
+        before = draft.receipts.copy()
+        accept(draft, stretches, chunk)
+        drafts.add(draft)
+        if draft.receipts == before:
+            sent_again.append(stretches)
+
+    async def story(world):
+        surveys = requests(world, "SurveyPiece")
+        victim = world.leader if leader else followers(world)[0]
+        world.when(nth(request(kind), number), lambda _: restart(victim))
+        record = await finished(world, await users.submit(world, exchanges=2, grid=GRID))
+        assert record.layout.epoch > 1 and {flight.request.epoch.number for flight in surveys} == {1}
+
+    drafts = set()
+    play(story, World(0, BLOCKS))
+    assert not sent_again and len(drafts) <= BLOCKS + 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_load_ends_although_no_epoch_lasts_for_half_of_it(seed):
+    async def story(world):
+        clean, draw = requests(world, "Deliver"), world.random("kills")
+        await finished(world, await users.submit(world, exchanges=2, grid=GRID))
+        enough, delivered = 0.45 * len(clean), Counter()
+
+        def kill_halfway(seen):
+            if request("Deliver")(seen):
+                delivered[epoch := seen.detail.request.epoch] += 1
+                if delivered[epoch] == int(enough):
+                    restart(draw.choice(world.places))
+
+        world.watchers.append(kill_halfway)
+        record = await finished(world, await users.submit(world, exchanges=2, grid=GRID))
+        assert 1 < record.layout.epoch < 10
+
+    play(story, World(seed, BLOCKS))
+
+
+def test_loading_keeps_to_the_rows_and_columns():
+    async def story(world):
+        flights = requests(world, "Deliver", "Offers", "GetDictionaries")
+        plans = requests(world, "Prepare")
+        await finished(world, await users.submit(world, exchanges=2, grid=(8, 1, 1), owners=5))
+        mesh = plans[0].request.mesh
+        assert mesh.height == 3 and len({flight.kind for flight in flights}) == 3
+        assert all(flight.address in mesh.peers(flight.caller.place.member.address) for flight in flights)
+
+    play(story, World(0, 9, width=3))
+
+
+async def loaded_from_own_disks(world):
+    """The third copies are slow, and the fit does not wait for them."""
+    world.input_holders = [[place.machine] for place in world.places[: inputs.FILE_COUNT]]
+    world.wires.delays.append(lambda flight: flight.kind == "Put" and flight.callee is slow and 2.0)
+    slow = followers(world)[-1]
+    job = await users.submit(world, exchanges=40, grid=GRID)
+    await world.when(request("Work"))
+    assert not world.records[job].layout.loaded
+    await world.when(written(lambda record: record.layout.loaded))
+    world.wires.delays.clear()
+    return job
+
+
+@pytest.mark.parametrize("pair", list(itertools.combinations(range(4), 2)))
+def test_once_loaded_a_job_outlives_any_two_machines_and_their_input(pair):
+    async def story(world):
+        job, reads = await loaded_from_own_disks(world), requests(world, "Shuffle")
+        assert world.records[job].events[-1].text == "loaded: every block is on 3 machines"
+        lost = [world.places[index] for index in pair]
+        for place in lost:
+            place.lose_power()
+        await finished(world, job, within_s=90)
+        assert not reads
+        for place in lost:
+            place.start()
+
+    play(story, World(0, BLOCKS))
+
+
+def test_on_one_host_only_the_first_failure_reads_the_input_again():
+    async def story(world):
+        job = await users.submit(world, exchanges=60, grid=GRID)
+        await world.when(written(lambda record: record.version))
+        assert world.records[job].layout.blocks is None
+        restart(followers(world)[0])
+        await world.when(written(lambda record: record.layout.blocks))
+        reads = requests(world, "Shuffle")
+        restart(followers(world)[1])
+        assert (await finished(world, job)).epoch > 2 and not reads
+
+    play(story, World(0, BLOCKS, one_host=True))
+
+
+# Planted bugs.
+
+
+def test_receipts_that_are_forgotten_while_their_rows_are_kept(plant):
+    @plant(Drafts, "report")
+    def forgetful(report, drafts):
+        for draft in drafts.by_block.values():
+            draft.receipts = Receipts.none(draft.receipts.pieces)
+        return report(drafts)
+
+    assert_caught("loading: found", restart_in_the_shuffle, BLOCKS)
+
+
+def test_rows_that_an_epochs_end_drops_after_their_receipt(plant):
+    @plant(Drafts, "prepare")
+    def tidy(prepare, drafts, *arguments):
+        for draft in drafts.by_block.values():
+            draft.waiting.clear()
+        prepare(drafts, *arguments)
+
+    @plant(Draft, "absorb")
+    def late(*_):
+        pass
+
+    assert_caught("loading: found", restart_in_the_shuffle, BLOCKS)
+
+
+def test_a_begun_piece_that_is_sent_again_from_its_start(plant):
+    @plant(shuffling, "owed")
+    def from_the_start(owed, *arguments):
+        return (each._replace(start=0) for each in owed(*arguments))
+
+    assert_caught("overlaps an earlier one", restart_in_the_shuffle, BLOCKS)
+
+
+def test_a_begun_piece_that_is_taken_for_whole(plant):
+    @plant(shuffling, "owed")
+    def only_the_unread(owed, *arguments):
+        return (each for each in owed(*arguments) if not each.start)
+
+    assert_caught("a block lacks some of the input", restart_in_the_shuffle, BLOCKS)
+
+
+def test_a_job_that_says_loaded_before_its_third_copies(plant):
+    @plant(Store, "await_copies")
+    async def hasty(*_):
+        pass
+
+    @plant(inventory, "repair")
+    async def trusting(_, caller, files, *rest):
+        return dict(files), True
+
+    assert_caught("loading: the job is loaded, and", loaded_from_own_disks, BLOCKS)
