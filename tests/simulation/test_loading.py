@@ -138,13 +138,35 @@ def test_once_loaded_a_job_outlives_any_two_machines_and_their_input(pair):
     play(story, World(0, BLOCKS))
 
 
+def copied(record):
+    return len(record.layout.blocks.saved()) if record.layout and record.layout.blocks else 0
+
+
+def test_copies_that_were_made_outlive_an_epoch_that_ends_before_the_last():
+    async def story(world):
+        slow, lost = followers(world)[:2]
+        world.wires.delays.append(
+            lambda flight: flight.kind == "SaveBlock" and flight.callee is slow and 60.0
+        )
+        job = await users.submit(world, exchanges=60, grid=GRID)
+        await world.when(written(lambda record: copied(record) == BLOCKS - 1))
+        world.wires.delays.clear()
+        later = requests(world, "Shuffle", "SaveBlock")
+        restart(lost)
+        await world.when(written(lambda record: record.layout.loaded))
+        assert all((flight.kind, flight.callee) == ("SaveBlock", slow) for flight in later)
+        await finished(world, job)
+
+    play(story, World(0, BLOCKS))
+
+
 def test_on_one_host_only_the_first_failure_reads_the_input_again():
     async def story(world):
         job = await users.submit(world, exchanges=60, grid=GRID)
         await world.when(written(lambda record: record.version))
         assert world.records[job].layout.blocks is None
         restart(followers(world)[0])
-        await world.when(written(lambda record: record.layout.blocks))
+        await world.when(written(lambda record: copied(record) == BLOCKS))
         reads = requests(world, "Shuffle")
         restart(followers(world)[1])
         assert (await finished(world, job)).epoch > 2 and not reads

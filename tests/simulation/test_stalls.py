@@ -34,7 +34,7 @@ async def test_a_node_that_reaches_the_leader_and_no_holder_is_set_aside(world):
     leader, others = world.leader, followers(world)
     leader.platter.full = True
     job = await training(world, exchanges=60, grid=(2, 2, 1))
-    await users.until(world, lambda: world.records[job].layout.blocks)
+    await users.until(world, lambda: world.records[job].layout.loaded)
     spare = world.add_place("spare")
     mend = world.wires.cut([spare], others, replies_pass=True)
     spare.start()

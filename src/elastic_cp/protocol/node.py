@@ -86,7 +86,7 @@ class Roles:
             m.EndLoading: (labeller.end_loading, ()),
             m.MeasureBaseline: (labeller.measure_baseline, ()),
             m.FetchBlocks: (working.fetch_blocks, ()),
-            m.SaveBlocks: (working.save_blocks, ("attempt",)),
+            m.SaveBlock: (working.save_block, ("block", "attempt")),
             m.Serve: (serving.serve, ()),
             m.Work: (working.work, ("block",)),
             m.SaveShards: (serving.save, ("step", "attempt")),

@@ -21,7 +21,7 @@ ENDED = (*FINISHED, "failed", "cancelled")
 
 
 def folder_files(folder):
-    return {f"{folder.path}/{index}": stored for index, stored in enumerate(folder.files)}
+    return {f"{folder.path}/{index}": stored for index, stored in enumerate(folder.files) if stored.size}
 
 
 def kept_files(record):
@@ -64,6 +64,8 @@ class RecordChecker:
             self._complain("queue: one leader works on two jobs at once")
         if record.layout and not old.layout:
             self._check_layout(record.layout)
+        if record.layout and old.layout and record.layout.blocks:
+            self._check_new_copies(old.layout.blocks, record.layout.blocks)
         if record.layout and old.layout and record.layout.loaded > old.layout.loaded:
             self._check_loaded(record)
         if record.version != old.version:
@@ -126,10 +128,16 @@ class RecordChecker:
             self._complain(f"loading: found {found} (nonzeros, total, repeats, shape), and not {wanted}")
         self._check_durable(layout.dictionaries, "a dictionary")
 
+    def _check_new_copies(self, old, new):
+        for name in sorted(folder_files(new).keys() - (folder_files(old) if old else {})):
+            if len({file.place.machine for file in self._copies(name, folder_files(new)[name])}) < 2:
+                self._complain(f"P1: {name} is committed, and was never durable on two machines")
+
     def _check_loaded(self, record):
         """The job says on how many machines its blocks are. Their labels must be on as many."""
         promised = int(re.fullmatch(r"loaded: .* (\d) machines", record.events[-1].text)[1])
-        self._check_durable(record.layout.blocks, "a block")
+        if not all(stored.size for stored in record.layout.blocks.files):
+            self._complain("loading: the job is loaded, and a block has no copy")
         for name in folder_files(record.layout.blocks) | folder_files(record.layout.dictionaries):
             if len({file.place.machine for file in self._written[name]}) < promised:
                 self._complain(f"loading: the job is loaded, and {name} is on fewer than {promised} machines")

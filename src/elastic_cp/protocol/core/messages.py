@@ -499,9 +499,10 @@ class FetchBlocks(Request[None], frozen=True):
     blocks: dict[int, Located | None]
 
 
-class SaveBlocks(Request[dict[int, Stored]], frozen=True):
+class SaveBlock(Request[Stored], frozen=True):
     epoch: Epoch
     folder: str
+    block: int
     attempt: int
 
 

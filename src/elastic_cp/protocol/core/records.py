@@ -30,6 +30,10 @@ class Stored(msgspec.Struct, frozen=True, array_like=True):
     holders: tuple[str, ...]
 
 
+UNSAVED = Stored(0, 0, ())
+"""Stands for a file that its folder does not have yet."""
+
+
 class Folder(msgspec.Struct, frozen=True):
     """Files that are kept or deleted together. File i is `<path>/<i>` on its holders' disks."""
 
@@ -38,6 +42,10 @@ class Folder(msgspec.Struct, frozen=True):
 
     def name(self, index: int) -> str:
         return f"{self.path}/{index}"
+
+    def saved(self) -> dict[str, Stored]:
+        """By name."""
+        return {self.name(index): file for index, file in enumerate(self.files) if file != UNSAVED}
 
 
 class Upload(msgspec.Struct, frozen=True):
@@ -119,7 +127,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     content_hashes: tuple[int, ...] = ()
     """By block, to know a rebuilt one by. Empty in a record from before they were kept."""
     blocks: Folder | None = None
-    """Absent until the copies are made. Where the nodes share one host, that is only after a failure."""
+    """Their copies, each entered when it is made. On one host that is only after a failure."""
     loaded: bool = False
     """Whether the job has said that it is loaded, and so no longer depends on any one machine."""
     memory: tuple[Memory, ...] = ()
@@ -303,7 +311,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Every file that the record keeps, by name."""
         found = {upload.name: upload.stored for upload in self.uploads if self.state not in SUCCEEDED}
         for folder in self.folders():
-            found |= {folder.name(index): file for index, file in enumerate(folder.files)}
+            found |= folder.saved()
         return found
 
     def given_up(self, state: State, reason: str | None, *, bad_input: bool = False) -> "JobRecord":

@@ -15,7 +15,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.controller import Controller
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import JobRecord, Layout, State
+from elastic_cp.protocol.core.records import UNSAVED, JobRecord, Layout, State
 from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.epochs.stalls import Stalls
 from elastic_cp.protocol.epochs.view import (
@@ -300,7 +300,7 @@ class Coordinator:
             if any(map(members.roster.is_drained, view.members)):
                 return len({member.machine for member in usable}) >= 2
             best = math.ceil(len(view.blocks) / max(1, sum(member.works for member in usable)))
-            movable = layout is not None and layout.blocks is not None
+            movable = layout is not None and layout.blocks is not None and UNSAVED not in layout.blocks.files
             return movable and len(usable) > len(view.members) and best < max(Counter(view.blocks).values())
 
         generation = None

@@ -1,8 +1,10 @@
 """The coordinator's care for loaded blocks: having them copied, and bringing them back after a failure."""
 
 import asyncio
+import functools
 import itertools
 from collections import defaultdict
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -10,9 +12,9 @@ from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import Folder, JobRecord, Layout
-from elastic_cp.protocol.core.tasks import every
-from elastic_cp.protocol.epochs.view import Stall, View
+from elastic_cp.protocol.core.records import UNSAVED, Folder, JobRecord, Layout, Stored
+from elastic_cp.protocol.core.tasks import Signal, every, first
+from elastic_cp.protocol.epochs.view import Stall, View, by_node
 from elastic_cp.protocol.load import loading, room, shuffling
 from elastic_cp.protocol.load.listing import fixed_inputs
 from elastic_cp.protocol.storage import inventory
@@ -20,6 +22,8 @@ from elastic_cp.protocol.storage import inventory
 COPY_AFTER_S = 3.0
 """The first exchanges gain most, so they get the links to themselves if the input outlives any machine."""
 COPY_AGAIN_S = 10.0
+ENTER_EVERY_S_A_NODE = 0.002
+"""A large cluster's record is large, so it takes the copies in fewer writes."""
 SPARE_COPIES_S = 30.0
 """How long the third copies may take, before others are made in their place."""
 
@@ -32,9 +36,7 @@ def place_blocks(view: View, layout: Layout) -> None:
             held[block].append(node)
     for block, nodes in shuffling.drafted(view)[layout.grid].items():
         held.setdefault(block, list(nodes))
-    count, copies = layout.grid.blocks, layout.blocks
-    on_disk = {block: view.inventory.of(copies.name(block)) for block in range(count)} if copies else {}
-    view.blocks = placement.place_blocks(count, view.workers, held, on_disk)
+    view.blocks = placement.place_blocks(layout.grid.blocks, view.workers, held, _holders(view))
     if reason := room.memory_shortage(view, layout.memory):
         raise Stall(f"too few nodes are left for the job: {reason}")
     view.place_shards(layout.sharding)
@@ -43,18 +45,25 @@ def place_blocks(view: View, layout: Layout) -> None:
 async def bring_back(view: View, layout: Layout) -> None:
     """Has each placed block in its node's memory: from a copy, or else from the input."""
     wanted: dict[Member, dict[int, m.Located | None]] = {node: {} for node in view.members}
-    lost = []
+    lost, on_disk = [], _holders(view)
     for block, node in enumerate(view.blocks):
         if block in view.opened[node].blocks:
             wanted[node][block] = None
-        elif layout.blocks and view.inventory.of(layout.blocks.name(block)):
+        elif layout.blocks and block in on_disk:
             wanted[node][block] = view.inventory.locate(layout.blocks, block)
         else:
             lost.append(block)
     changing = [node for node in wanted if wanted[node] != dict.fromkeys(view.opened[node].blocks)]
     await view.each(changing, lambda node: m.FetchBlocks(view.epoch, wanted[node]))
-    if lost:
-        await loading.rebuild(view, await fixed_inputs(view), layout, lost)
+    if not lost:
+        return
+
+    async def store_the_others() -> None:
+        await _store(view, sorted(set(range(layout.grid.blocks)).difference(lost)))
+        await asyncio.Event().wait()
+
+    # The survivors have time for it, and another failure then need not cost another reading.
+    await first(loading.rebuild(view, await fixed_inputs(view), layout, lost), store_the_others())
 
 
 async def copy_blocks(view: View, layout: Layout) -> None:
@@ -70,37 +79,77 @@ async def copy_blocks(view: View, layout: Layout) -> None:
     has_failed = any(event.kind == "failure" for event in view.writer.record.events)
     if placement.share_a_host(view.members) and not has_failed:
         return
-    if not layout.blocks or view.inventory.missing(layout.blocks):
-        if not has_failed and all(source.machines is None for source in (await fixed_inputs(view)).sources):
-            await asyncio.sleep(COPY_AFTER_S - view.writer.record.fit_seconds)
-        folder = await _save_blocks(view)
-        await view.writer.write(lambda record: _with_layout(record, blocks=folder))
+    if not has_failed and all(source.machines is None for source in (await fixed_inputs(view)).sources):
+        await asyncio.sleep(COPY_AFTER_S - view.writer.record.fit_seconds)
+    await _store(view, range(layout.grid.blocks))
     if not layout.loaded:
         await _say_loaded(view)
 
 
-async def _save_blocks(view: View) -> Folder:
-    path = packing.folder_path(view.epoch, packing.LAST_STEP, "blocks")
-    for attempt in itertools.count():
-        request = m.SaveBlocks(view.epoch, path, attempt)
+def _layout(view: View) -> Layout:
+    assert view.writer.record.layout is not None
+    return view.writer.record.layout
+
+
+def _holders(view: View) -> dict[int, list[Member]]:
+    """By block, for those that are stored on a live node."""
+    if (folder := _layout(view).blocks) is None:
+        return {}
+    saved = (block for block, file in enumerate(folder.files) if file != UNSAVED)
+    return {block: holders for block in saved if (holders := view.inventory.of(folder.name(block)))}
+
+
+async def _store(view: View, blocks: Iterable[int]) -> None:
+    """Those of the blocks that have no copy. Each is entered in the ledger without waiting for the rest."""
+    layout, stored = _layout(view), _holders(view)
+    new_path = packing.folder_path(view.epoch, packing.LAST_STEP, "blocks")
+    folder = layout.blocks or Folder(new_path, (UNSAVED,) * layout.grid.blocks)
+    waiting = [block for block in blocks if block not in stored]
+    made: dict[int, Stored] = {}
+    arrived = Signal()
+
+    async def save(node: Member, own: list[int]) -> None:
+        for block in own:
+            made[block] = await _save_block(view, node, folder.path, block)
+            arrived.notify()
+
+    async def enter(count: int) -> None:
+        while count:
+            await arrived.until(lambda: made)
+            some = {block: made.pop(block) for block in list(made)}
+            await view.writer.write(functools.partial(_with_copies, folder, some))
+            for block, file in some.items():
+                view.inventory.holders[folder.name(block)] = [view.by_id[holder] for holder in file.holders]
+            if count := count - len(some):
+                await asyncio.sleep(len(view.members) * ENTER_EVERY_S_A_NODE)
+
+    await every([*itertools.starmap(save, by_node(view.blocks, waiting).items()), enter(len(waiting))])
+
+
+async def _save_block(view: View, node: Member, path: str, block: int) -> Stored:
+    attempts = itertools.count()
+    while True:
         try:
-            replies = await view.each(view.blocks, lambda _, request=request: request)  # type: ignore[misc]
-            break
+            return await view.call(node, m.SaveBlock(view.epoch, path, block, next(attempts)))
         except Refused as refusal:
             if refusal.code != "disk":
                 raise
         await asyncio.sleep(COPY_AGAIN_S)
-    return view.folder(path, replies.values())
+
+
+def _with_copies(empty: Folder, made: dict[int, Stored], record: JobRecord) -> JobRecord:
+    assert record.layout is not None
+    files = (made.get(block, file) for block, file in enumerate((record.layout.blocks or empty).files))
+    return _with_layout(record, blocks=Folder(empty.path, tuple(files)))
 
 
 async def _say_loaded(view: View) -> None:
     """Waits for the third copies too. With two, losing 5 machines of 512 would take both in 4% of cases."""
-    layout, peers, members = view.writer.record.layout, view.cluster.peers, view.cluster.members
-    assert layout is not None and layout.blocks is not None
-    folders = (layout.dictionaries, layout.blocks)
-    waiting = m.AwaitCopies(tuple(folder.path for folder in folders))
+    layout, peers, members = _layout(view), view.cluster.peers, view.cluster.members
+    assert layout.blocks is not None
+    waiting = m.AwaitCopies((layout.dictionaries.path, layout.blocks.path))
     await every(ask(peers, node.address, waiting, SPARE_COPIES_S) for node in view.members)
-    files = {folder.name(index): file for folder in folders for index, file in enumerate(folder.files)}
+    files = layout.dictionaries.saved() | layout.blocks.saved()
     while True:
         mended, complete = await inventory.repair(
             peers, files, view.members, view.members, members.patience_s

@@ -31,11 +31,9 @@ class Working:
             if file is not None:
                 blocks[index] = await self._session.store.load(file, HeldBlock)
 
-    async def save_blocks(self, request: m.SaveBlocks) -> dict[int, Stored]:
-        return {
-            index: await self._session.save(f"{request.folder}/{index}", held)
-            for index, held in list(self._session.blocks.items())
-        }
+    async def save_block(self, request: m.SaveBlock) -> Stored:
+        held = self._session.blocks[request.block]
+        return await self._session.save(f"{request.folder}/{request.block}", held)
 
     async def work(self, request: m.Work) -> None:
         session, block = self._session, request.block
