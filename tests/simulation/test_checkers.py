@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.core import codec
+from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load.shuffler import Shuffler
@@ -191,8 +193,26 @@ async def a_worker_is_lost_between_versions(world):
     await finished(world, job, within_s=180)
 
 
+async def unsaved_private_rows_are_lost(world):
+    world.places[-1].slowness = 10
+    job = await training(world, exchanges=6, grid=(4, 1, 1))
+    lost, problem = followers(world)[0], world.records[job].layout.problem
+    block = world.places.index(lost)
+
+    def has_unsaved_private_rows():
+        """And a survivor has read a step that counts them, so that a recovery needs them."""
+        (kept,) = followers(world)[1].node._roles[job].session.kept.values()
+        read = codec.loads(kept.snapshot, m.Snapshot).sequences[block]
+        return read >= world.center.last_private(problem, block) > world.records[job].latest.sequences[block]
+
+    await users.until(world, has_unsaved_private_rows)
+    lost.kill()
+    await finished(world, job, within_s=180)
+
+
 def test_nothing_is_caught_in_a_recovery_from_memory_without_a_bug():
     play(a_worker_is_lost_between_versions, World(0))
+    play(unsaved_private_rows_are_lost, World(0))
 
 
 def test_lost_private_rows_that_are_not_refitted(plant):
@@ -200,7 +220,7 @@ def test_lost_private_rows_that_are_not_refitted(plant):
     async def skipped(refit, working, work, replica, factors):
         return factors
 
-    assert_caught("P2: .* is applied in part", a_worker_is_lost_between_versions)
+    assert_caught("P2: .* is applied in part", unsaved_private_rows_are_lost)
 
 
 def test_a_save_before_the_lost_private_rows_are_refitted(plant):
@@ -214,7 +234,7 @@ def test_a_save_before_the_lost_private_rows_are_refitted(plant):
         await asyncio.sleep(2)
         return await refit(*arguments)
 
-    assert_caught("P2: in version .* is applied in part", a_worker_is_lost_between_versions)
+    assert_caught("P2: in version .* is applied in part", unsaved_private_rows_are_lost)
 
 
 def test_shards_that_are_resumed_from_different_steps(plant):

@@ -76,6 +76,11 @@ class CenterChecker:
         owner = (problem.settings.seed, block)
         return max(each.sequence for each in self._exchanges.values() if each.owner == owner)
 
+    def last_private(self, problem, block):
+        """The sequence number of the block's latest exchange with private rows."""
+        own = [each for each in self._exchanges.values() if each.owner == (problem.settings.seed, block)]
+        return self._exchanges[own[-1].private_serial].sequence
+
     def refitted(self, problem, block, factors):
         """What a block's private rows must hold to go with the shared rows that it read."""
         pieces = zip(itertools.count(), _layers(problem.grid)[block], factors)
