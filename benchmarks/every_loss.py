@@ -20,9 +20,9 @@ from unittest import mock
 
 import numpy as np
 
+from elastic_cp.model.control.stationarity import Progress
 from elastic_cp.model.losses import Loss, loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.progress import Progress
 from elastic_cp.model.scoring.zeros import ZERO
 from tests.model.inprocess import Job, Partitioned
 

@@ -15,9 +15,9 @@ from unittest import mock
 
 import numpy as np
 
+from elastic_cp.model.control.stationarity import Progress
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.progress import Progress
 from tests.model.inprocess import Job, Partitioned
 
 REFERENCE_PASSES = 200

@@ -17,9 +17,9 @@ from pathlib import Path
 
 import numpy as np
 
-from elastic_cp.model import poisson
 from elastic_cp.model.block import Block
 from elastic_cp.model.kernel import Inner, Kernel, most_lanes
+from elastic_cp.model.training import poisson
 
 MEMORY = 0.2
 NAMES = {16: "AVX-512", 8: "AVX2", 4: "portable"}

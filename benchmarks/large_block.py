@@ -11,8 +11,8 @@ import time
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.model.general.cells import Cells
 from elastic_cp.model.kernel import Inner, Kernel
+from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.tensor import shuffle
 from elastic_cp.tensor.builder import BlockBuilder
 from elastic_cp.tensor.dictionary import merge_offers

@@ -22,10 +22,8 @@ from pathlib import Path
 import msgspec
 
 from elastic_cp.cluster import local, node_process, parent
-from elastic_cp.model import poisson, tuning
-from elastic_cp.model.controller import Controller
-from elastic_cp.model.kernel import Inner
-from elastic_cp.model.progress import Progress
+from elastic_cp.model.control.controller import Controller
+from elastic_cp.model.control.stationarity import Progress
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.node import Node
 
@@ -46,8 +44,6 @@ class Rig:
     """A further factor for every tenth worker."""
     exchanges: int | None = None
     """Jobs ignore their stopping rule, and stop after this many exchanges and the final refit."""
-    naive: bool = False
-    """Private rows are kept between visits, with three inner steps, and `average` never lowers its step."""
 
     @contextlib.contextmanager
     def cluster(self, scratch: Path | None = None) -> Iterator:
@@ -203,10 +199,6 @@ def _stopping_after(exchanges: int) -> type[Controller]:
 
 
 def _serve(rig: Rig) -> None:
-    if rig.naive:
-        poisson.FRESH_INNER = poisson.INNER = Inner(3)
-        tuning._POISSON["average"] = tuning._POISSON["average"]._replace(least_step=1)
-
     def make_replica(problem, index, block, margins):
         replica = GENERALIZED_CP.make_replica(problem, index, block, margins)
         slowdown = rig.slowdown * (rig.slow_tenth if index % 10 == 9 else 1)

@@ -19,9 +19,9 @@ import numpy as np
 from audit import gains_between
 from peer_scoring import Model, Problem
 
+from elastic_cp.model.control.stationarity import Progress
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.progress import Progress
 from tests.model.inprocess import Job, Partitioned
 
 RANK = 32

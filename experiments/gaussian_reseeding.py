@@ -9,7 +9,7 @@ import sys
 
 import numpy as np
 
-from elastic_cp.model.general.cells import Cells
+from elastic_cp.model.solvers.cells import Cells
 from tests.model.inprocess import Partitioned
 
 RANK = 32

@@ -9,10 +9,12 @@ import sys
 
 import numpy as np
 
-from elastic_cp.model import controller, replica, stages
-from elastic_cp.model.general import choice, log_link, multiplicative, pooled, squares, steps
-from elastic_cp.model.general import replica as general_replica
+from elastic_cp.model import stages
+from elastic_cp.model.control import controller
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.solvers import choice, log_link, multiplicative, pooled, squares, steps
+from elastic_cp.model.training import general as general_replica
+from elastic_cp.model.training import replica
 from tests.model.inprocess import Job, Partitioned
 
 

@@ -58,7 +58,7 @@ def test_modules_import_each_other_in_no_circle():
     assert set(graphlib.TopologicalSorter(IMPORTS).static_order()) >= MODULES.keys()
 
 
-@pytest.mark.parametrize("package", ["client", "protocol"])
+@pytest.mark.parametrize("package", ["client", "model", "protocol"])
 def test_a_packages_folders_import_each_other_in_no_circle(package):
     def folder(module):
         return module.split(".")[2]

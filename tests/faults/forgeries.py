@@ -316,36 +316,6 @@ def a_converged_fit_without_its_first_component(story):
         result["weights"][0] = 0.0
 
 
-@breaks("a fit settles before it converges")
-def convergence_while_there_is_momentum(story):
-    story.where("sync pass", job=story.job)[-2]["momentum"] = 0.97
-
-
-@breaks("a fit settles before it converges")
-def settling_passes_that_a_recovery_dropped(story):
-    for event in story.where("sync pass", job=story.job):
-        event["epoch"] -= 1
-
-
-@breaks("a fit settles before it converges")
-def a_cold_elastic_fit_that_never_settles(story):
-    story["submit"][0]["options"]["method"] = "elastic"
-    story["sync pass"].clear()
-
-
-@breaks("a fit settles before it converges")
-def a_cold_elastic_fit_that_settles_for_too_few_passes(story):
-    story["submit"][0]["options"]["method"] = "elastic"
-    with_momentum = [event for event in story.where("sync pass", job=story.job) if event["momentum"]]
-    story["sync pass"][:] = with_momentum[-9:]
-
-
-@breaks("a settling pass waits for every block")
-def steps_without_the_second_block(story):
-    for step in story.where("step", job=story.job):
-        step["exchanges"] = [exchange for exchange in step["exchanges"] if exchange[0] != 1]
-
-
 @breaks("jobs start in order")
 def a_later_job_that_starts_first(story):
     for event in story.where("ledger", job=story.warm):

@@ -36,7 +36,6 @@ ENTRY = (__file__,)
 OTHER_PARTS_S = 0.3
 """A node that is trapped at a request waits this long, so that the other nodes get theirs."""
 SLOW_EXPORTS = 0.25
-CRAWL_S = 2.0
 """Longer than the least wait between saves."""
 
 
@@ -205,7 +204,6 @@ class RecordedNode(Node):
         self._unread = set()
         self._opened = set()
         self._shardings = {}
-        self._sync_passes = set()
         host = dataclasses.replace(
             host,
             me=replace(host.me, host=host.me.machine) if os.environ.get("FAULTS_OWN_HOSTS") else host.me,
@@ -232,9 +230,6 @@ class RecordedNode(Node):
             raise
         if isinstance(request, m.Read):
             self._record_read(request, reply)
-        if isinstance(request, m.Ready):
-            for exchange in request.exchanges:
-                self._record_plan(request.epoch, exchange, reply.plan)
         return reply
 
     def _is_shared(self, request):
@@ -243,8 +238,6 @@ class RecordedNode(Node):
 
     async def _hold_back(self, request):
         await asyncio.sleep(self._pace_s * self._random.uniform(0.75, 1.25))
-        if any((request.epoch, each.block, each.sequence) in self._sync_passes for each in request.exchanges):
-            await asyncio.sleep(CRAWL_S if "crawl" in self._tap.switches else 0)
         while (
             max(each.sequence for each in request.exchanges) > BRAKE_AFTER and "brake" in self._tap.switches
         ):
@@ -289,13 +282,6 @@ class RecordedNode(Node):
                 write("staged", **_exchange(request), part=request.part)
             case m.Apply(epoch=epoch, step=step, rule=rule, exchanges=exchanges):
                 write("step", **_epoch(epoch), step=step, rule=rule, exchanges=exchanges)
-
-    def _record_plan(self, epoch, ready, plan):
-        """The first block stands for all. The checker sees from the steps whether the others took part."""
-        if ready.block == 0 and plan is not None and plan.as_sync:
-            sequence = ready.sequence + 1
-            self._sync_passes.add((epoch, ready.block, sequence))
-            self._tap.write("sync pass", **_epoch(epoch), sequence=sequence, momentum=plan.momentum)
 
     def _record_read(self, request, rows):
         # No step can change a shard before some block has read it.

@@ -3,7 +3,6 @@
 full-MACHINE        writes fail as on a full disk
 cut-MACHINE-HOST    the machine's calls to that host get no answer
 brake               workers wait after BRAKE_AFTER exchanges, so that the job cannot end
-crawl               settling passes are slow, so that versions are saved among them
 withhold-NODE       the node keeps exports waiting for their files
 linger              an export that has let go of its version waits before it returns
 trap-POINT-ACTION   the first node to come to the point is killed or paused there

@@ -11,12 +11,14 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Block
-from elastic_cp.model.center import initial_rows, merge
-from elastic_cp.model.controller import Controller
+from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.problem import Problem, Totals
-from elastic_cp.model.replica import make_replica
 from elastic_cp.model.scoring.baseline import baseline
+from elastic_cp.model.search import samples, tournament
+from elastic_cp.model.search.searcher import make_searcher
+from elastic_cp.model.training.center import initial_rows, merge
+from elastic_cp.model.training.replica import make_replica
 
 
 def narrowest(values):
@@ -31,6 +33,7 @@ class Partitioned:
     """Distinct coordinates, cut into the blocks of a grid. `rows[mode][layer]` lists a layer's indices."""
 
     def __init__(self, coords, values, shape, grid, slice_mode=0, ranges=False):
+        self.ranges = ranges
         self.shape, self.grid, self.slice_mode = tuple(map(int, shape)), tuple(grid), slice_mode
         wide = np.abs(values.astype(np.float64))
         total = float(values.sum(dtype=np.float64))
@@ -76,6 +79,48 @@ class Partitioned:
         return [self.margins[mode][self.rows[mode][layer]] for mode, layer in enumerate(self.layers[index])]
 
 
+def sample(tensor, problem, alike, cuts):
+    def excerpt(cut):
+        margins = tensor.block_margins(cut.block)[tensor.slice_mode]
+        return cut, samples.excerpt(problem, tensor.blocks[cut.block], margins, cut.part)
+
+    layer_sizes = [[len(rows) for rows in layers] for layers in tensor.rows]
+    return samples.assemble(problem, layer_sizes, alike, list(map(excerpt, cuts)))
+
+
+def search(tensor, problem, earlier=None, searchers=4, run_all=map):
+    """The factors that a search finds, by index and with None for the slice mode, and its standings."""
+    modes = [mode for mode in range(len(tensor.shape)) if mode != tensor.slice_mode]
+    orders = [np.concatenate(tensor.rows[mode]) for mode in modes]
+    alike = samples.are_alike([len(block.values) for block in tensor.blocks], not tensor.ranges)
+    common = sample(tensor, problem, alike, samples.validation_cuts(problem, alike))
+
+    def make(index):
+        own = sample(tensor, problem, alike, samples.training_cuts(problem, alike, index % problem.blocks))
+        margins = [tensor.margins[mode][order] for mode, order in zip(modes, orders, strict=True)]
+        return make_searcher(problem, own, common, margins)
+
+    def run(searcher, trial):
+        return searcher.run(trial, given if trial.parent is None else kept[trial.parent], lambda: False)
+
+    given = earlier and [
+        earlier[mode][order].astype(np.float32) for mode, order in zip(modes, orders, strict=True)
+    ]
+    everyone, standings, kept = list(run_all(make, range(searchers))), tournament.Standings(), []
+    while not standings.done:
+        trials = tournament.choose_trials(problem, standings, searchers)
+        scores, models = zip(*run_all(run, everyone, trials), strict=True)
+        control = run(everyone[0], tournament.Trial(0, None, 0.0))[0] if given and not kept else None
+        standings, winners = tournament.judge(
+            standings, dict(enumerate(zip(trials, scores, strict=True))), control
+        )
+        kept = [kept[each.earlier] if each.searcher is None else models[each.searcher] for each in winners]
+    if not kept:
+        return earlier, standings
+    found = [rows[np.argsort(order)] for rows, order in zip(kept[0], orders, strict=True)]
+    return [*found[: tensor.slice_mode], None, *found[tensor.slice_mode :]], standings
+
+
 @dataclass
 class Job:
     """A job in virtual time. A period takes its thread's CPU time, or else `entry_s` a nonzero."""
@@ -88,10 +133,15 @@ class Job:
     entry_s: float | None = None
     slowdowns: dict = field(default_factory=dict)
     threads: int = 1
+    searchers: int = 4
+    """With none, training starts from `earlier` as it is."""
 
     def __post_init__(self):
         tensor = self.tensor
         self.problem = tensor.problem(self.settings, warm=self.earlier is not None)
+        self.found, self.standings = self.earlier, None
+        if self.searchers:
+            self.found, self.standings = search(tensor, self.problem, self.earlier, self.searchers, self._map)
         self.center = [
             [self._initial(mode, rows) for rows in layers] for mode, layers in enumerate(tensor.rows)
         ]
@@ -105,14 +155,13 @@ class Job:
 
     def _initial(self, mode, rows):
         tensor = self.tensor
-        earlier = None if self.earlier is None or mode == tensor.slice_mode else self.earlier[mode][rows]
-        return initial_rows(
-            self.problem, mode, tensor.margins[mode][rows], tensor.hashes[mode][rows], earlier
-        )
+        earlier = None if self.found is None or mode == tensor.slice_mode else self.found[mode][rows]
+        problem = msgspec.structs.replace(self.problem, warm=self.found is not None)
+        return initial_rows(problem, mode, tensor.margins[mode][rows], tensor.hashes[mode][rows], earlier)
 
-    def _map(self, function, items):
+    def _map(self, function, *items):
         with ThreadPoolExecutor(self.threads) as pool:
-            return list(pool.map(function, items))
+            return list(pool.map(function, *items))
 
     def _make_replica(self, index):
         return make_replica(self.problem, index, self.tensor.blocks[index], self.tensor.block_margins(index))
@@ -132,11 +181,6 @@ class Job:
 
     def _train(self, index):
         plan, slowdown = self._plan, self.slowdowns.get(index, 1)
-        if plan.seconds is not None and self.entry_s is None:
-            plan = msgspec.structs.replace(plan, seconds=plan.seconds / slowdown)
-        elif plan.seconds is not None:
-            pass_s = max(1, len(self.tensor.blocks[index].values)) * plan.sample * self.entry_s * slowdown
-            plan = msgspec.structs.replace(plan, seconds=None, passes=min(plan.passes, plan.seconds / pass_s))
         started = time.thread_time()
         proposals, report = self.replicas[index].train(plan, self.read(index), lambda: False)
         seconds = time.thread_time() - started if self.entry_s is None else report.entries * self.entry_s
@@ -196,7 +240,7 @@ class Job:
         def loss(index):
             factors, replica, mode = self.read(index), self.replicas[index], self.problem.slice_mode
             if refit and self.problem.is_private(mode):
-                plan = Plan(refit=True, probe=False)
+                plan = Plan(refit=True, gauge=False)
                 factors[mode] = self._make_replica(index).train(plan, factors, lambda: False)[0][mode].rows
             return replica.score(factors).loss
 

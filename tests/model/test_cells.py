@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.general.absent import EveryCell, Sampler, drop_nonzeros
-from elastic_cp.model.general.cells import Cells
+from elastic_cp.model.solvers.absent import EveryCell, Sampler, drop_nonzeros
+from elastic_cp.model.solvers.cells import Cells
 from tests.model.planted import full
 
 

@@ -1,4 +1,4 @@
-"""The controller's decisions, from made-up reports."""
+"""The controller, fed with made-up reports."""
 
 import math
 
@@ -6,173 +6,124 @@ import msgspec
 import numpy as np
 import pytest
 
-from elastic_cp.model.controller import Controller
-from elastic_cp.model.exchange import Probe, Report, Verdict
-from elastic_cp.model.momentum import BLURRED, WINDOW
+from elastic_cp.model.control.controller import Controller, Stage
+from elastic_cp.model.exchange import Gauge, Report, Verdict
 from elastic_cp.model.problem import Problem, Settings, Totals
-from elastic_cp.model.stages import Stage
 
-BLOCKS = 8
+BLOCKS, GROUPS = 8, 16
 
 
-def controller(setbacks=0, memory=None, grid=(BLOCKS, 1), **settings):
+def controller_for(memory=None, setbacks=0, **settings):
     problem = Problem(
-        settings=Settings(rank=4, **settings),
+        settings=Settings(rank=2, **settings),
         shape=(1000, 10),
-        grid=grid,
+        grid=(BLOCKS, 1),
         slice_mode=0,
         totals=Totals(8000, 8000.0, 8000.0, 8000.0, 1.0),
-        warm=True,
     )
     return Controller(problem, memory, setbacks)
 
 
-def reports(loss, blocks=range(BLOCKS)):
-    return {block: Report(seconds=1.0, entries=1000, probe=Probe(loss, 100.0)) for block in blocks}
+def report(explained=1.0, quiet_group=1.0, **fields):
+    groups = np.r_[1e-2 * quiet_group, np.ones(GROUPS - 1)] / GROUPS
+    return Report(entries=1000, gauge=Gauge(2 - explained, 2.0, groups), mass=np.ones(2), **fields)
 
 
-def verdict_after(subject, losses, blocks=range(BLOCKS)):
-    for now, loss in enumerate(losses):
-        verdict = subject.step(reports(loss, range(BLOCKS) if subject.plan.barrier else blocks), now).verdict
-        if verdict is not Verdict.CONTINUE:
-            break
-    return verdict
+def run(controller, report_at, steps=300, blocks=lambda step: range(BLOCKS)):
+    """The verdict, and the steps that it took."""
+    for step in range(steps):
+        present = range(BLOCKS) if controller.plan.barrier else blocks(step)
+        decision = controller.step(dict.fromkeys(present, report_at(step)), float(step))
+        if decision.verdict is not Verdict.CONTINUE:
+            return decision.verdict, step + 1
+    return Verdict.CONTINUE, steps
 
 
-def test_a_flat_loss_converges():
-    assert verdict_after(controller(), [50.0] * 10) is Verdict.CONVERGED
+def test_a_flat_loss_converges_at_once():
+    assert run(controller_for(), lambda _: report()) == (Verdict.CONVERGED, 3)
 
 
-@pytest.mark.parametrize("stage", ["warm", "explore", "search", "train", "finish"])
+@pytest.mark.parametrize("stage", ["explore", "search", "train", "settle", "check", "finish"])
 def test_a_memory_of_the_first_format_resumes(stage):
-    stored = {"format": 1, "stage": stage, "stalls": 1, "losses": [400.0], "steady_since": 0}
-    stored |= {"warm_rounds": 0, "search_s": 4.0, "unconverged": False, "setbacks": 0}
-    subject = controller(memory=msgspec.msgpack.encode(stored))
-    assert subject.stage.value == stage
-    assert verdict_after(subject, [50.0] * 20) is Verdict.CONVERGED
+    memory = msgspec.msgpack.encode({"format": 1, "stage": stage, "stalls": 2, "losses": [3.0, 2.0]})
+    assert run(controller_for(memory), lambda _: report())[0] is Verdict.CONVERGED
 
 
-def test_slow_progress_is_not_convergence():
-    assert verdict_after(controller(), [50 - 0.03 * n for n in range(500)]) is Verdict.CONTINUE
+@pytest.mark.parametrize(("gain", "verdict"), [(1e-4, Verdict.CONTINUE), (2e-5, Verdict.CONVERGED)])
+def test_a_pace_that_would_gain_over_one_per_cent_in_200_passes_is_not_rest(gain, verdict):
+    assert run(controller_for(), lambda step: report(1 + gain * step))[0] is verdict
 
 
-def test_a_silent_block_prevents_convergence():
-    assert verdict_after(controller(), [50.0] * 50, range(1, BLOCKS)) is Verdict.CONTINUE
+def test_short_strides_do_not_pass_for_rest():
+    assert run(controller_for(), lambda step: report(1 + 2e-5 * step, stride=0.1))[0] is Verdict.CONTINUE
 
 
-def test_a_plateau_counts_only_once_the_step_is_at_its_least():
-    subject, steps = controller(method="sync", batch=10), []
-    while not subject.plan.as_sync:
-        steps.append(subject.plan.step)
-        subject.step(reports(50.0), len(steps))
-    assert steps[0] == 1
-    assert steps[-3:] == [1 / 8] * 3
+def test_one_lucky_gauge_does_not_end_a_fit_that_still_creeps():
+    def creeping(step):
+        return report(1 + 1e-4 * step + 0.01 * (step == 30))
+
+    assert run(controller_for(), creeping)[0] is Verdict.CONTINUE
 
 
-@pytest.mark.parametrize("bad", [math.nan, math.inf, 500.0])
+def test_bounded_noise_does_not_keep_a_fit_going():
+    assert run(controller_for(), lambda step: report(1 + 5e-4 * math.sin(step**2)))[0] is Verdict.CONVERGED
+
+
+@pytest.mark.parametrize(("growth", "verdict"), [(1.0001, Verdict.CONVERGED), (1.002, Verdict.CONTINUE)])
+def test_one_quiet_group_that_gains_keeps_a_fit_going(growth, verdict):
+    assert run(controller_for(), lambda step: report(quiet_group=growth**step))[0] is verdict
+
+
+def test_silent_blocks_that_would_pin_the_center_prevent_convergence():
+    def levelling(step):
+        return report(1 + 0.01 * min(step, 10))
+
+    assert run(controller_for(), levelling, blocks=lambda _: range(BLOCKS - 1))[0] is Verdict.CONTINUE
+
+
+def test_a_plateau_halves_the_step_until_the_replicas_are_precise():
+    controller = controller_for()
+    verdict, _ = run(controller, lambda _: report(precise=controller.plan.step <= 1 / 8))
+    assert verdict is Verdict.CONVERGED and controller.plan.step == 1 / 8
+
+
+def test_a_rise_drops_the_momentum_and_another_halves_the_caution():
+    controller, plans = controller_for(), []
+    for explained in (1.0, 1.1, 1.2, 1.3, 1.29, 1.28):
+        plans.append(controller.step(dict.fromkeys(range(BLOCKS), report(explained)), 0.0).plan)
+    assert [(plan.momentum > 0, plan.caution) for plan in plans[3:]] == [(True, 1), (False, 1), (False, 0.5)]
+
+
+@pytest.mark.parametrize("bad", [report(math.nan), report(finite=False), report(-0.5)])
 def test_divergence_is_caught_and_never_saved(bad):
-    subject = controller()
-    subject.step(reports(50.0), 0)
-    decision = subject.step(reports(bad), 1)
-    assert decision.verdict is Verdict.DIVERGED
-    assert not decision.may_save
+    controller = controller_for()
+    run(controller, lambda step: report(1 + 0.1 * step), steps=3)
+    decision = controller.step(dict.fromkeys(range(BLOCKS), bad), 4.0)
+    assert decision.verdict is Verdict.DIVERGED and not decision.may_save
 
 
-def test_a_setback_lowers_the_step_and_raises_the_pull():
-    assert controller(setbacks=1).plan.step < controller().plan.step
-    assert controller(setbacks=1).plan.pull > controller().plan.pull
+def test_a_setback_shortens_the_steps():
+    assert controller_for(setbacks=2).plan.caution == 0.25
 
 
-@pytest.mark.parametrize("method", ["elastic", "average", "sync"])
-def test_only_elastic_seals_without_a_late_block(method):
-    subject = controller(method=method)
-    subject.step(reports(60.0), 0.0)
-    ready = {}
-    for block in range(BLOCKS - 1):
-        ready[block] = 1.0
-        seal_at = subject.seal_at(ready, 1.0)
-    assert 1 < seal_at < 2 if method == "elastic" else seal_at == math.inf
-    assert subject.seal_at({**ready, BLOCKS - 1: 1.1}, 1.1) == 1.1
+@pytest.mark.parametrize("method", ["elastic", "tied", "average", "sync"])
+def test_only_the_elastic_rules_seal_without_a_late_block(method):
+    controller = controller_for(method=method)
+    ready = dict.fromkeys(range(BLOCKS - 1), 1.0)
+    assert controller.seal_at(ready, 1.0) == math.inf
+    controller.step(dict.fromkeys(range(BLOCKS), report()), 1.0)
+    assert (controller.seal_at(ready, 2.0) < math.inf) == (method in ("elastic", "tied"))
 
 
-def steps_on_a_flat_loss(subject, count_at, most=math.inf):
-    taken = 0
-    while not subject.plan.final and taken < most:
-        mass = np.array([[300, 300, 300, count_at(taken)]] * 2)
-        report = Report(seconds=1.0, entries=1000, probe=Probe(50.0, 100.0), mass=mass)
-        subject.step(dict.fromkeys(range(BLOCKS), report), taken)
-        taken += 1
-    return taken
+def test_a_block_that_was_late_is_not_waited_for_again():
+    controller, ready = controller_for(), dict.fromkeys(range(BLOCKS - 1), 0.0)
+    run(controller, lambda step: report(1 + 0.1 * step), steps=2, blocks=lambda _: ready)
+    assert controller.stragglers() == [BLOCKS - 1]
+    assert controller.seal_at(ready, 2.0) == 2.0
 
 
-MAIN_FIT = {"setbacks": 1}
-"""After a setback, a warm start settles as one that had far to go."""
-SYNC = MAIN_FIT | {"method": "sync"}
-THOROUGH = [SYNC, MAIN_FIT | {"method": "average"}, MAIN_FIT | {"grid": (BLOCKS // 2, 2)}]
-
-
-@pytest.mark.parametrize(
-    ("options", "spells"), [(MAIN_FIT, 1), ({"method": "sync"}, 1), *((options, 3) for options in THOROUGH)]
-)
-@pytest.mark.parametrize("creep", [1.003, 0.997])
-def test_a_flat_loss_is_not_convergence_while_a_component_creeps(options, spells, creep):
-    later_spells = (spells - 1) * (WINDOW + 1)
-    assert steps_on_a_flat_loss(controller(**options), lambda _: 20) < 25 + later_spells
-    steps = steps_on_a_flat_loss(controller(**options), lambda step: 20 * creep ** min(step, 50))
-    assert 50 < steps < 70 + later_spells
-
-
-@pytest.mark.parametrize("options", THOROUGH)
-@pytest.mark.parametrize("recovers", [False, True])
-def test_a_fit_waits_for_a_creep_that_the_blur_holds_back(options, recovers):
-    subject, counts = controller(**options), [20.0]
-
-    def count_at(_):
-        creeps = 0 < subject.plan.blur < BLURRED.blur and counts[-1] < 20.2
-        counts.append(counts[-1] * (1.0002 if creeps else 1))
-        return counts[-1]
-
-    if recovers:
-        steps_on_a_flat_loss(subject, count_at, most=30)
-        assert 20 < counts[-1] < 20.1
-        subject = controller(memory=subject.memory(), **options)
-    steps_on_a_flat_loss(subject, count_at)
-    assert counts[-1] >= 20.2
-
-
-@pytest.mark.parametrize(("options", "most"), [(MAIN_FIT, 300), (SYNC, 400)])
-def test_components_that_trade_counts_for_ever_do_not_keep_a_fit_going(options, most):
-    assert most - 100 < steps_on_a_flat_loss(controller(**options), lambda step: 20 + step % 2) < most
-
-
-@pytest.mark.parametrize(("options", "most"), [(MAIN_FIT, 300), (SYNC, 400)])
-@pytest.mark.parametrize("every", [20, 50])
-def test_nor_do_they_if_recoveries_keep_coming(options, most, every):
-    subject = controller(**options)
-    for _ in range(round(1.1 * most / every)):
-        subject = controller(memory=subject.memory(), **options)
-        steps_on_a_flat_loss(subject, lambda step: 20 + step % 2, most=every)
-    assert subject.plan.final
-
-
-def test_a_recovery_late_in_settling_waits_for_the_momentum_to_build_up_again():
-    subject = controller(**MAIN_FIT)
-    steps_on_a_flat_loss(subject, lambda step: 20 + step % 2, most=100)
-    assert 30 < steps_on_a_flat_loss(controller(memory=subject.memory(), **MAIN_FIT), lambda _: 20) < 40
-
-
-def test_a_warm_start_settles_after_a_setback():
-    subject = controller(setbacks=1)
-    while subject.stage is Stage.TRAIN:
-        subject.step(reports(50.0), 1)
-    assert subject.stage is Stage.SETTLE
-
-
-@pytest.mark.parametrize(("second_loss", "stage"), [(50.1, Stage.FINISH), (52.0, Stage.SETTLE)])
-def test_a_warm_start_with_private_rows_settles_only_if_it_had_far_to_go(second_loss, stage):
-    subject = controller()
-    subject.step(reports(55.0), 0)
-    subject.step(reports(second_loss), 0)
-    while subject.stage is Stage.TRAIN:
-        subject.step(reports(50.0), 1)
-    assert subject.stage is stage
+def test_a_recovery_keeps_the_verdict_that_was_reached():
+    controller = controller_for()
+    run(controller, lambda _: report(), steps=2)
+    assert controller.stage is Stage.FINISH
+    assert run(controller_for(controller.memory()), lambda _: report()) == (Verdict.CONVERGED, 1)

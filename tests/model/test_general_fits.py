@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
+from elastic_cp.model.control.controller import Stage
 from elastic_cp.model.exchange import Verdict
-from elastic_cp.model.general import steps
 from elastic_cp.model.losses import NAMES, loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.stages import Stage
+from elastic_cp.model.solvers import steps
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import boxes, congruence, events, fitted, full, partitioned, planted, total_loss
 
@@ -53,26 +53,12 @@ def test_beta_is_stable_where_slices_have_few_entries(beta, shape, rank):
     assert job.verdict is Verdict.CONVERGED and job.setbacks == 0 and job.fit() > 0.01
 
 
-@pytest.mark.parametrize("name", ["gaussian", "bernoulli-odds"])
+@pytest.mark.parametrize("name", ["gaussian", "bernoulli-odds", "huber"])
 @pytest.mark.parametrize("method", ["average", "tied", "sync"])
 def test_every_method_converges(name, method):
     truth, data = planted(name, SHAPE, 2)
     job = fitted(data, (2, 1, 1), rank=2, loss=name, method=method)
     assert job.verdict is Verdict.CONVERGED and congruence(job.factors(), truth) > 0.9
-
-
-@pytest.mark.parametrize(
-    ("name", "method", "grid"), [("huber", "sync", (2, 1, 1)), ("bernoulli-logit", "elastic", (2, 2, 1))]
-)
-def test_a_doubtful_fit_that_rests_too_early_goes_on_until_it_has_converged(name, method, grid, monkeypatch):
-    monkeypatch.setattr("elastic_cp.model.progress.Progress.settled", lambda *_: True)
-    monkeypatch.setattr("elastic_cp.model.progress.Progress.stalled", lambda _: True)
-    truth, data = planted(name, SHAPE, 3)
-    job = Job(partitioned(data, grid), Settings(rank=3, loss=name, method=method), entry_s=1e-5)
-    while job.controller.stage is not Stage.CHECK:
-        job.step()
-    assert total_loss(name, data, job.factors()) > total_loss(name, data, truth)
-    assert_as_good_as_the_truth(job.run(), name, data, truth)
 
 
 @pytest.mark.parametrize("name", ["gaussian", "gamma", "rayleigh", "beta", "huber"])
@@ -139,12 +125,11 @@ def test_a_ridge_fit_is_stationary_in_each_components_scale(name, grid):
         assert -(slopes * component).sum() == pytest.approx(2 * ridge * (component**2).sum(), rel=0.05)
 
 
-@pytest.mark.parametrize("stage", [Stage.EXPLORE, Stage.SEARCH, Stage.CONVERT, Stage.TRAIN])
+@pytest.mark.parametrize("stage", [Stage.START, Stage.TRAIN])
 @pytest.mark.parametrize("stop", [False, True])
 def test_binary_data_survives_a_restart_or_a_stop_on_its_way_from_poisson(stage, stop):
     truth, data = planted("bernoulli-odds", SHAPE, 3)
     job = Job(partitioned(data, (2, 1, 1)), Settings(rank=3, loss="bernoulli-odds"), entry_s=1e-5)
-    job.step()
     while job.controller.stage is not stage:
         assert job.verdict is Verdict.CONTINUE
         job.step()
@@ -158,13 +143,10 @@ def test_binary_data_survives_a_restart_or_a_stop_on_its_way_from_poisson(stage,
 
 @pytest.mark.parametrize("grid", [(2, 1, 1), (2, 2, 1)])
 def test_a_gaussian_fit_gives_up_weak_components_for_strong_ones(grid):
-    _, data = boxes(np.geomspace(3, 1, 12))
-    options = {"rank": 8, "loss": "gaussian"}
-    fits = {
-        method: [fitted(data, grid, method=method, seed=seed, **options).fit() for seed in range(3)]
-        for method in ("elastic", "sync")
-    }
-    assert np.median(fits["elastic"]) > max(fits["sync"])
+    truth, data = boxes(np.geomspace(3, 1, 12))
+    strongest = np.square(full([rows[:, :8] for rows in truth])).sum() / np.square(data).sum()
+    for seed in range(3):
+        assert fitted(data, grid, rank=8, loss="gaussian", seed=seed).fit() > 0.995 * strongest
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -175,13 +157,9 @@ def test_a_gaussian_fit_frees_one_of_two_components_that_share_a_pattern(seed, a
     start = [rows[:, [0, 1, 2, 3, 4, 0]].astype(np.float32) for rows in truth]
     start[0][:, [0, 5]] /= 2
     start[1][:2, [0, 5]] += np.outer([apart, -apart], [1, -1])
-    tensor = partitioned(data, (2, 1, 1))
-    job = Job(tensor, Settings(rank=6, loss="gaussian", seed=seed), entry_s=1e-5)
-    center = [[rows[layer] for layer in layers] for rows, layers in zip(start, tensor.rows, strict=True)]
-    job.saved = (center, None)
-    job.restore()
-    assert job.fit() < 0.97
-    assert job.run().verdict is Verdict.CONVERGED
+    earlier = [rows / np.linalg.norm(rows, axis=0) for rows in start]
+    job = fitted(data, (2, 1, 1), earlier, rank=6, loss="gaussian", seed=seed)
+    assert job.verdict is Verdict.CONVERGED
     assert job.fit() > 0.999
 
 
@@ -191,21 +169,3 @@ def test_blocks_that_share_slices_reach_the_optimum_of_one_block(name):
     earlier = [(rows / rows.sum(axis=0)).astype(np.float32) for rows in truth]
     whole, split = (fitted(data, grid, earlier, rank=3, loss=name).fit() for grid in [(1, 1, 1), (1, 6, 1)])
     assert split == pytest.approx(whole, rel=0.003)
-
-
-@pytest.mark.parametrize("name", ["bernoulli-odds", "negative-binomial:50"])
-def test_the_change_from_poisson_keeps_the_best_center_of_the_search(name, monkeypatch):
-    monkeypatch.setattr("elastic_cp.model.search.POSSIBLE", -1e9)  # So that the last trial is a hopeless one.
-    _, data = planted(name, SHAPE, 3, mean=0.02 if ":" in name else 0.3)
-    job = Job(partitioned(data, (2, 1, 1)), Settings(rank=3, loss=name), entry_s=1e-5)
-    while job.controller.stage is not Stage.CONVERT:
-        if job.saved[0] is job.center:
-            best = job.factors()
-        job.step()
-    assert job.controller.plan.undo
-    while job.controller.stage is Stage.CONVERT:
-        job.step()
-    for mode in (1, 2):
-        before, after = (factors[mode] / factors[mode].sum(axis=0) for factors in (best, job.factors()))
-        assert np.abs(after - before).sum(axis=0).max() < 0.15
-    assert job.fit() > 0

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.block import Block
-from elastic_cp.model.kernel import Inner, Kernel, column_sums, most_lanes
+from elastic_cp.model.kernel import Inner, Kernel, column_sums, entropies, most_lanes
 
 every_isa = pytest.mark.parametrize("lanes", [lanes for lanes in (4, 8, 16) if lanes <= most_lanes()])
 
@@ -42,7 +42,7 @@ def started(block, own, shared, lanes, inner, batch, ridge=0.0):
     kernel.set_slices(own, np.ones(rank), counts)
     kernel.set_inner(inner, ridge)
     kernel.start(shared, [100 / column_sums(rows) for rows in shared])
-    kernel.set_steps(batch=batch, memory=0.5, span=1e-9, pull=0.25, anchor=2.0)
+    kernel.set_steps(batch=batch, memory=0.5, anchor=2.0)
     return kernel, counts
 
 
@@ -58,7 +58,8 @@ def started(block, own, shared, lanes, inner, batch, ridge=0.0):
         ((70_000, 2), 3, np.uint32, np.uint8),
         ((5, 4, 3, 2), 64, np.uint16, np.uint8),
         ((3,) * 7, 128, np.uint16, np.uint8),
-        ((30, 7), 256, np.uint16, np.uint8),
+        ((30, 7), 48, np.uint16, np.uint8),
+        ((30, 7), 320, np.uint16, np.uint8),
     ],
 )
 def test_a_whole_pass_is_one_step_of_em(lanes, sizes, rank, index_type, value_type):
@@ -84,9 +85,41 @@ def test_the_second_mini_batch_sees_the_replica_that_the_spring_gives(lanes):
     taken, replica = 1 - np.exp(-0.5 / 0.5), []
     for rows, counts in zip(shared, expected_counts(half(0), own[:5], shared)[1:], strict=True):
         prior = 100 * rows / rows.sum(axis=0)
-        replica.append(prior + taken * (2 * counts - prior) / (1 + 0.25 + 2.0 / prior))
-    for got, expected in zip(kernel.finish()[0], expected_counts(half(5), own[5:], replica)[1:], strict=True):
-        np.testing.assert_allclose(got, 2 * expected, rtol=1e-4)
+        replica.append(prior + taken * (2 * counts - prior) / (1 + 2.0 / prior))
+    halves = expected_counts(half(0), own[:5], shared)[1:], expected_counts(half(5), own[5:], replica)[1:]
+    for got, first, second in zip(kernel.finish().counts, *halves, strict=True):
+        np.testing.assert_allclose(got, first + second, rtol=1e-4)
+
+
+@every_isa
+def test_an_annealed_replica_is_the_smoothed_average_to_a_power(lanes):
+    block, _, shared = random_case((50, 6), [40], rank=21)
+    shared = [rows**8 for rows in shared]
+    kernel = Kernel(block, 21, lanes=lanes)
+    kernel.start_annealing(shared, [0.6, 1.0], [0.1, 0.0])
+    for got, rows, power, even in zip(kernel.replica(), shared, [0.6, 1.0], [0.1 / 50, 0.0], strict=True):
+        mean = rows.sum(axis=1, keepdims=True) / rows.sum() + even
+        expected = mean * ((rows / rows.sum(axis=0) + even) / mean) ** power
+        np.testing.assert_allclose(got / got.sum(axis=0), expected / expected.sum(axis=0), 1e-3, 2e-6)
+
+
+@every_isa
+@pytest.mark.parametrize("rank", [1, 7, 32, 100])
+def test_the_gauge_gives_each_slices_loss(lanes, rank):
+    block, own, shared = random_case((30, 7, 3), [0, 9, 3000, 40], rank)
+    kernel, _ = started(block, own, shared, lanes, Inner(0), batch=1)
+    model = own[slice_of_each_entry(block)].astype(np.float64)
+    for rows, place in zip(shared, block.indices.T, strict=True):
+        model *= (rows / rows.sum(axis=0))[place]
+    logs = np.bincount(slice_of_each_entry(block), block.values * np.log(model.sum(axis=1)), 4)
+    np.testing.assert_allclose(kernel.gauge(4), own.sum(axis=1) - logs, rtol=1e-5)
+
+
+def test_entropies_of_pairs():
+    columns = np.random.default_rng(0).random((3, 48), np.float32) ** 9
+    first, second = np.triu_indices(3, 1)
+    sums = columns[first].astype(np.float64) + columns[second]
+    np.testing.assert_allclose(entropies(columns, first, second), -(sums * np.log(sums)).sum(axis=1), 1e-5)
 
 
 @every_isa
@@ -133,6 +166,6 @@ def test_a_refit_leaves_an_open_mini_batch_alone():
     block, own, shared = random_case((4,), [5, 5], rank=2)
     kernel, _ = started(block, own, shared, 4, Inner(1), batch=100)
     kernel.advance(10)
-    kernel.set_steps(batch=1, memory=0.5, span=1e-9, pull=0.0, anchor=0.0)
+    kernel.set_steps(batch=1, memory=0.5)
     assert kernel.refit(10, drop_negligible=False) == 10
     np.testing.assert_allclose(kernel.finish()[0][0], expected_counts(block, own, shared)[1], rtol=1e-4)

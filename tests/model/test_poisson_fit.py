@@ -5,9 +5,9 @@ import functools
 import numpy as np
 import pytest
 
-from elastic_cp.model.exchange import Plan, Verdict
+from elastic_cp.model.control.controller import barriers_in
+from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.stages import Stage
 from tests.model.counts import cosines, draw_counts, draw_factors, poisson_loss
 from tests.model.inprocess import Job, Partitioned
 
@@ -21,22 +21,23 @@ def tensor(grid=(4, 1, 1, 1), ranges=False):
     return Partitioned(COORDS, VALUES, SHAPE, grid, ranges=ranges)
 
 
-def job(partitioned, *, earlier=None, slowdowns=None, **settings):
+def job(partitioned, *, earlier=None, slowdowns=None, searchers=4, **settings):
     settings = Settings(**{"rank": RANK, **settings})
-    return Job(partitioned, settings, earlier, exchange_s=0.005, entry_s=1e-6, slowdowns=slowdowns or {})
+    return Job(
+        partitioned,
+        settings,
+        earlier,
+        exchange_s=0.005,
+        entry_s=1e-6,
+        slowdowns=slowdowns or {},
+        searchers=searchers,
+    )
 
 
 @functools.cache
 def best_fit():
     """Synchronous EM from the planted factors."""
-    return job(tensor(), earlier=TRUTH, method="sync").run().fit()
-
-
-@pytest.fixture
-def hopeless_trials(monkeypatch):
-    """At the planted rank no move looks worth a trial, and a search would end at once."""
-    monkeypatch.setattr("elastic_cp.model.search.POSSIBLE", -1e9)
-    monkeypatch.setattr("elastic_cp.model.search.MEASURED_PATIENCE", 4)
+    return job(tensor(), earlier=TRUTH, method="sync", searchers=0).run().fit()
 
 
 def assert_converged(finished):
@@ -81,7 +82,7 @@ def test_two_components_that_swap_patterns_between_layers_are_untangled(seed):
 )
 def test_the_baselines_reach_the_optimum_from_near_it(grid, settings):
     blurred = [0.5 * rows + 0.5 / len(rows) for rows in TRUTH]
-    assert_converged(job(tensor(grid), earlier=blurred, **settings).run())
+    assert_converged(job(tensor(grid), earlier=blurred, searchers=0, **settings).run())
 
 
 @pytest.mark.parametrize("grid", [(10, 1, 1, 1), (5, 2, 1, 1)])
@@ -105,24 +106,8 @@ def test_a_given_period_and_pull_are_kept():
     assert running.passes * len(VALUES) == pytest.approx(3 * 4 * 10 * 500, rel=0.03)
 
 
-def test_reseeding_leaves_a_local_optimum():
-    """Two components start on one pattern, and one covers two patterns."""
-    trapped = [rows.copy() for rows in TRUTH]
-    for rows in trapped:
-        rows[:, 1] = (rows[:, 1] + rows[:, 2]) / 2
-        rows[:, 2] = rows[:, 0]
-    fits = {}
-    for method in ("average", "elastic"):
-        running = job(tensor(), method=method)
-        for mode in (1, 2, 3):
-            running.center[mode] = [trapped[mode][tensor().rows[mode][0]].astype(np.float32)]
-        fits[method] = running.run().fit()
-    assert fits["average"] < 0.97 * best_fit()
-    assert fits["elastic"] > 0.99 * best_fit()
-
-
 @pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
-def test_a_warm_start_keeps_the_order_and_halves_the_exchanges(grid):
+def test_a_warm_start_keeps_the_order(grid):
     """Below the planted rank, since real data are not of low rank, and a cold start has to search."""
     cold = job(tensor(grid), rank=RANK - 2).run()
     earlier = cold.factors()
@@ -130,7 +115,6 @@ def test_a_warm_start_keeps_the_order_and_halves_the_exchanges(grid):
     coords, values = draw_counts([draw_factors(SHAPE, RANK, seed=3)[0], *TRUTH[1:]], 90_000, seed=4)
     warm = job(Partitioned(coords, values, SHAPE, grid), earlier=earlier, rank=RANK - 2).run()
     assert warm.verdict is Verdict.CONVERGED
-    assert warm.exchanges <= cold.exchanges / 2
     for before, after in zip(cold.factors()[1:], warm.factors()[1:], strict=True):
         assert np.diag(cosines(before, after)).min() > 0.95
 
@@ -148,17 +132,17 @@ def test_a_fit_survives_being_restored_again_and_again(grid, every):
     assert_converged(running)
 
 
-@pytest.mark.parametrize("steps", range(0, 16, 3))
-def test_stopping_at_any_time_gives_refitted_rows(steps, hopeless_trials):
-    running = job(tensor())
+@pytest.mark.parametrize("steps", range(3))
+def test_stopping_at_any_time_gives_refitted_rows(steps):
+    running = job(tensor(), earlier=[0.5 * rows + 0.5 / len(rows) for rows in TRUTH], searchers=0)
     for _ in range(steps):
         running.step()
-    stage, saved_fit = running.controller.stage, running.fit(refit=True)
+    saved_fit = running.fit(refit=True)
     running.run(most_exchanges=0)
     assert running.verdict is Verdict.STOPPED
     assert running.exchanges <= steps + 5
     assert running.fit() == pytest.approx(running.fit(refit=True), rel=1e-3)
-    assert stage is Stage.SEARCH or running.fit() > 0.999 * saved_fit
+    assert running.fit() > 0.999 * saved_fit
 
 
 @pytest.mark.parametrize("scale", [1e-6, 3e9, 1e25])
@@ -223,69 +207,13 @@ def test_a_ridge_lowers_the_penalised_loss(grid):
         assert penalised(shrunk) < penalised([shrunk[0] * change, *shrunk[1:]])
 
 
-def test_a_large_tensor_is_explored_on_a_sample(monkeypatch, hopeless_trials):
-    monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_SLICES", 500)
-    monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_PER_PARAMETER", (20, 1))
-    monkeypatch.setattr("elastic_cp.model.probing.ENTRIES", (5000, 5000))
-    running = job(tensor())
-    assert running.controller.plan.sample < 0.25
-    assert_converged(running.run())
-    assert running.passes < running.exchanges / 2
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_blocks_that_share_their_slices_evenly_agree_on_the_components_while_exploring(seed):
-    """If both halves fitted the slices' rows afresh, each would find components of its own."""
-    truth = draw_factors((2000, 400), RANK, seed=1)
-    halves = Partitioned(*draw_counts(truth, 90_000, seed=2), (2000, 400), (2, 2))
-    running = job(halves, seed=seed)
-    while running.controller.stage is not Stage.TRAIN:
-        running.step()
-    assert running.fit() > 0.9 * job(halves, earlier=truth, method="sync").run().fit()
-
-
 @pytest.mark.parametrize(("method", "seed"), [("sync", 32), ("average", 6), ("average", 21), ("average", 23)])
 def test_a_fit_does_not_end_at_a_saddle(method, seed):
-    running = job(tensor((2, 2, 1, 1)), method=method, seed=seed)
-    while running.controller.stage is not Stage.SETTLE:
-        running.step()
-    assert running.fit() < 0.9 * best_fit()
-    assert_converged(running.run())
+    assert_converged(job(tensor((2, 2, 1, 1)), method=method, seed=seed).run())
 
 
-@pytest.mark.parametrize("restores", [0, 2])
-@pytest.mark.parametrize("seed", [171, 226])
-def test_elastic_settles_on_its_sample_where_the_search_leaves_a_saddle(monkeypatch, seed, restores):
-    monkeypatch.setattr("elastic_cp.model.search.POSSIBLE", 1e9)
-    monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_SLICES", 1200)
-    monkeypatch.setattr("elastic_cp.model.schedule.SAMPLE_PER_PARAMETER", (20, 1))
-    monkeypatch.setattr("elastic_cp.model.probing.ENTRIES", (5000, 5000))
-    running = job(tensor(), seed=seed)
-    while not running.controller.plan.momentum:
-        running.step()
-    assert running.controller.plan.sample < 0.5
-    assert running.fit(refit=True) < 0.9 * best_fit()
-    for _ in range(restores):
-        running.step()
-        running.restore()
-        running.step()
-    assert_converged(running.run())
-
-
-def test_a_fit_that_is_restored_while_settling_still_leaves_its_saddle():
-    running = job(tensor((2, 2, 1, 1)), method="average", seed=6)
-    while running.controller.stage is not Stage.SETTLE:
-        running.step()
-    for _ in range(3):
-        running.step()
-        running.restore()
-    assert_converged(running.run())
-
-
-def test_settling_ends_although_it_is_restored_every_twenty_passes():
+def test_a_fit_of_too_high_a_rank_ends_although_it_is_restored_every_twenty_passes():
     running = job(tensor((2, 2, 1, 1)), rank=2 * RANK)
-    while running.controller.stage is not Stage.SETTLE:
-        running.step()
     for step in range(1, 400):
         running.step()
         if running.verdict is not Verdict.CONTINUE:
@@ -295,64 +223,62 @@ def test_settling_ends_although_it_is_restored_every_twenty_passes():
     assert_converged(running)
 
 
-@pytest.mark.parametrize(("batch", "periods"), [(1000, 2), (7000, 4), (90_000, 6)])
-def test_a_trial_of_few_mini_batches_a_period_takes_more_periods(batch, periods, hopeless_trials):
-    running = job(tensor(), batch=batch)
-    while not running.controller.plan.moves:
-        running.step()
-    began = running.exchanges
-    while not running.controller.plan.surveyors:
-        running.step()
-    assert running.exchanges - began == periods
-
-
 def test_tied_converges_from_a_cold_start():
     assert_converged(job(tensor((8, 1, 1, 1)), method="tied").run())
 
 
-@pytest.fixture
-def tied_at_a_poor_rest(monkeypatch):
-    """Its steps stay too large for its pull."""
-    monkeypatch.setattr("elastic_cp.model.schedule.TIED_STEP_PER_PULL", 100)
-    running = job(tensor((16, 1, 1, 1)), method="tied", period=200, batch=100)
-    while not running.controller.plan.as_sync:
+def test_a_warm_start_leaves_a_local_optimum_and_keeps_the_other_numbers():
+    """Two components start on one pattern, and one covers two patterns."""
+    trapped = [rows.copy() for rows in TRUTH]
+    for rows in trapped:
+        rows[:, 1] = (rows[:, 1] + rows[:, 2]) / 2
+        rows[:, 2] = rows[:, 0]
+    assert job(tensor(), earlier=trapped, searchers=0).run().fit() < 0.97 * best_fit()
+    finished = job(tensor(), earlier=trapped).run()
+    assert_converged(finished)
+    assert np.diag(cosines(TRUTH[1], finished.factors()[1]))[3:].min() > 0.98
+
+
+def test_a_large_tensor_is_searched_on_samples(monkeypatch):
+    monkeypatch.setattr("elastic_cp.model.search.samples.TRAINING", (0, 15_000, 15_000))
+    monkeypatch.setattr("elastic_cp.model.search.samples.VALIDATION", (0, 10_000, 10_000))
+    for partitioned in (tensor((16, 1, 1, 1)), tensor((8, 2, 1, 1)), tensor((8, 1, 1, 1), ranges=True)):
+        assert_converged(job(partitioned).run())
+
+
+def test_tied_does_not_call_a_poor_resting_place_converged():
+    """Its first steps are far too large for its pull."""
+    assert_converged(job(tensor((16, 1, 1, 1)), method="tied", period=200, batch=100).run())
+
+
+def test_every_version_is_usable():
+    running = job(tensor())
+    while running.verdict is Verdict.CONTINUE:
         running.step()
-    return running
+        assert running.fit() > 0.97 * best_fit()
 
 
-def test_tied_does_not_call_a_poor_resting_place_converged(tied_at_a_poor_rest):
-    running = tied_at_a_poor_rest
-    rested = running.factors()
-    assert running.run().verdict is Verdict.STOPPED
-    assert running.fit() < 0.97 * best_fit()
-    for before, after in zip(rested[1:], running.factors()[1:], strict=True):
-        np.testing.assert_array_equal(before, after)
+def test_steps_that_leave_blocks_out_rest_where_whole_steps_do():
+    slow = job(tensor((10, 1, 1, 1)), rank=RANK - 2, slowdowns={3: 3, 7: 5}).run()
+    assert barriers_in(slow.controller.memory()) <= 3 < slow.exchanges
+    whole = job(slow.tensor, rank=RANK - 2, earlier=slow.factors(), method="sync", searchers=0).run()
+    assert slow.fit() > 0.999 * whole.fit()
 
 
-@pytest.mark.parametrize("steps", range(4))
-def test_a_restore_does_not_get_tied_past_its_check(steps, tied_at_a_poor_rest):
-    running = tied_at_a_poor_rest
-    for _ in range(steps):
+def test_the_pull_holds_replicas_together_over_a_long_period():
+    """Each of many small blocks would go to its own optimum, far from the tensor's."""
+    fits = {}
+    for pull in (None, 0.0):
+        running = job(tensor((512, 1, 1, 1)), earlier=TRUTH, searchers=0, period=100, batch=64, pull=pull)
+        for _ in range(3):
+            running.step()
+        fits[pull] = running.fit(refit=True)
+    assert fits[0.0] < 0.997 * best_fit() < 0.999 * best_fit() < fits[None]
+
+
+def test_the_pull_rises_as_the_centers_moves_shrink():
+    running, pulls = job(tensor(), earlier=[0.5 * rows + 0.5 / len(rows) for rows in TRUTH], searchers=0), []
+    while running.verdict is Verdict.CONTINUE:
         running.step()
-    running.restore()
-    while not (running.controller.plan.mark or running.controller.plan.final):
-        running.step()
-    # The recovery has brought the replicas together, which may have freed the fit.
-    is_good = running.fit(refit=True) > 0.99 * best_fit()
-    assert running.run().verdict is (Verdict.CONVERGED if is_good else Verdict.STOPPED)
-
-
-def test_the_survey_finds_the_component_that_covers_two_patterns():
-    """That component is the lightest, so its mass does not give it away."""
-    truth = [rows[:, :4].copy() for rows in TRUTH]
-    parts = [
-        draw_counts([rows[:, [r]] for rows in truth], n, seed=r)
-        for r, n in enumerate([40_000] * 2 + [9000] * 2)
-    ]
-    coords, places = np.unique(np.concatenate([part[0] for part in parts]), axis=0, return_inverse=True)
-    values = np.bincount(places.ravel(), np.concatenate([part[1] for part in parts]))
-    blurred = [np.column_stack([rows[:, :2], rows[:, 2:].mean(axis=1)]) for rows in truth]
-    finished = job(Partitioned(coords, values, SHAPE, (1, 1, 1, 1)), earlier=blurred, rank=3).run()
-    splits = finished.replicas[0].train(Plan(surveyors=(0,)), finished.read(0), lambda: False)[1].splits
-    assert splits[0].component == 2
-    assert splits[0].gain > 5 * splits[1].gain
+        pulls.append(running.controller.plan.pull)
+    assert min(pulls[1:3]) < 2 and max(pulls) > 20

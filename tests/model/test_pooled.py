@@ -3,15 +3,12 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.exchange import Plan, Probe, Report
-from elastic_cp.model.general import steps
-from elastic_cp.model.general.absent import Sampler
-from elastic_cp.model.general.momentum import Momentum
-from elastic_cp.model.general.pool import Pool
-from elastic_cp.model.general.pooled import PooledLogLinkSteps
-from elastic_cp.model.general.solvers import conjugate_gradients
 from elastic_cp.model.losses import loss_named
-from elastic_cp.model.progress import Progress
+from elastic_cp.model.solvers import steps
+from elastic_cp.model.solvers.absent import Sampler
+from elastic_cp.model.solvers.linear import conjugate_gradients
+from elastic_cp.model.solvers.pool import Pool
+from elastic_cp.model.solvers.pooled import PooledLogLinkSteps
 from tests.model.planted import fitted, full, partitioned, planted
 
 LOG_LINKS = ["poisson-log", "bernoulli-logit"]
@@ -84,27 +81,3 @@ def test_a_jolted_slice_is_not_carried_on():
     rows[0] = 10
     ahead = begun_steps().extrapolate_slices(rows, np.zeros_like(rows), 0.5)
     assert ahead[:, 0].tolist() == [10, 1.5, 1.5, 1.5, 1.5]
-
-
-@pytest.mark.parametrize(
-    ("step", "all_visited", "ahead"), [(1 / 8, True, True), (1 / 4, True, False), (1 / 8, False, False)]
-)
-def test_private_rows_start_ahead_only_after_short_steps_that_visited_them_all(step, all_visited, ahead):
-    momentum, kind = Momentum(private=True), begun_steps()
-    for period in range(5):
-        center = [np.full((2, 3), period, np.float32) for _ in range(3)]
-        rows, *others = momentum.ahead_of(center, kind, Plan(step=step))
-        if not all_visited:
-            momentum.drop_slices()
-    assert all((other > period).all() for other in others)
-    assert np.array_equal(rows, others[0] if ahead else center[0])
-
-
-@pytest.mark.parametrize(("gain_a_round", "ends"), [(1e-4, False), (2e-5, True)])
-def test_one_lucky_probe_does_not_end_a_fit_that_still_creeps(gain_a_round, ends):
-    progress, verdicts = Progress(1, []), []
-    for number in range(120):
-        loss = 1 - gain_a_round * number - 0.01 * (number == 30)
-        progress.record({0: Report(probe=Probe(loss, 2.0))})
-        verdicts.append(progress.settled(0, creeping=True))
-    assert any(verdicts) == ends

@@ -8,12 +8,12 @@ import pytest
 
 from elastic_cp.model.losses import NAMES, loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.replica import make_replica
 from elastic_cp.model.scoring import baseline as baselines
 from elastic_cp.model.scoring import zeros
 from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.scoring.objective import objective
 from elastic_cp.model.scoring.recompute import Recomputation
+from elastic_cp.model.training.replica import make_replica
 from tests.model.planted import partitioned, planted, total_loss
 
 

@@ -48,6 +48,7 @@ def numerics(witness, spend):
         combine=combine,
         refit_private=lambda problem, replica, factors, stopped: replica.refit(factors),
         make_controller=Controller,
+        make_searcher=lambda *arguments: Searcher(*arguments, spend),
         objective=objective,
         held_out=lambda *_: HeldOut(1.0, 2.0),
     )
@@ -61,7 +62,7 @@ def objective(problem, loss, sums, squares):
 def initial_rows(problem, mode, margins, hashes, earlier):
     rows = np.full((len(hashes), RANK), FIRST_SERIAL, np.float32)
     rows[:, 0] = marks(hashes)
-    assert (earlier is not None) == (problem.warm and mode != problem.slice_mode)
+    assert (earlier is not None) == (mode != problem.slice_mode), "the center does not start from the search"
     return rows if earlier is None else np.where(np.isnan(earlier), rows, earlier)
 
 
@@ -89,7 +90,7 @@ class Replica:
         if not self._checked_entries:
             self._checked_entries = True
             self._witness.block_holds(self._index, factors, self._cells, self._values)
-        increments = self._witness.exchanging(self._problem, self._index, factors, plan.sample < 1)
+        increments = self._witness.exchanging(self._problem, self._index, factors, plan.passes < 1)
         self._spend(self._problem.settings.batch / 1000)
         proposals = [None] * len(factors)
         for mode, increment in increments.items():
@@ -106,6 +107,23 @@ class Replica:
     def score(self, factors):
         rows = [factor[cells] for factor, cells in zip(factors, self._cells, strict=True)]
         return Score(loss(rows, self._values))
+
+
+class Searcher:
+    """Finds nothing new. Its scores rise with the trial's seed, so searches take a few generations."""
+
+    def __init__(self, problem, training, validation, margins, spend):
+        self._problem, self._margins, self._spend = problem, margins, spend
+        for sample in (training, validation):
+            for indices, whole in zip(sample.indices.T, margins, strict=True):
+                sums = np.bincount(indices, sample.values, len(whole))
+                assert np.array_equal(sums, whole), "a sample of a small tensor is not the whole of it"
+
+    def run(self, trial, parent, stopped):
+        assert parent or not self._problem.warm, "a warm start's search lacks the earlier rows"
+        self._spend(self._problem.settings.batch / 1000)
+        unknown = [np.full((len(each), RANK), np.nan, np.float32) for each in self._margins]
+        return 1.0 + (trial.seed % 4 > 0), parent or unknown
 
 
 class Memory(msgspec.Struct):
@@ -143,8 +161,8 @@ class Controller:
             self.plan = Plan(barrier=True, refit=full, final=full)
         else:
             barrier = self._settings.method == "sync" or self._steps % BARRIER_EVERY == 0
-            self.plan = Plan(barrier=barrier, sample=0.5 if self._steps % 7 > 3 else 1.0)
-        return Decision(rule=Rule(full=full), plan=self.plan, verdict=verdict)
+            self.plan = Plan(barrier=barrier, passes=0.5 if self._steps % 7 > 3 else 1.0)
+        return Decision(rule=Rule(), plan=self.plan, verdict=verdict)
 
     def stop(self):
         self._stopping = True

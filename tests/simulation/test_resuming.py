@@ -78,7 +78,9 @@ async def test_with_every_worker_gone_the_latest_version_is_resumed(world):
         place.kill()
         place.start()
     await finished(world, job)
-    assert {(order.step, order.refit) for order in orders} == {(latest.step, False)}
+    # Work may move to nodes that came back late, in a further epoch.
+    assert {order.step for order in orders if order.epoch == orders[0].epoch} == {latest.step}
+    assert all(order.step >= latest.step and not order.refit for order in orders)
 
 
 @scenario()

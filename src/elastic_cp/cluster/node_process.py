@@ -78,6 +78,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         threads=ThreadPools(),
         data_folders=config.data_folders,
         wall_clock=time.time,
+        cores=resources.cores(),
         release_memory=resources.release_memory,
         witness=WitnessFile(Path(me.data_dir, "witness.json")),
     )

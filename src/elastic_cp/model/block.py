@@ -25,3 +25,10 @@ class Block(msgspec.Struct, frozen=True, eq=False):
     """uint16 or uint32, (entries, modes - 1): the other modes in order. Sorted within a slice."""
     values: np.ndarray
     """uint8, uint16, float32 or float64: the narrowest that holds every value exactly."""
+
+
+def run_of_slices(block: Block, first: int, end: int) -> Block:
+    """Shares the block's entries."""
+    sizes = tuple(end - first if mode == block.slice_mode else size for mode, size in enumerate(block.sizes))
+    starts, entries = block.starts[first : end + 1], slice(block.starts[first], block.starts[end])
+    return Block(sizes, block.slice_mode, starts - starts[0], block.indices[entries], block.values[entries])

@@ -10,86 +10,39 @@ import msgspec
 import numpy as np
 
 
-class Move(msgspec.Struct, frozen=True):
-    """A reseeding: component `drop` is merged into `keep`, and its place is taken by half of `split`."""
-
-    keep: int
-    drop: int
-    split: int
-    seed: int = 0
-    heirs: tuple[int, ...] = ()
-    mixtures: np.ndarray | None = None
-    """Gaussian: for each mode, the new columns of `heirs` in terms of the old ones of `drop` and `heirs`."""
-
-
-class Merge(msgspec.Struct, frozen=True, array_like=True):
-    """Two alike components, and the estimated rise in the loss for each count if they became one."""
-
-    keep: int
-    drop: int
-    cost: float
-
-
-class Split(msgspec.Struct, frozen=True, array_like=True):
-    """A component, and the estimated fall in the loss for each count if it became two, where measured."""
-
-    component: int
-    gain: float | None
-
-
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The controller's orders to a worker for one period. `Budget` turns them into an amount of work."""
 
     barrier: bool = False
     """The step that takes this exchange waits for every block."""
+    anew: bool = False
+    """With `barrier`: propose the block's whole part of the center, and not the change in that part."""
     refit: bool = False
     """Fit every row of the slice mode, and leave the other modes alone. The budget does not apply."""
     final: bool = False
     """With `refit`: no training follows, so negligible entries may be set to zero."""
     passes: float = 1.0
     """The period's length in passes over the block, unless the user gave a period."""
-    seconds: float | None = None
-    """A worker that has not finished its passes by then exchanges what it has."""
     step: float = 1.0
-    """Multiplies the replica's own step size. Lowered when the fit stalls, and after a divergence."""
+    """Multiplies the replica's own step size. Halved at each plateau, until the replica is precise."""
     caution: float = 1.0
-    """The part of `step` that is due to divergences, which applies even to steps that have no noise."""
+    """Below 1 after the loss has risen or diverged. It shortens even the steps that have no noise."""
+    momentum: float = 0.0
+    """Start beyond the center by this part of its latest move, or by as much as the solver bears."""
     pull: float = 0.0
     """For `elastic`, the spring's strength; for `tied`, the part of the way that a replica is pulled in."""
-    probe: bool = True
-    """Whether to report the loss of the center."""
-    sample: float = 1.0
-    """Train on this leading part of the slices, and propose no private rows. With `forget` or `momentum`."""
-    as_sync: bool = False
-    """Take a step of `sync`, whatever the method. With `undo`, propose the marked center's rows instead."""
-    momentum: float = 0.0
-    """With `as_sync`: start beyond the center, by this part of its latest move."""
-    blur: float = 0.0
-    """With `momentum`: also share this part of every row evenly among the components."""
-    as_poisson: bool = False
-    """Work as if the loss were Poisson, whose kernel finds the components of binary data sooner."""
-    forget: bool = False
-    """Poisson: fit a slice's row afresh at every visit, if the block holds enough of it."""
-    scout: bool = False
-    """Report a sketch of the components, if the block is fit to be a scout. Only with `barrier`."""
-    mass: tuple[float, ...] = ()
-    """Each component's count in the tensor, where the block's own counts would mislead."""
-    undo: bool = False
-    """Start from the center that was last marked, and not from the one given."""
-    mark: bool = False
-    """Remember the center that this period starts from (before `moves`)."""
-    moves: tuple[Move, ...] = ()
-    """Reseed before training."""
-    surveyors: tuple[int, ...] = ()
-    """If any, do not train: every block probes, and these also report merges and splits."""
+    gauge: bool = True
+    """Whether to report how well the center fits."""
 
 
-class Probe(msgspec.Struct, frozen=True):
-    """Losses on a sample of a block that is fixed for the replica's life, at any fixed scale."""
+class Gauge(msgspec.Struct, frozen=True, eq=False):
+    """How well the center that a period started from fits a fixed sample of the block, at any fixed scale."""
 
     loss: float
-    """Of the center that the period started from, with the ridge penalty."""
+    """With the ridge penalty."""
     null: float
+    groups: np.ndarray | None = None
+    """What it gains on the null model in each group of slices."""
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):
@@ -100,49 +53,39 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     entries: int = 0
     """Nonzeros visited."""
     passes: float = 1.0
-    """The same in passes over the block, or over its sample. An empty block reports the plan's."""
-    batches: float | None = None
-    """Poisson: the same in mini-batches."""
+    """The same in passes over the block. An empty block reports the plan's."""
+    stride: float = 1.0
+    """How many synchronous passes would move the center as far as this period does."""
+    precise: bool = True
+    """Whether such periods come to rest where synchronous passes do, so that a smaller step gains nothing."""
     finite: bool = True
     """False if a proposal holds a NaN or an infinity."""
-    probe: Probe | None = None
+    gauge: Gauge | None = None
     mass: np.ndarray | None = None
-    """Poisson: each component's count in the block, by the center (row 0) and by the proposal (row 1)."""
-    sketch: np.ndarray | None = None
-    """A scout's: a few numbers for each component, by which alike ones can be told."""
-    merges: tuple[Merge, ...] = ()
-    """Pairs of components that would lose least by being merged, best first."""
-    splits: tuple[Split, ...] = ()
-    """Components that may gain most by being split, best first."""
-    grams: tuple[np.ndarray | None, ...] = ()
-    """Gaussian, in a survey: for each mode, the Gram matrix of the layer, if this block answers for it."""
-    explained: np.ndarray | None = None
-    """In a check: what the center gains on the null model, for each group of slices."""
+    """Poisson: what the proposal adds to each component's count."""
+    spread: float = 0.0
+    """Poisson: the squared distance from the period's start to where the block alone would go."""
+    moved: float = 0.0
+    """The same from the previous period's start to the center that came of it."""
 
 
 class Rule(msgspec.Struct, frozen=True, kw_only=True):
     """The controller's orders to the owners for one step. Every owner gets the same."""
 
+    anew: bool = False
+    """As in the plan of every block."""
     rate: float = 1.0
-    """Multiplies every share of shared rows: center += rate * sum(share * (proposal - center))."""
-    full: bool = True
-    """Whether the step names every block."""
+    """For losses other than Poisson: center += rate * sum(share * (proposal - center))."""
     mass: np.ndarray | None = None
     """Poisson: each component's count in the tensor before (row 0) and after (row 1) the step."""
-    numbers: dict[int, tuple[int, ...]] | None = None
-    """For each scout, the components to which its own are added."""
-    put_back: bool = False
-    """Every proposal holds the same earlier rows of the center, which return as they were."""
 
 
 class Proposal(msgspec.Struct, frozen=True, eq=False):
     """A worker's update to the rows of one mode. The protocol cuts `rows` into shards along axis 0."""
 
     rows: np.ndarray
-    share: np.ndarray
-    """The weight of the rows: small, and sent whole to every owner."""
-    block: int = 0
-    """Whose it is, for a rule with `numbers`."""
+    share: np.ndarray | None = None
+    """The weight of the rows, unless they are counts: small, and sent whole to every owner."""
 
 
 class Verdict(enum.Enum):

@@ -29,6 +29,17 @@ class Inner(NamedTuple):
     """Before the first, entries are raised to this part of the row's mean, so that they can grow again."""
 
 
+class Ending(NamedTuple):
+    """What a period leaves, by mode and in mean values."""
+
+    counts: list[Array]
+    """Of all its mini-batches."""
+    averages: list[Array]
+    """Their running average, scaled to a pass."""
+    weight: float
+    """Of that average: it rises from 0 toward 1."""
+
+
 def _fields(kind: type, names: str) -> list[tuple[str, type]]:
     return [(name, kind) for name in names.split()]
 
@@ -45,9 +56,12 @@ class _State(ctypes.Structure):
         *_fields(ctypes.c_void_p, "products amounts ratios slice_rows exposure slice_counts"),
         ("most_inner", ctypes.c_int64),
         *_fields(ctypes.c_double, "tolerance slice_floor ridge"),
-        *_fields(ctypes.c_int64, "drop_negligible with_mass"),
+        *_fields(ctypes.c_int64, "drop_negligible"),
         *_fields(ctypes.c_void_p, "rows counts spilled average proposal prior"),
-        *_fields(ctypes.c_double, "weight memory span pull anchor row_floor"),
+        *_fields(ctypes.c_double, "weight memory anchor row_floor row_scale"),
+        ("annealing", ctypes.c_int64),
+        ("powers", ctypes.c_double * 7),
+        ("smoothing", ctypes.c_double * 7),
         *_fields(ctypes.c_int64, "slices batch cursor in_batch unspilled"),
     ]
 
@@ -57,10 +71,11 @@ def _library() -> ctypes.CDLL:
     library = libraries.load("model", "poisson")
     state, integer, pointer = ctypes.POINTER(_State), ctypes.c_int64, ctypes.c_void_p
     library.poisson_most_lanes.restype = library.poisson_advance.restype = integer
-    library.poisson_loss.restype = ctypes.c_double
+    library.poisson_likelihood.restype = ctypes.c_double
     library.poisson_advance.argtypes = [state, integer]
     library.poisson_end_batch.argtypes = [state]
-    library.poisson_loss.argtypes = [state, integer, integer, ctypes.c_double]
+    library.poisson_likelihood.argtypes = [state, ctypes.c_double]
+    library.poisson_gauge.argtypes = [state, integer, pointer]
     library.poisson_column_sums.argtypes = [pointer, integer, integer, pointer]
     return library
 
@@ -76,6 +91,15 @@ def column_sums(rows: Array) -> Array:
     sums = np.zeros(rows.shape[1])
     _library().poisson_column_sums(rows.ctypes.data, *rows.shape, sums.ctypes.data)
     return sums
+
+
+def entropies(columns: Array, first: Array, second: Array) -> Array:
+    """For each pair, the sum of -x log(x) over two rows added together. A row is float32 in sixteens."""
+    found = np.empty(len(first))
+    libraries.call(
+        _library(), "poisson_entropies", columns, columns.shape[1], first, second, len(first), found
+    )
+    return found
 
 
 class Kernel:
@@ -99,6 +123,7 @@ class Kernel:
             unit=unit,
             buffered=_BUFFER_FLOATS // width // 16 * 16,
             row_floor=ROW_FLOOR,
+            row_scale=math.prod(map(math.sqrt, sizes)),
             slices=len(block.starts) - 1,
         )
         self._attach(
@@ -114,8 +139,6 @@ class Kernel:
                 for name in ("rows", "counts", "spilled", "average", "proposal", "prior")
             },
         )
-        self.row_scale = math.prod(map(math.sqrt, sizes))
-        """After `start`, the product of a cell's shared rows is this many times its probability."""
 
     def _attach(self, **arrays: Array) -> None:
         self._arrays.update(arrays)
@@ -131,10 +154,17 @@ class Kernel:
         `rows * exposure` is a slice's expected count in each component. `counts` may be `rows` itself.
         """
         self._attach(slice_rows=np.ascontiguousarray(rows, dtype=np.float32))
+        self._state.slice_counts = None
         if counts is not None:
             self._attach(slice_counts=counts)
         self._arrays["exposure"][0, : self._rank] = exposure / self.unit
         self._state.slices = len(rows)
+
+    def forget_slices(self) -> None:
+        """Works on all slices, each from an even row, and keeps none."""
+        self._state.slice_rows = self._state.slice_counts = None
+        self._arrays["exposure"][0, : self._rank] = 1
+        self._state.slices = len(self._arrays["starts"]) - 1
 
     def set_inner(self, inner: Inner, ridge: float = 0.0) -> None:
         state = self._state
@@ -146,14 +176,33 @@ class Kernel:
         for prior, rows, scale in zip(self._by_mode("prior"), shared, scales, strict=True):
             np.multiply(rows, (scale / self.unit).astype(np.float32), out=prior)
         self._arrays["average"][:] = self._arrays["proposal"][:] = 0
-        self._state.weight = 0
-        self.set_steps(batch=1, memory=1.0, span=1.0, pull=0.0, anchor=0.0)
+        self._state.weight = self._state.annealing = 0
         _library().poisson_end_batch(self._state)
 
-    def set_steps(self, *, batch: int, memory: float, span: float, pull: float, anchor: float) -> None:
-        """`memory` is the running average's time constant in passes, and `anchor` is in mean values."""
+    def start_annealing(
+        self, counts: Sequence[Array], powers: Sequence[float], smoothing: Sequence[float]
+    ) -> None:
+        """Goes on from a running average of `counts`, which are a pass's and in mean values.
+
+        By mode, the replica is that average with `smoothing` of each column added evenly, to a power.
+        """
+        for average, given in zip(self._by_mode("average"), counts, strict=True):
+            average[:] = given
         state = self._state
-        state.batch, state.memory, state.span, state.pull, state.anchor = batch, memory, span, pull, anchor
+        state.annealing, state.powers, state.smoothing = True, tuple(powers), tuple(smoothing)
+        _library().poisson_end_batch(state)
+
+    def set_steps(self, *, batch: int, memory: float, anchor: float = 0.0) -> None:
+        """`memory` is the running average's time constant in passes. The spring holds an entry of `anchor`
+        mean values half way to the center, and a smaller one closer.
+        """
+        state = self._state
+        state.batch, state.memory, state.anchor = batch, memory, anchor
+
+    @property
+    def cursor(self) -> int:
+        """The next slice."""
+        return int(self._state.cursor)
 
     def seek(self, slice_index: int) -> None:
         self._state.cursor = slice_index
@@ -170,25 +219,25 @@ class Kernel:
         state.counts, state.drop_negligible = counts, False
         return done
 
-    def finish(self) -> tuple[list[Array], float]:
-        """Ends a period. Returns each mode's running average of counts, in mean values, and its weight.
-
-        The arrays are valid until the next `start`.
-        """
+    def finish(self) -> Ending:
+        """Ends a period. The arrays are valid until the next start."""
         if self._state.in_batch:
             _library().poisson_end_batch(self._state)
-        return self._by_mode("proposal"), self._state.weight
+        return Ending(self._by_mode("proposal"), self._by_mode("average"), self._state.weight)
 
-    def probe(self, slices: int) -> float:
-        """The loss on the leading slices after inner steps that are not kept, with `row_scale` left in."""
-        self._state.with_mass = True
-        return float(_library().poisson_loss(self._state, 0, slices, 1e-37))
+    def replica(self) -> list[Array]:
+        """The shared rows as the slices see them, up to each column's scale."""
+        return self._by_mode("rows")
+
+    def gauge(self, slices: int) -> Array:
+        """Fits the leading slices' rows, and returns each one's loss, with the values in mean values."""
+        losses = np.empty(slices)
+        _library().poisson_gauge(self._state, slices, losses.ctypes.data)
+        return losses
 
     def log_likelihood(self, own: Array, shared: Sequence[Array], guard: float) -> float:
         """The sum of value * log(model + guard) over the nonzeros. Ends any period under way."""
         for rows, given in zip(self._by_mode("rows"), shared, strict=True):
             rows[:] = given
         self.set_slices(own, np.full(self._rank, self.unit))
-        self.set_inner(Inner(0))
-        self._state.with_mass = False
-        return -float(_library().poisson_loss(self._state, 0, len(own), guard))
+        return float(_library().poisson_likelihood(self._state, guard))

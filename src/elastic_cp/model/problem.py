@@ -28,11 +28,6 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
         """The Poisson loss has a kernel, and so a schedule, of its own."""
         return self.loss == "poisson"
 
-    @property
-    def as_sync(self) -> "Settings":
-        """For whole passes of `sync`."""
-        return msgspec.structs.replace(self, method="sync", period=None, batch=None)
-
 
 class Totals(msgspec.Struct, frozen=True):
     """Sums over the nonzeros of a block, or of the tensor."""

@@ -30,6 +30,7 @@ from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.following import Following
 from elastic_cp.protocol.nodes.observing import Observing
 from elastic_cp.protocol.nodes.standby import Standby
+from elastic_cp.protocol.search.searcher import Searching
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.announcing import Announcing
 from elastic_cp.protocol.train.owner import Rows
@@ -54,7 +55,10 @@ class Roles:
         shuffler = Shuffler(session, reader, drafts)
         labeller = Labeller(session, shuffler, drafts)
         serving, working = Serving(session), Working(session)
+        searching = Searching(session)
         self._repeatable: dict[type, Handler] = {
+            m.GetExcerpt: searching.excerpt,
+            m.EndSearch: searching.end,
             m.Confirm: self._confirm,
             m.SurveyPiece: shuffler.survey_piece,
             m.Deliver: shuffler.deliver,
@@ -87,6 +91,8 @@ class Roles:
             m.MeasureBaseline: (labeller.measure_baseline, ()),
             m.FetchBlocks: (working.fetch_blocks, ()),
             m.SaveBlock: (working.save_block, ("block", "attempt")),
+            m.RunTrial: (searching.run_trial, ("generation", "seed")),
+            m.KeepTrial: (searching.keep_trial, ("file",)),
             m.Serve: (serving.serve, ()),
             m.Work: (working.work, ("block",)),
             m.SaveShards: (serving.save, ("step", "attempt")),
@@ -234,6 +240,7 @@ class Node:
             roles.drafts.report(),
             positions,
             files or {},
+            self._host.cores,
         )
 
     async def _keep_sweeping(self) -> None:

@@ -48,6 +48,16 @@ def merge_offers(
     return dictionary
 
 
+def joined(shards: Sequence[Dictionary], modes: Sequence[int]) -> Dictionary:
+    """All the rows of some modes, from their shards in order."""
+    whole = Dictionary({}, {})
+    for mode in modes:
+        parts = [shard for shard in shards if mode in shard.labels]
+        whole.labels[mode] = Labels.concatenate([part.labels[mode] for part in parts])
+        whole.margins[mode] = np.concatenate([part.margins[mode] for part in parts])
+    return whole
+
+
 def _declared(described: Mode, mode: int, grid: Grid, sharding: Sharding, shard: int) -> Iterator[Labels]:
     first, count = described.declared or (0, 0)
     for start in range(first, first + count, _DECLARED_AT_ONCE):

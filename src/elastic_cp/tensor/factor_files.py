@@ -36,6 +36,14 @@ def _loosely(labels: Labels) -> Labels:
     return Labels.from_arrow(loosely(labels.to_arrow()))
 
 
+def earlier_rows(earlier: dict[str, EarlierRows], mode: str, labels: Labels, rank: int) -> Array:
+    """With a row of NaN for each new label."""
+    rows = np.full((len(labels), rank), np.nan, np.float32)
+    if known := earlier.get(mode):
+        known.fill(rows, labels)
+    return rows
+
+
 def mode_folder(name: str) -> str:
     """A mode's folder within a result. Only characters that a file system would misread are escaped."""
     escaped = "".join(quote(char, safe="") if char in "/\\%\0" else char for char in name)

@@ -11,9 +11,9 @@ from collections import defaultdict
 
 import msgspec
 
-from elastic_cp.model.center import merge
 from elastic_cp.model.exchange import Proposal, Rule
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.training.center import merge
 from tests.faults.record import has_sketch, sketch
 
 KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected", "refitted")

@@ -19,6 +19,7 @@ from elastic_cp.client.results.summary import (
     Summary,
 )
 from elastic_cp.client.status import Stalled
+from elastic_cp.model.control.controller import barriers_in
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
@@ -117,6 +118,9 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         repeats=layout.repeats,
         dropped_rows=layout.dropped,
         exchanges=manifest.exchanges,
+        global_exchanges=manifest.exchanges,
+        barriers=barriers_in(manifest.controller),
+        search_trials=record.found.standings.trials,
         bytes_exchanged=manifest.bytes_exchanged,
         seconds=seconds,
         phase_seconds=record.seconds,

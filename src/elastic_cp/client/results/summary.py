@@ -92,6 +92,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     repeats: int
     dropped_rows: int
     exchanges: float
+    global_exchanges: float | None = None
+    barriers: int | None = None
+    search_trials: int = 0
     bytes_exchanged: int
     seconds: dict[str, float]
     phase_seconds: dict[str, float]

@@ -9,17 +9,17 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Array, Block
+from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.exchange import Plan
-from elastic_cp.model.general import scoring
-from elastic_cp.model.general.chunks import other_sizes, slices_holding
-from elastic_cp.model.general.replica import GeneralReplica
 from elastic_cp.model.losses import loss_of
-from elastic_cp.model.prediction.rows import leading, selected
 from elastic_cp.model.prediction.smoothing import MARGINS_SHARE, smoothed_mix
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import null_loss, saturated_loss
 from elastic_cp.model.scoring.zeros import AllCells
+from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
+from elastic_cp.model.training import scoring
+from elastic_cp.model.training.general import GeneralReplica
+from elastic_cp.model.training.slice_rows import selected
 
 FOLDS = 4
 REFITS = 2
@@ -41,7 +41,7 @@ def held_out_deviances(
     loss, own = loss_of(problem), block.slice_mode
     column = int(np.argmax(other_sizes(block)))
     mode, slices = column + (column >= own), slices_holding(block, 0, wanted // (2 * len(folds)))
-    sample = leading(block, slices)
+    sample = run_of_slices(block, 0, slices)
     margins, factors = (_with(each, own, each[own][:slices]) for each in (margins, factors))
 
     def part(rows: Array) -> tuple[Block, list[Array], list[Array]]:
@@ -70,7 +70,7 @@ def fitted_rows(problem: Problem, block: Block, margins: Sequence[Array], factor
     rows = np.outer(sizes, factors[own].mean(axis=0) * (not loss.signed)).astype(np.float32)
     replica = GeneralReplica(replace(problem, grid=(1,) * len(factors)), 0, block, list(margins))
     for _ in range((1 if loss.log_link else REFITS) * bool(len(block.values))):
-        proposal = replica.train(Plan(refit=True, probe=False), _with(factors, own, rows), lambda: False)[0][
+        proposal = replica.train(Plan(refit=True, gauge=False), _with(factors, own, rows), lambda: False)[0][
             own
         ]
         rows = proposal.rows if proposal else rows

@@ -19,7 +19,7 @@ TESTED_ENTRIES = (24_000, 240_000)
 PART_WHILE_RUNNING = 1 / 8
 
 
-class Trial(msgspec.Struct, frozen=True, eq=False):
+class HoldingOut(msgspec.Struct, frozen=True, eq=False):
     """What a block needs to know of the whole."""
 
     entries: int
@@ -42,12 +42,12 @@ def validated_blocks(problem: Problem) -> list[int]:
     return [(2 * place + 1) * problem.blocks // (2 * count) for place in range(count)]
 
 
-def trial_for(problem: Problem, baseline: Baseline, sums: Array, final: bool) -> Trial:
+def holding_out(problem: Problem, baseline: Baseline, sums: Array, final: bool) -> HoldingOut:
     count = len(validated_blocks(problem))
     entries = np.clip(TESTED_PART * problem.totals.nnz, *TESTED_ENTRIES) / count
     if final:
-        return Trial(math.ceil(entries), math.ceil(general.FOLDS / count), sums, baseline)
-    return Trial(math.ceil(entries * PART_WHILE_RUNNING), 1, sums, baseline)
+        return HoldingOut(math.ceil(entries), math.ceil(general.FOLDS / count), sums, baseline)
+    return HoldingOut(math.ceil(entries * PART_WHILE_RUNNING), 1, sums, baseline)
 
 
 def held_out(
@@ -56,20 +56,20 @@ def held_out(
     block: Block,
     margins: Sequence[Array],
     factors: Sequence[Array],
-    trial: Trial,
+    whole: HoldingOut,
 ) -> HeldOut:
     if not len(block.values):
         return HeldOut()
     with np.errstate(all="ignore"):
         if not problem.settings.is_poisson:
-            first = validated_blocks(problem).index(index) * trial.folds
-            folds = range(first, first + trial.folds)
+            first = validated_blocks(problem).index(index) * whole.folds
+            folds = range(first, first + whole.folds)
             return HeldOut(
-                *general.held_out_deviances(problem, block, margins, factors, trial.entries, folds)
+                *general.held_out_deviances(problem, block, margins, factors, whole.entries, folds)
             )
-        totals, bounds = problem.totals, trial.baseline
+        totals, bounds = problem.totals, whole.baseline
         unit = totals.total / totals.nnz
-        gain, total = poisson.held_out_gain(block, margins, factors, trial.sums, unit, trial.entries)
+        gain, total = poisson.held_out_gain(block, margins, factors, whole.sums, unit, whole.entries)
     # The whole tensor's deviance for so many counts, so that the figure has the scale of `fit`.
     return HeldOut(gain, (bounds.null - bounds.saturated) * total / totals.total)
 

@@ -9,11 +9,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from elastic_cp.model.block import Array, Block
-from elastic_cp.model.general.chunks import slices_holding
+from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner
-from elastic_cp.model.prediction.rows import expected_counts, leading, selected, slice_of_entries
 from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
+from elastic_cp.model.solvers.chunks import slices_holding
+from elastic_cp.model.training.slice_rows import expected_counts, selected, slice_of_entries
 
 FOLDS = 10
 INNER = Inner(12, 0.01, floor=0.0)
@@ -28,7 +28,7 @@ def held_out_gain(
     Both models are told each entry's slice. `sums` holds each mode's column sums over the whole tensor, and
     `unit` is its mean nonzero.
     """
-    sample = leading(block, slices_holding(block, 0, FOLDS * wanted))
+    sample = run_of_slices(block, 0, slices_holding(block, 0, FOLDS * wanted))
     modes = [mode for mode in range(len(factors)) if mode != block.slice_mode]
     weights = sums.prod(axis=0)
     shared = [(factors[mode] / (sums[mode] + TINY)).astype(np.float32) for mode in modes]

@@ -11,8 +11,10 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Score
-from elastic_cp.model.prediction.held_out import HeldOut, Trial
+from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut
 from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.model.search.samples import Cut, Excerpt
+from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member, Position, Request
 from elastic_cp.protocol.core.records import Lease, Norms, Source, Stored
@@ -337,6 +339,8 @@ class Opened(msgspec.Struct, frozen=True):
     """By block, of the rows that its worker has kept."""
     files: dict[str, list[str]]
     """The answer to the listing, or nothing if the disk gave none."""
+    cores: int
+    """Of the node's host."""
 
 
 class Open(Request[Opened], frozen=True):
@@ -506,6 +510,52 @@ class SaveBlock(Request[Stored], frozen=True):
     attempt: int
 
 
+class SearchSetting(msgspec.Struct, frozen=True, kw_only=True):
+    """Where a searcher finds its samples and their labels."""
+
+    problem: Problem
+    schema: Schema
+    layer_sizes: tuple[tuple[int, ...], ...]
+    dictionaries: tuple[Located, ...]
+    """Of the shards of every mode but the slice mode, in order."""
+    alike: bool
+    """Whether each block is a fair sample."""
+    training: tuple[Cut, ...]
+    validation: tuple[Cut, ...]
+    addresses: dict[int, str]
+    """By block."""
+
+
+class RunTrial(Request[float], frozen=True):
+    """Answered with the score. The rows stay on the node until the next generation."""
+
+    epoch: Epoch
+    generation: int
+    trial: Trial
+    parent: Located | None
+    setting: SearchSetting
+
+    @property
+    def seed(self) -> int:
+        return self.trial.seed
+
+
+class KeepTrial(Request[Stored], frozen=True):
+    epoch: Epoch
+    generation: int
+    file: str
+
+
+class EndSearch(Request[None], frozen=True):
+    epoch: Epoch
+
+
+class GetExcerpt(Request[Excerpt], frozen=True):
+    epoch: Epoch
+    problem: Problem
+    cut: Cut
+
+
 class ShardOrder(msgspec.Struct, frozen=True):
     dictionary: Located
     rows: Located | None
@@ -595,7 +645,7 @@ class CrossValidate(Request[HeldOut], frozen=True):
     epoch: Epoch
     step: int
     block: int
-    trial: Trial
+    whole: HoldingOut
 
 
 # An epoch: between nodes.

@@ -3,13 +3,14 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from elastic_cp.model import center, replica
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.controller import Controller
+from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.exchange import Baseline, Proposal, Rule
-from elastic_cp.model.prediction.held_out import HeldOut, Trial, held_out
+from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut, held_out
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring import baseline, objective
+from elastic_cp.model.search import searcher
+from elastic_cp.model.training import center, replica
 
 
 @dataclass(frozen=True)
@@ -22,8 +23,9 @@ class Numerics:
     """As few proposals as `merge` treats like these, whatever others it is given with them."""
     refit_private: Callable[[Problem, replica.Replica, list[Array], Callable[[], bool]], Array]
     make_controller: Callable[[Problem, bytes | None, int], Controller]
+    make_searcher: Callable[[Problem, Block, Block, list[Array]], searcher.Searcher]
     objective: Callable[[Problem, float, Sequence[Array], Sequence[Array]], float]
-    held_out: Callable[[Problem, int, Block, Sequence[Array], Sequence[Array], Trial], HeldOut]
+    held_out: Callable[[Problem, int, Block, Sequence[Array], Sequence[Array], HoldingOut], HeldOut]
 
 
 GENERALIZED_CP = Numerics(
@@ -34,6 +36,7 @@ GENERALIZED_CP = Numerics(
     center.combine,
     replica.refit_private,
     Controller,
+    searcher.make_searcher,
     objective.objective,
     held_out,
 )

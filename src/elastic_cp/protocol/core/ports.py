@@ -166,5 +166,7 @@ class Host:
     wall_clock: Callable[[], float]
     """For display and for expiry. No promise depends on it."""
     witness: Witness = field(default_factory=Witness)
+    cores: int = 1024
+    """That the host's nodes may use together."""
     release_memory: Callable[[], None] = lambda: None
     """Gives freed memory back to the system."""

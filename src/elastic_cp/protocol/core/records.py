@@ -7,6 +7,7 @@ import msgspec
 
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Problem, Settings
+from elastic_cp.model.search.tournament import Standings
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.needs import Memory
@@ -126,12 +127,22 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     dictionaries: Folder
     content_hashes: tuple[int, ...] = ()
     """By block, to know a rebuilt one by. Empty in a record from before they were kept."""
+    block_entries: tuple[int, ...] = ()
+    """Likewise."""
     blocks: Folder | None = None
     """Their copies, each entered when it is made. On one host that is only after a failure."""
     loaded: bool = False
     """Whether the job has said that it is loaded, and so no longer depends on any one machine."""
     memory: tuple[Memory, ...] = ()
     """What each block needs. Empty in a record from before that was kept."""
+
+
+class Found(msgspec.Struct, frozen=True):
+    """How far the search for components has come."""
+
+    standings: Standings = Standings()
+    models: tuple[Folder, ...] = ()
+    """Those that the standings keep, stored as a warm start's rows are, until the first version."""
 
 
 class Norms(msgspec.Struct, frozen=True):
@@ -244,13 +255,14 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     memory_kills: tuple[MemoryKill, ...] = ()
     """The latest of this run."""
     layout: Layout | None = None
+    found: Found = Found()
     manifests: tuple[Manifest, ...] = ()
     """The versions whose files are kept, oldest first."""
     history: tuple[Version, ...] = ()
     holds: dict[str, Hold] = {}
     events: tuple[Event, ...] = ()
     seconds: dict[str, float] = {}
-    """By phase: those of LOAD_PHASES, then `train`, `save` (the final version) and `recover`."""
+    """By phase: those of LOAD_PHASES, then `search`, `train`, `save` (the final version) and `recover`."""
     phases: tuple[Phase, ...] = ()
     """The latest, in order, for the job's trace."""
     one_host: bool = False
@@ -298,7 +310,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def folders(self) -> list[Folder]:
         """The files that the record keeps, uploaded inputs aside."""
-        found = [manifest.shards for manifest in self.manifests]
+        found = [manifest.shards for manifest in self.manifests] or list(self.found.models)
         if self.layout:
             found.append(self.layout.dictionaries)
         if self.layout and self.layout.blocks:
@@ -317,7 +329,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def given_up(self, state: State, reason: str | None, *, bad_input: bool = False) -> "JobRecord":
         """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
-        return msgspec.structs.replace(self, state=state, reason=reason, bad_input=bad_input, layout=layout)
+        found = Found(self.found.standings)
+        return msgspec.structs.replace(
+            self, state=state, reason=reason, bad_input=bad_input, layout=layout, found=found
+        )
 
     def erased(self) -> "JobRecord":
         """What is left of a deleted job."""

@@ -12,11 +12,11 @@ from collections import Counter, defaultdict
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.model.controller import Controller
+from elastic_cp.model.control.controller import Controller
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import UNSAVED, JobRecord, Layout, State
-from elastic_cp.protocol.core.tasks import Signal, every, first, now
+from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
 from elastic_cp.protocol.epochs.stalls import Stalls
 from elastic_cp.protocol.epochs.view import (
     QUEUE_PHASE,
@@ -32,6 +32,7 @@ from elastic_cp.protocol.epochs.view import (
 )
 from elastic_cp.protocol.load import copies, listing, loading
 from elastic_cp.protocol.nodes.membership import TICK_S
+from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import restoring, resuming
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.steps import Diverged, Steps
@@ -204,20 +205,42 @@ class Coordinator:
             inputs = await listing.fixed_inputs(view)
             await self._take_turn(view)
             await loading.load(view, inputs)
-            assert writer.record.layout is not None
-            layout = writer.record.layout
-            start = await restoring.serve(view, layout, resuming.from_the_ledger(writer.record, layout))
         else:
             restoring.require_files(view, writer.record.layout)
             await self._take_turn(view)
-            start = await restoring.restore(view, writer.record.layout)
+            copies.place_blocks(view, writer.record.layout)
+        assert writer.record.layout is not None
+        await self._search_and_train(view, writer.record.layout)
+
+    async def _search_and_train(self, view: View, layout: Layout) -> None:
+        """A search needs the blocks, and the owners need what it finds. Otherwise both come back at once."""
+
+        async def resume() -> Start | None:
+            if searching.is_due(view, layout):
+                return None
+            return await restoring.serve(view, layout, await resuming.newest(view, layout))
+
+        async def fit(start: Start | None) -> None:
+            if start is None and searching.is_due(view, layout):
+                self._writer.enter("search")
+                await searching.search(view, layout)
+            if start is None:
+                start = await restoring.serve(
+                    view, layout, resuming.from_the_ledger(self._writer.record, layout)
+                )
+            self._writer.enter("train")
+            await self._train(view, layout, start)
+
+        start = None
+        if layout.epoch != view.epoch.number:
+            _, start = await both(copies.bring_back(view, layout), resume())
+        if start is not None:
             await self._note_resumption(start)
         view.go_on("running")
-        writer.enter("train")
         self._stalls.reset()
         self._missed.clear()
         self._blind = Blind()
-        await self._train(view, writer.record.layout, start)
+        await first(fit(start), every([copies.copy_blocks(view, layout), asyncio.Future()]))
 
     async def _note_resumption(self, start: Start) -> None:
         """Steps that outlive their epoch are progress. That is written down before the job would rest."""
@@ -282,7 +305,6 @@ class Coordinator:
             [
                 steps.run(versions.wants_pin, versions.take),
                 keep_time(),
-                copies.copy_blocks(view, layout),
                 self._rebalance(view, versions),
             ]
         )

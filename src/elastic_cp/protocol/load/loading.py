@@ -84,6 +84,7 @@ async def load(view: View, inputs: Inputs) -> None:
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),
+        block_entries=tuple(block.totals.nnz for block in built),
         loaded=placement.share_a_host(view.members),
         memory=memory,
     )

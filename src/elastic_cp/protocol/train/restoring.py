@@ -3,10 +3,8 @@
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Folder, Layout
-from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
-from elastic_cp.protocol.load import copies
-from elastic_cp.protocol.train import resuming
+from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.routes import Routes
 
@@ -21,19 +19,10 @@ def require_files(view: View, layout: Layout) -> None:
         _require(view, record.warm_start.rows, "the warm start's part")
 
 
-async def restore(view: View, layout: Layout) -> Start:
-    copies.place_blocks(view, layout)
-
-    async def resume() -> Start:
-        return await serve(view, layout, await resuming.newest(view, layout))
-
-    _, start = await both(copies.bring_back(view, layout), resume())
-    return start
-
-
 async def serve(view: View, layout: Layout, start: Start) -> Start:
-    latest, warm = view.writer.record.latest, view.writer.record.warm_start
-    warm_rows = view.inventory.locate(warm.rows, 0) if warm and start.is_fresh else None
+    latest = view.writer.record.latest
+    first_rows = searching.starting_rows(view) if start.is_fresh else None
+    warm_rows = view.inventory.locate(first_rows, 0) if first_rows else None
     shards, relays = by_node(view.owners), Routes(view).of_shard
 
     def request(node: Member) -> m.Serve:

@@ -7,6 +7,7 @@ from collections import defaultdict
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Rule
@@ -20,7 +21,7 @@ from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.train.owner import Owner, Proposals, Rows, Shard, by_mode, size_of
 from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.tensor.dictionary import Dictionary
-from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows
 
 
 class _Restored(msgspec.Struct):
@@ -156,14 +157,14 @@ class Serving:
     def _first_rows(
         self, request: m.Serve, dictionary: Dictionary, earlier: dict[str, EarlierRows] | None
     ) -> Rows:
-        problem = request.problem
+        problem = replace(request.problem, warm=True)  # The search has made every start a warm one.
         rows = {}
         for mode, labels in dictionary.labels.items():
             matched = None
             if earlier is not None and mode != problem.slice_mode:
-                matched = np.full((len(labels), problem.settings.rank), np.nan, np.float32)
-                if known := earlier.get(request.schema.modes[mode].name):
-                    known.fill(matched, labels)
+                matched = earlier_rows(
+                    earlier, request.schema.modes[mode].name, labels, problem.settings.rank
+                )
             margins = dictionary.margins[mode]
             rows[mode] = self._session.numerics.initial_rows(problem, mode, margins, labels.hashes(), matched)
         return rows

@@ -15,7 +15,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
-from elastic_cp.model.controller import Controller
+from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.exchange import Decision, Report, Verdict
 from elastic_cp.protocol.core import codec, placement
 from elastic_cp.protocol.core import messages as m

@@ -197,9 +197,9 @@ class Versions:
 
     async def _cross_validate(self, pin: Pin, sums: Array) -> float:
         view, layout = self._view, self._layout
-        trial = held_out.trial_for(layout.problem, layout.baseline, sums, pin.verdict in FINAL_STATES)
+        whole = held_out.holding_out(layout.problem, layout.baseline, sums, pin.verdict in FINAL_STATES)
         requests = (
-            m.CrossValidate(view.epoch, pin.step, block, trial)
+            m.CrossValidate(view.epoch, pin.step, block, whole)
             for block in held_out.validated_blocks(layout.problem)
         )
         terms = await view.calls([(view.blocks[request.block], request) for request in requests])

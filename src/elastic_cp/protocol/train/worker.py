@@ -4,7 +4,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.prediction.held_out import HeldOut, validated_blocks
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.replica import Replica
+from elastic_cp.model.training.replica import Replica
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.core.tasks import both
@@ -86,7 +86,7 @@ class Working:
         held, (_, factors) = session.blocks[request.block], self._to_validate.pop(request.block)
         return await session.threads.compute(
             lambda: session.numerics.held_out(
-                link.work.problem, request.block, held.block, held.margins, factors, request.trial
+                link.work.problem, request.block, held.block, held.margins, factors, request.whole
             )
         )
 

@@ -8,5 +8,5 @@
 #define ODD_FLOATS 1, 3, 9, 11, 5, 7, 13, 15
 #define EVEN_QUADS 0, 1, 2, 3, 8, 9, 10, 11
 #define ODD_QUADS 4, 5, 6, 7, 12, 13, 14, 15
-#include "sweep.h"
+#include "batch.h"
 #endif

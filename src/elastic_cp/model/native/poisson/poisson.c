@@ -26,10 +26,10 @@ int64_t poisson_most_lanes(void) {
     return 4;
 }
 
-static const struct kernel *kernel_for(const struct state *s) {
+static const struct kernel *kernel_for(int64_t lanes) {
 #ifdef __x86_64__
-    if (s->lanes == 16) return &kernel_avx512;
-    if (s->lanes == 8) return &kernel_avx2;
+    if (lanes == 16) return &kernel_avx512;
+    if (lanes == 8) return &kernel_avx2;
 #endif
     return &kernel_portable;
 }
@@ -37,7 +37,7 @@ static const struct kernel *kernel_for(const struct state *s) {
 /* Visits whole slices, from the cursor on, until they hold `entries` nonzeros. Returns how many they held. */
 int64_t poisson_advance(struct state *s, int64_t entries) {
     if (!s->starts[s->slices]) return 0;
-    const struct kernel *kernel = kernel_for(s);
+    const struct kernel *kernel = kernel_for(s->lanes);
     unsigned flags = flush_subnormals();
     int64_t done = 0;
     while (done < entries) {
@@ -53,17 +53,34 @@ int64_t poisson_advance(struct state *s, int64_t entries) {
 
 void poisson_end_batch(struct state *s) {
     unsigned flags = flush_subnormals();
-    kernel_for(s)->end_batch(s);
+    kernel_for(s->lanes)->end_batch(s);
     restore_flags(flags);
 }
 
-double poisson_loss(struct state *s, int64_t first, int64_t end, double guard) {
-    const struct kernel *kernel = kernel_for(s);
+double poisson_likelihood(struct state *s, double guard) {
+    const struct kernel *kernel = kernel_for(s->lanes);
     unsigned flags = flush_subnormals();
-    double loss = 0;
-    for (int64_t slice = first; slice < end; slice++) loss += kernel->loss(s, slice, guard);
+    double likelihood = 0;
+    for (int64_t slice = 0; slice < s->slices; slice++) likelihood += kernel->likelihood(s, slice, guard);
     restore_flags(flags);
-    return loss;
+    return likelihood;
+}
+
+void poisson_gauge(struct state *s, int64_t slices, double *losses) {
+    const struct kernel *kernel = kernel_for(s->lanes);
+    unsigned flags = flush_subnormals();
+    for (int64_t slice = 0; slice < slices; slice++) losses[slice] = kernel->gauge(s, slice);
+    restore_flags(flags);
+}
+
+/* For each pair, the sum of -x log(x) over its two rows of `columns` added together. */
+void poisson_entropies(const float *columns, int64_t length, const int64_t *first, const int64_t *second,
+                       int64_t pairs, double *entropies) {
+    const struct kernel *kernel = kernel_for(poisson_most_lanes());
+    unsigned flags = flush_subnormals();
+    for (int64_t i = 0; i < pairs; i++)
+        entropies[i] = kernel->entropy(columns + first[i] * length, columns + second[i] * length, length);
+    restore_flags(flags);
 }
 
 /* NumPy is several times slower at this when rows are short. */

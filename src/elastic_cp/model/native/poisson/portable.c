@@ -3,4 +3,4 @@
 #define LANES 4
 #define EVEN_FLOATS 0, 2, 4, 6
 #define ODD_FLOATS 1, 3, 5, 7
-#include "sweep.h"
+#include "batch.h"

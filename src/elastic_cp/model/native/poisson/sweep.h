@@ -1,4 +1,4 @@
-/* The kernel's body, built once for each instruction set.
+/* The kernel's visits to slices, built once for each instruction set.
  *
  * `n` is the number of vectors in a row. The entry points pass it as a constant for common ranks, so that
  * the loops over it unroll and a row stays in registers. */
@@ -165,6 +165,10 @@ INLINE float total(const vector *row, int64_t n) {
 
 /* Reads a row of the slice mode, times the exposure. */
 INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int64_t n) {
+    if (!s->slice_rows) {
+        EACH(v) own[v] = ((const vector *)s->exposure)[v];
+        return;
+    }
     const float *row = s->slice_rows + slice * s->rank;
     vector padded[MOST_VECTORS];
     if (s->rank != n * LANES) {
@@ -175,6 +179,7 @@ INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int6
 }
 
 INLINE void write_own_row(const struct state *s, int64_t slice, const vector *own, int64_t n) {
+    if (!s->slice_counts) return;
     float *row = s->slice_counts + slice * s->rank;
     vector padded[MOST_VECTORS], *out = s->rank == n * LANES ? (vector *)row : padded;
     vector least = splat(s->drop_negligible ? total(own, n) * NEGLIGIBLE : 0);
@@ -237,7 +242,7 @@ INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
     vector own[MOST_VECTORS], before[MOST_VECTORS];
     if (first == end) {
-        memset(s->slice_counts + slice * s->rank, 0, s->rank * sizeof(float));
+        if (s->slice_counts) memset(s->slice_counts + slice * s->rank, 0, s->rank * sizeof(float));
         return;
     }
     fit_own_row(s, slice, own, before, n);
@@ -253,22 +258,38 @@ INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
     }
 }
 
-/* The sum of a slice's fitted row and its ridge penalty, less the sum of value * log(model + guard). */
-INLINE double slice_loss(struct state *s, int64_t slice, double guard, int64_t n) {
+/* The sum of value * log(model + guard) over a slice, with its row as it is and the logarithms in double. */
+INLINE double slice_likelihood(struct state *s, int64_t slice, double guard, int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
-    vector own[MOST_VECTORS], before[MOST_VECTORS];
-    fit_own_row(s, slice, own, before, n);
-    double loss = 0;
-    for (int r = 0; r < s->rank && s->with_mass; r++) {
-        double count = own[r / LANES][r % LANES] * s->unit;
-        loss += count + s->ridge * count * count;
+    vector own[MOST_VECTORS];
+    read_own_row(s, slice, own, n);
+    double likelihood = 0;
+    for (int64_t piece = first; piece < end; piece += s->buffered) {
+        int64_t count = smaller(end - piece, s->buffered);
+        gather(s, piece, count, n);
+        for (int64_t e = 0; e < count; e += LANES)
+            *(vector *)(s->ratios + e) = predict((const vector *)s->products + e * n, own, n);
+        for (int64_t e = 0; e < count; e++) likelihood += value_at(s, piece + e) * log(s->ratios[e] + guard);
     }
+    return likelihood;
+}
+
+/* Fits a slice's row, and returns its loss in mean values: the row's sum and its ridge penalty, less the sum
+ * of value * log(model). */
+INLINE double gauge_slice(struct state *s, int64_t slice, int64_t n) {
+    int64_t first = s->starts[slice], end = s->starts[slice + 1];
+    vector own[MOST_VECTORS], before[MOST_VECTORS], cost = splat(0);
+    fit_own_row(s, slice, own, before, n);
+    write_own_row(s, slice, own, n);
+    EACH(v) cost += own[v] * (1 + (float)(s->ridge * s->unit) * own[v]);
+    double loss = sum(cost);
     for (int64_t piece = first; piece < end; piece += s->buffered) {
         int64_t count = smaller(end - piece, s->buffered);
         if (!s->most_inner || end - first > s->buffered) gather(s, piece, count, n);
-        for (int64_t e = 0; e < count; e += LANES)
-            *(vector *)(s->ratios + e) = predict((const vector *)s->products + e * n, own, n);
-        for (int64_t e = 0; e < count; e++) loss -= value_at(s, piece + e) * log(s->ratios[e] + guard);
+        for (int64_t e = 0; e < count; e += LANES) {
+            vector model = predict((const vector *)s->products + e * n, own, n);
+            loss -= sum(*(const vector *)(s->amounts + e) * logarithm(model * (float)(1 / s->row_scale) + 1e-37f));
+        }
     }
     return loss;
 }
@@ -277,62 +298,28 @@ static TARGET void visit(struct state *s, int64_t slice) {
     switch (s->width / LANES) {
     case 1: visit_slice(s, slice, 1); break;
     case 2: visit_slice(s, slice, 2); break;
+    case 3: visit_slice(s, slice, 3); break;
     case 4: visit_slice(s, slice, 4); break;
+    case 6: visit_slice(s, slice, 6); break;
     case 8: visit_slice(s, slice, 8); break;
     default: visit_slice(s, slice, s->width / LANES);
     }
 }
 
-static TARGET double loss(struct state *s, int64_t slice, double guard) {
+static TARGET double likelihood(struct state *s, int64_t slice, double guard) {
     switch (s->width / LANES) {
-    case 1: return slice_loss(s, slice, guard, 1);
-    case 2: return slice_loss(s, slice, guard, 2);
-    case 4: return slice_loss(s, slice, guard, 4);
-    default: return slice_loss(s, slice, guard, s->width / LANES);
+    case 1: return slice_likelihood(s, slice, guard, 1);
+    case 2: return slice_likelihood(s, slice, guard, 2);
+    case 4: return slice_likelihood(s, slice, guard, 4);
+    default: return slice_likelihood(s, slice, guard, s->width / LANES);
     }
 }
 
-/* Folds the mini-batch's counts into the running average, and rebuilds the replica from it:
- *     replica = prior + trust * (average - weight * prior),  trust = 1 / (1 + pull + anchor / prior).
- * Columns are scaled to sum to sqrt(rows), which keeps products of seven rows within float32. */
-static TARGET void end_batch(struct state *s) {
-    const int64_t n = s->width / LANES;
-    double passes = (double)s->in_batch / s->starts[s->slices], taken = -expm1(-passes / s->memory);
-    if (s->in_batch > s->unspilled) {
-        spill(s);
-        float *emptied = s->counts;
-        s->counts = s->spilled;
-        s->spilled = emptied;
-    }
-    s->weight += taken * (1 - s->weight);
-    const float keep = 1 - taken, add = s->in_batch ? taken / passes : 0, weight = s->weight;
-    const double spanned = -expm1(-passes / s->span);
-    const float keep_proposed = 1 - spanned, add_proposed = s->in_batch ? spanned / passes : 0;
-    const float stiffness = 1 + s->pull, anchor = s->anchor + 1e-30f;
-    s->in_batch = s->unspilled = 0;
-
-    vector *rows = (vector *)s->rows, *counts = (vector *)s->counts, *average = (vector *)s->average;
-    vector *proposal = (vector *)s->proposal;
-    const vector *prior = (const vector *)s->prior;
-    for (int m = 0; m < s->modes; m++) {
-        int64_t first = s->first_row[m] * n, end = s->first_row[m + 1] * n, size = (end - first) / n;
-        vector mass[MOST_VECTORS];
-        for (int64_t v = 0; v < n; v++) mass[v] = splat(1e-25f);
-        for (int64_t row = first; row < end; row += n) {
-            for (int64_t i = row; i < row + n; i++) {
-                average[i] = keep * average[i] + add * counts[i];
-                proposal[i] = keep_proposed * proposal[i] + add_proposed * counts[i];
-                counts[i] = splat(0);
-                vector trust = (prior[i] + 1e-30f) / (stiffness * prior[i] + anchor);
-                rows[i] = prior[i] + trust * (average[i] - weight * prior[i]);
-                mass[i - row] += rows[i];
-            }
-        }
-        vector least = splat(s->row_floor / sqrt(size));
-        for (int64_t v = 0; v < n; v++) mass[v] = sqrtf(size) / mass[v];
-        for (int64_t row = first; row < end; row += n)
-            for (int64_t v = 0; v < n; v++) rows[row + v] = larger(least, rows[row + v] * mass[v]);
+static TARGET double gauge(struct state *s, int64_t slice) {
+    switch (s->width / LANES) {
+    case 1: return gauge_slice(s, slice, 1);
+    case 2: return gauge_slice(s, slice, 2);
+    case 4: return gauge_slice(s, slice, 4);
+    default: return gauge_slice(s, slice, s->width / LANES);
     }
 }
-
-const struct kernel KERNEL = {visit, loss, end_batch};

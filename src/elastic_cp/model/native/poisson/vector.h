@@ -23,6 +23,22 @@ INLINE vector larger(vector a, vector b) {
 
 INLINE vector magnitude(vector a) { return (vector)((mask)a & INT32_MAX); }
 
+/* Of normal, positive numbers, to about 2e-7. The series is that of 2 atanh, around a mantissa of 1. */
+INLINE vector logarithm(vector x) {
+    mask exponent = ((mask)x - 0x3f3504f3) >> 23;
+    vector mantissa = (vector)((mask)x - exponent * (1 << 23));
+    vector z = (mantissa - 1) / (mantissa + 1), zz = z * z;
+    vector series = 2 + zz * (2 / 3.f + zz * (2 / 5.f + zz * (2 / 7.f + zz * (2 / 9.f))));
+    return __builtin_convertvector(exponent, vector) * 0.69314718f + z * series;
+}
+
+/* Of numbers between -87 and 87, to about 1e-4. */
+INLINE vector exponential(vector x) {
+    mask biased = __builtin_convertvector(x * 1.44269504f + 127.5f, mask);
+    vector r = x - __builtin_convertvector(biased - 127, vector) * 0.69314718f;
+    return (vector)(biased << 23) * (1 + r * (1 + r * (0.5f + r * (1 / 6.f + r * (1 / 24.f)))));
+}
+
 /* Adds neighbouring floats within each group of four, where shuffles are cheapest. */
 INLINE vector add_floats(vector a, vector b) { return SHUFFLE(a, b, EVEN_FLOATS) + SHUFFLE(a, b, ODD_FLOATS); }
 

@@ -1,0 +1,267 @@
+"""Chooses each period's plan and each step's rule from the workers' reports, and decides when to stop.
+
+Every loss and method takes one route:
+
+    stage    what the blocks do                                it ends                       then
+    SEARCH   trials on samples, with no center (`search/`)     when trials stop gaining      START
+    START    fit the slice mode to the shared rows             after `_starting_steps`       TRAIN
+    TRAIN    local steps, and exchanges with the center        at rest, or out of time       FINISH
+    FINISH   fit the slice mode to the final shared rows       after one step                the verdict
+
+In TRAIN, each round of gauges leads to one of these:
+
+    the loss rose markedly       drop the momentum; if there was none, halve the caution
+    a plateau, and not precise   halve the step
+    at rest, and precise         finish
+
+The controller does no I/O, and knows no time but the `now` that it is given.
+"""
+
+import enum
+import math
+import statistics
+from collections.abc import Mapping
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.control.quorum import Quorum
+from elastic_cp.model.control.stationarity import Stationarity
+from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
+from elastic_cp.model.losses import loss_of
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.solvers.choice import can_converge
+
+FORMAT = 2
+REPLICATED_STARTING_STEPS = 8
+"""Where blocks share the slice mode's rows, an exchange gives those just one step."""
+PLATEAU = 1e-3
+"""A round that gains less of what is explained."""
+RISE = {True: 2e-5, False: 0.02}
+"""A round that loses more has overshot: by whether the zeros' term is exact, or sampled and so noisy."""
+OVERSHOOT = 1e-3
+"""Without momentum, a smaller rise may be the gauge's sample and not the tensor."""
+LEAST_CAUTION, CAUTION_RECOVERY = 1 / 16, 1.2
+MOMENTUM = (0.75, 0.95)
+"""The least and the most. Between them it grows as Nesterov's does, and it restarts when the loss rises, as
+in O'Donoghue and Candès, "Adaptive restart for accelerated gradient schemes" (2015)."""
+PULL = (0.5, 10.0, 1000.0)
+"""The least, the first and the most that `elastic` chooses."""
+TIED_RATE = 0.9
+"""Zhang, Choromanska and LeCun's pull ("Deep learning with elastic averaging SGD", 2015) is this over the
+number of workers."""
+MOST_PASSES = 3000
+MOST_UNGAUGED_PASSES = 4
+LEAST_MASS = 1e-9
+"""Of the total. A count that is kept up by differences cannot be told from zero below this."""
+
+
+class Stage(enum.Enum):
+    START = "start"
+    TRAIN = "train"
+    FINISH = "finish"
+
+
+class Memory(msgspec.Struct):
+    """What outlives an epoch."""
+
+    format: int = FORMAT
+    stage: Stage = Stage.START
+    started: int = 0
+    """Steps of START."""
+    step: float = 1.0
+    pull: float = PULL[1]
+    passes: float = 0.0
+    barriers: int = 0
+    converged: bool = False
+
+
+class Controller:
+    def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
+        self._problem, self._settings = problem, problem.settings
+        self._memory = _recall(memory)
+        self._quorum = Quorum(problem.blocks)
+        self._gauges = Stationarity(problem)
+        self._mass: Array | None = None
+        self._caution = self._most_caution = 0.5**setbacks
+        self._accelerated = 0
+        """Steps since the momentum was dropped."""
+        self._ungauged = math.inf
+        """Passes."""
+        self._spread = 0.0
+        self._stopping = False
+        self._status: dict[str, float] = {}
+        if self.stage is Stage.START and not _starting_steps(problem):
+            self._memory.stage = Stage.TRAIN
+        self.plan = self._next_plan(first=True)
+
+    @property
+    def stage(self) -> Stage:
+        return self._memory.stage
+
+    def seal_at(self, ready: Mapping[int, float], now: float) -> float:
+        """When to seal a step if no more blocks become ready."""
+        if self.plan.barrier:
+            return now if len(ready) == self._problem.blocks else math.inf
+        return self._quorum.close_at(ready, now)
+
+    def step(self, reports: Mapping[int, Report], now: float) -> Decision:
+        done, rule = self.plan, self._rule(reports)
+        if not all(map(_is_finite, reports.values())):
+            return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
+        self._memory.barriers += done.barrier
+        if done.final:
+            verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
+            return Decision(rule=rule, plan=done, verdict=verdict)
+        self._quorum.close({block: report.entries for block, report in reports.items()}, now)
+        if self.stage is Stage.START:
+            self._memory.started += 1
+            if self._memory.started >= _starting_steps(self._problem):
+                self._memory.stage = Stage.TRAIN
+        elif self.stage is Stage.TRAIN:
+            self._gauges.record(reports, done.gauge)
+            if done.gauge and self._gauges.diverged():
+                return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
+            self._adapt(reports, done)
+        if self.stage is Stage.TRAIN and (self._stopping or self._memory.passes >= MOST_PASSES):
+            self._memory.stage = Stage.FINISH
+
+        if self.stage is Stage.FINISH and len(reports) < self._problem.blocks:
+            # Late blocks would still move the shared rows, so gather them first.
+            self.plan = replace(done, barrier=True, gauge=False)
+        else:
+            self.plan = self._next_plan(first=done.refit)
+        return Decision(rule=rule, plan=self.plan, may_save=self.stage is not Stage.START)
+
+    def stop(self) -> None:
+        """The time is up: refit the private rows, and give STOPPED."""
+        self._stopping = True
+
+    def finish(self) -> None:
+        """Before the first step: only refit the private rows, and give STOPPED."""
+        self._memory.stage, self._memory.converged = Stage.FINISH, False
+        self.plan = self._next_plan(first=True)
+
+    def memory(self) -> bytes:
+        return msgspec.msgpack.encode(self._memory)
+
+    def status(self) -> dict[str, float]:
+        return {"step": self.plan.step, "pull": self.plan.pull, "momentum": self.plan.momentum} | self._status
+
+    def stragglers(self) -> list[int]:
+        return sorted(self._quorum.behind)
+
+    def _adapt(self, reports: Mapping[int, Report], done: Plan) -> None:
+        memory, gauges = self._memory, self._gauges
+        passes = statistics.median(report.passes for report in reports.values())
+        memory.passes += min(passes, 1)
+        self._ungauged += passes
+        self._accelerated += 1
+        self._measure_pull(reports)
+        self._status["period_passes"] = passes
+        self._status["pass_seconds"] = statistics.median(r.seconds / r.passes for r in reports.values())
+        if not done.gauge:
+            return
+        self._status["probe_loss"] = gauges.rounds[-1].loss
+        loss = loss_of(self._problem)
+        rise = RISE[self._settings.is_poisson or loss.quadratic]
+        if gauges.gain >= -rise:
+            self._caution = min(self._caution * CAUTION_RECOVERY, self._most_caution)
+        elif self._accelerated > 2:
+            self._accelerated = 0
+        elif gauges.gain < -OVERSHOOT:
+            self._caution, self._accelerated = max(self._caution / 2, LEAST_CAUTION * self._most_caution), 0
+
+        if not all(report.precise for report in reports.values()):
+            if gauges.gain < PLATEAU:
+                memory.step /= 2
+                gauges.restart()
+        elif (residual := gauges.residual()) <= 1:
+            memory.stage, memory.converged = Stage.FINISH, can_converge(self._problem)
+        elif math.isfinite(residual):
+            self._status["residual"] = residual
+
+    def _measure_pull(self, reports: Mapping[int, Report]) -> None:
+        """How far a block goes alone is the center's move plus the block's own noise. The pull is the ratio
+        of the noise to the move, which shrinks a local step by just as much as it deserves to be doubted.
+        """
+        moved = statistics.median(report.moved for report in reports.values())
+        if self._spread and moved:
+            self._memory.pull = min(max(self._spread / moved - 1, PULL[0]), PULL[2])
+        self._spread = statistics.median(report.spread for report in reports.values())
+
+    def _rule(self, reports: Mapping[int, Report]) -> Rule:
+        plan, problem = self.plan, self._problem
+        if not self._settings.is_poisson:
+            tied = self._settings.method == "tied" and not plan.refit
+            return Rule(rate=min(1.0, plan.pull * problem.blocks) if tied else 1.0)
+        if plan.refit:
+            return Rule(anew=True)
+        before = np.zeros(self._settings.rank) if plan.anew or self._mass is None else self._mass
+        added = np.sum([report.mass for report in reports.values() if report.mass is not None], axis=0)
+        self._mass = np.maximum(before + added, LEAST_MASS * problem.totals.total)
+        return Rule(anew=plan.anew, mass=np.array([before, self._mass]))
+
+    def _next_plan(self, *, first: bool) -> Plan:
+        """The `first` training of an epoch hears from every block, and later ones build on that."""
+        memory, settings = self._memory, self._settings
+        if self.stage is not Stage.TRAIN:
+            final = self.stage is Stage.FINISH
+            return Plan(barrier=True, anew=True, refit=True, final=final, step=memory.step, gauge=False)
+        # Only counts can be kept up block by block. Other steps add up to the right one only all together.
+        waits = first or settings.method in ("sync", "average")
+        waits |= settings.method == "elastic" and not settings.is_poisson
+        gauge = self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1
+        if gauge:
+            self._ungauged = 0
+        return Plan(
+            barrier=waits,
+            anew=waits,
+            step=memory.step,
+            caution=self._caution,
+            momentum=self._momentum(),
+            pull=self._pull(),
+            gauge=gauge,
+        )
+
+    def _momentum(self) -> float:
+        steps = self._accelerated
+        if steps < 2 or self._settings.method == "tied":
+            return 0.0
+        return min(max((steps - 1) / (steps + 2), MOMENTUM[0]), MOMENTUM[1]) * self._most_caution
+
+    def _pull(self) -> float:
+        settings = self._settings
+        if settings.pull is not None:
+            return settings.pull
+        if settings.method == "tied":
+            return TIED_RATE / self._problem.blocks
+        if settings.method != "elastic":
+            return 0.0
+        return self._memory.pull if settings.is_poisson else PULL[0]
+
+
+def barriers_in(memory: bytes) -> int | None:
+    """The steps so far that waited for every block. Format 1 did not count them."""
+    count: int | None = msgspec.msgpack.decode(memory).get("barriers")
+    return count
+
+
+def _starting_steps(problem: Problem) -> int:
+    if problem.has_private_slices:
+        return int(not problem.settings.is_poisson)  # Poisson fits a row whenever it visits it.
+    return REPLICATED_STARTING_STEPS
+
+
+def _recall(saved: bytes | None) -> Memory:
+    """A center that was saved with format 1 is a model like any other, so training starts afresh from it."""
+    stored_format = msgspec.msgpack.decode(saved)["format"] if saved else 1
+    if stored_format not in (1, FORMAT):
+        raise ValueError(f"the controller's state has format {stored_format}, not {FORMAT}")
+    return msgspec.msgpack.decode(saved, type=Memory) if saved and stored_format == FORMAT else Memory()
+
+
+def _is_finite(report: Report) -> bool:
+    return report.finite and (report.gauge is None or math.isfinite(report.gauge.loss))

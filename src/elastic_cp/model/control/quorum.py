@@ -1,0 +1,45 @@
+"""How long a round of work waits for those who are late."""
+
+import math
+from collections.abc import Collection, Mapping
+
+QUORUM = 0.75
+"""Once this part of the members is ready, with this part of the work, the rest get a grace and no more."""
+GRACE = 0.5
+"""As a part of the time that the quorum took."""
+
+
+class Quorum:
+    def __init__(self, members: int) -> None:
+        self.behind: set[int] = set()
+        """Members that missed the latest round, or came to it a round late. Nobody waits for them."""
+        self._work = [1.0] * members
+        self._absent: set[int] = set()
+        self._began_at: float | None = None
+        self._reached_at: float | None = None
+
+    def close_at(self, ready: Collection[int], now: float) -> float:
+        """When to end the round if nobody else becomes ready."""
+        members = len(self._work)
+        if len(ready) == members:
+            return now
+        if self._began_at is None or len(ready) < QUORUM * members:
+            return math.inf
+        if self._reached_at is None:
+            if sum(self._work[member] for member in ready) < QUORUM * sum(self._work):
+                return math.inf
+            self._reached_at = now
+        if len(self.behind.union(ready)) == members:
+            return now
+        return self._reached_at + GRACE * (self._reached_at - self._began_at)
+
+    def begin(self, now: float) -> None:
+        self._began_at, self._reached_at = now, None
+
+    def close(self, work: Mapping[int, float], now: float) -> None:
+        """Ends a round with these members, who did so much, and begins the next."""
+        for member, amount in work.items():
+            self._work[member] = amount
+        absent = set(range(len(self._work))) - work.keys()
+        self.behind, self._absent = absent | self._absent, absent
+        self.begin(now)

@@ -1,0 +1,131 @@
+"""The one measure by which a fit ends: how fast the center still gains, overall and in any group of slices.
+
+Along a solver's step the loss falls by the squared gradient, in the solver's own metric. So the gain for each
+synchronous pass is the residual of the optimality conditions, in the very terms that define "converged". It
+is taken over a window of rounds that grows with the fit, so that bounded noise counts for less and less.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.exchange import Report
+from elastic_cp.model.losses import loss_of
+from elastic_cp.model.problem import Problem
+
+HORIZON = 200
+OVERALL_GAIN = 0.01
+"""Of the gain over the null model. A fit is at rest if `HORIZON` passes at its present pace gain no more."""
+GROUP_GAIN = 0.12
+"""The same for a group. Half of what "converged" allows, since neighbouring labels may gain together."""
+QUIET_GROUP = {True: 1e-10, False: 1e-6}
+"""Of the mean group, by whether the loss is signed. A smaller change is rounding."""
+SHORT_FIT = 5
+"""Rounds. The window is a third of those beyond them."""
+LONGEST_WINDOW = 100
+STALE = 0.25
+"""Rounds, as a mean over the nonzeros. Blocks that are further behind would pin the center where it is."""
+DIVERGENCE = 0.5
+
+
+class Round(NamedTuple):
+    step: int
+    travelled: float
+    """The strides of all steps so far."""
+    loss: float
+    groups: Array
+
+
+class Stationarity:
+    def __init__(self, problem: Problem) -> None:
+        self.rounds: list[Round] = []
+        self._quiet = QUIET_GROUP[loss_of(problem).signed]
+        self._losses = np.zeros((problem.blocks, 2))
+        self._groups: dict[int, Array] = {}
+        self._entries = np.zeros(problem.blocks)
+        self._heard_in = np.zeros(problem.blocks)
+        self._heard_before = self._heard_in
+        self._steps = 0
+        self._travelled = 0.0
+        self._first_loss = self._least_loss = np.inf
+        self._count = 0
+
+    def record(self, reports: Mapping[int, Report], gauged: bool) -> None:
+        """Takes in a step. If it was `gauged`, it ends a round, which tells of the center before it."""
+        self._steps += 1
+        self._heard_before = self._heard_in.copy()
+        for block, report in reports.items():
+            self._heard_in[block] = self._steps
+            self._entries[block] = report.entries / report.passes
+            if report.gauge is not None:
+                self._losses[block] = report.gauge.loss, report.gauge.null
+                if report.gauge.groups is not None:
+                    self._groups[block] = report.gauge.groups
+        if gauged:
+            groups = np.asarray(np.sum(list(self._groups.values()), axis=0, dtype=np.float64))
+            loss = float(self._losses[:, 0].sum())
+            self.rounds = [*self.rounds[-LONGEST_WINDOW:], Round(self._steps, self._travelled, loss, groups)]
+            self._first_loss = self._first_loss if self._count else loss
+            self._least_loss = min(self._least_loss, loss)
+            self._count += 1
+        strides = sum(self._entries[block] * report.stride for block, report in reports.items())
+        self._travelled += strides / self._entries.sum()
+
+    @property
+    def null(self) -> float:
+        return float(self._losses[:, 1].sum())
+
+    @property
+    def explained(self) -> float:
+        """The best gain over the null model so far. Never zero, also where that model is exact."""
+        return float(abs(self.null - self._least_loss) + 1e-5 * abs(self.null) + 1e-300)
+
+    @property
+    def gain(self) -> float:
+        """Of the latest round, as a part of what is explained."""
+        return (self.rounds[-2].loss - self.rounds[-1].loss) / self.explained if self.rounds[1:] else np.inf
+
+    @property
+    def window(self) -> int:
+        return min(max(1, (self._count - SHORT_FIT) // 3), LONGEST_WINDOW)
+
+    def restart(self) -> None:
+        """Forgets the rounds so far, when those to come will take steps of another size."""
+        del self.rounds[:-1]
+        self._count = 1
+
+    def diverged(self) -> bool:
+        loss = self.rounds[-1].loss
+        lost = loss - self._least_loss > DIVERGENCE * self.explained
+        return lost and loss > max(self._first_loss, self.null) + 0.01 * abs(self.null)
+
+    def residual(self) -> float:
+        """At most 1 at rest: what `HORIZON` passes would gain at the window's pace, over what they may."""
+        first = len(self.rounds) - 1 - self.window
+        while first >= 0 and self._staleness(self.rounds[first].step) > STALE:
+            first -= 1
+        if first < 0:
+            return np.inf
+        _, travelled, losses, groups = map(np.array, zip(*self.rounds[first:], strict=True))
+        loss_slope, doubt = _slopes(travelled, losses[:, None])
+        overall = (abs(loss_slope[0]) + 2 * doubt[0]) / self.explained / OVERALL_GAIN
+        groups = groups.reshape(len(groups), -1)
+        rounding = self._quiet * self.explained / groups.shape[1]
+        gains = _slopes(travelled, groups)[0] - rounding / np.ptp(travelled)
+        by_group = np.max(gains / (np.abs(groups[0]) + rounding)) / GROUP_GAIN
+        return float(HORIZON * max(overall, by_group))
+
+    def _staleness(self, since: int) -> float:
+        """Of the blocks whose latest exchange had its effect before that step."""
+        ages = (self._steps - 1 - self._heard_before) * (self._heard_before < since)
+        return float(ages @ self._entries / self._entries.sum())
+
+
+def _slopes(x: Array, columns: Array) -> tuple[Array, Array]:
+    """Of the straight lines that fit the columns best, with their standard errors."""
+    x, columns = x - x.mean(), columns - columns.mean(axis=0)
+    slopes = x @ columns / (x @ x)
+    scatter = np.square(columns - np.outer(x, slopes)).sum(axis=0) / max(1, len(x) - 2)
+    return slopes, np.sqrt(scatter / (x @ x))

@@ -1,0 +1,154 @@
+"""A trial for the losses on counts: split components, train the softened model, and merge back to the rank.
+
+Plain EM soon fixes each quiet row in whichever component happened to see it first. So a trial raises the
+columns to a power below 1, as in Ueda and Nakano's "Deterministic annealing EM algorithm" (1998), and takes
+noisy steps on a running average. Coarse structure then forms before the quiet rows take sides. Splitting and
+merging move components to where they gain most, as in Fritzke's "Breathing k-means" (2020).
+"""
+
+import math
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.kernel import Inner, Kernel, column_sums
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.search.agglomeration import merged_down
+from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.solvers.units import scaled
+from elastic_cp.model.training.scoring import poisson_null_losses
+
+INNER = Inner(8, 0.05, floor=0.0)
+MEMORY_PER_ROW, MEMORY_SLICES_PER_COMPONENT = 40, 32
+MOST_MEMORY = 800_000
+"""The running average's memory is in nonzeros, and a trial's phases are so many memories long:"""
+FROM_RANDOM, SPLIT, MERGED, COOLING = 24, 20, 6, 2
+PRIOR = 0.8
+"""Mean values that every row is taken to have had in a memory, evenly among the components."""
+COOL = 0.15
+"""The heat at which trials are compared, and at which a sample's model is handed on."""
+MOST_SPLITS = 64
+CUT = (0.15, 0.85)
+"""The range of the part of an entry that a split gives to the new component."""
+COMPARED_SLICES = 3000
+USUAL_UNITS = (1e-12, 1e12)
+"""Beyond these mean values, a slice's counts might not fit float32."""
+
+
+class AnnealingSearcher:
+    def __init__(self, problem: Problem, training: Block, validation: Block, margins: list[Array]) -> None:
+        """`margins` are those of the modes other than the slice mode, over the whole tensor."""
+        self._rank, self._whole = problem.settings.rank, len(validation.values) == problem.totals.nnz
+        self._unit = problem.totals.absolute / problem.totals.nnz
+        self._ridge = problem.settings.ridge if problem.settings.is_poisson else 0.0
+        if not USUAL_UNITS[0] < self._unit < USUAL_UNITS[1]:
+            training, validation = (
+                replace(b, values=scaled(b.values, 1 / self._unit)) for b in (training, validation)
+            )
+            margins, self._ridge, self._unit = (
+                [m / self._unit for m in margins],
+                self._ridge * self._unit,
+                1.0,
+            )
+        self._training, self._validation = training, validation
+        self._shares = [(margin / margin.sum()).astype(np.float32)[:, None] for margin in margins]
+        sizes = np.array([len(margin) for margin in margins])
+        self._sizes = sizes
+        # A mode with few rows has many counts for each, and softening it only blurs what it tells apart.
+        self._softness = np.sqrt(sizes / sizes.max())
+        per_slice = len(training.values) / max(1, len(training.starts) - 1)
+        wanted = max(MEMORY_PER_ROW * sizes.sum(), MEMORY_SLICES_PER_COMPONENT * self._rank * per_slice)
+        self._memory = max(1.0, min(wanted, MOST_MEMORY, len(training.values)))
+        self._cursor = 0
+        own = np.add.reduceat(np.append(validation.values, 0), validation.starts[:-1], dtype=np.float64)
+        own[np.diff(validation.starts) == 0] = 0
+        all_margins = [*margins[: problem.slice_mode], own, *margins[problem.slice_mode :]]
+        self._null = float(
+            poisson_null_losses(validation, all_margins, len(own), margins[0].sum(), self._unit).sum()
+        )
+
+    def run(
+        self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
+    ) -> tuple[float, list[Array]]:
+        """The gain over the null model on the common sample, and the rows, whose columns sum to 1."""
+        random, rank = np.random.default_rng(trial.seed), self._rank
+        if parent is None:
+            noise = [0.05 + random.standard_exponential((len(s), rank), np.float32) for s in self._shares]
+            counts = [share * each for share, each in zip(self._shares, noise, strict=True)]
+            counts = self._train(counts, FROM_RANDOM, trial.heat, stopped)
+        else:
+            counts = [
+                np.where(np.isnan(rows), share, rows)
+                for rows, share in zip(parent, self._shares, strict=True)
+            ]
+            mass = column_sums(self._slice_rows(counts)).astype(np.float32) / np.float32(self._unit)
+            counts = [rows * (mass + np.float32(1e-3) * mass.mean()) for rows in counts]
+        if trial.heat:
+            splits = min(
+                rank if parent is None or random.random() < 0.5 else math.ceil(rank / 2), MOST_SPLITS
+            )
+            counts = self._train(_split(counts, splits, random), SPLIT, trial.heat, stopped)
+            for size in dict.fromkeys((rank + splits // 2, rank)):
+                counts = merged_down(self._slice_rows(counts), counts, size)
+                counts = self._train(counts, MERGED, trial.heat, stopped)
+            counts = self._train(counts, COOLING, min(trial.heat, COOL), stopped)
+        return self._score(counts)
+
+    def _kernel(self, sample: Block, counts: list[Array], heat: float, memory: float) -> Kernel:
+        kernel = Kernel(sample, counts[0].shape[1], self._unit)
+        kernel.forget_slices()
+        kernel.set_inner(INNER, self._ridge)
+        # Two mini-batches make a memory.
+        kernel.set_steps(batch=math.ceil(memory / 2), memory=memory / max(1, len(sample.values)))
+        a_pass = [rows * np.float32(len(sample.values) / column_sums(rows).sum()) for rows in counts]
+        kernel.start_annealing(a_pass, 1 - heat * self._softness, PRIOR * self._sizes / memory * (heat > 0))
+        return kernel
+
+    def _train(
+        self, counts: list[Array], memories: int, heat: float, stopped: Callable[[], bool]
+    ) -> list[Array]:
+        kernel = self._kernel(self._training, counts, heat, self._memory)
+        kernel.seek(self._cursor)
+        for _ in range(memories):
+            if not stopped():
+                kernel.advance(math.ceil(self._memory))
+        self._cursor = kernel.cursor
+        return kernel.finish().averages
+
+    def _slice_rows(self, counts: list[Array]) -> Array:
+        """The counts of some slices that have not been visited lately, and so are not known by heart."""
+        starts = self._training.starts
+        slices = min(max(COMPARED_SLICES, int(np.searchsorted(starts, self._memory / 4))), len(starts) - 1)
+        own = np.ones((slices, counts[0].shape[1]), np.float32)
+        kernel = self._kernel(self._training, counts, COOL, self._memory)
+        kernel.set_slices(own, np.full(own.shape[1], self._unit), own)
+        kernel.gauge(slices)
+        return own
+
+    def _score(self, counts: list[Array]) -> tuple[float, list[Array]]:
+        """After one step on the common sample, so that what is compared is not the noise of the others."""
+        sample = self._validation
+        entries = max(1, len(sample.values))
+        kernel = self._kernel(sample, counts, COOL, self._memory)
+        kernel.set_steps(batch=entries + 1, memory=1e-9)
+        kernel.advance(entries)
+        counts = kernel.finish().averages
+        losses = self._kernel(sample, counts, 0.0, entries).gauge(len(sample.starts) - 1)
+        rows = self._kernel(sample, counts, 0.0 if self._whole else COOL, entries / 4).replica()
+        return self._null - float(losses.sum()), [
+            each / column_sums(each).astype(np.float32) for each in rows
+        ]
+
+
+def _split(counts: list[Array], splits: int, random: np.random.Generator) -> list[Array]:
+    """Cuts each row of some components at random. The heavier ones are likelier to be chosen."""
+    mass = column_sums(counts[0]) + 1e-30
+    chosen = np.argsort(random.standard_exponential(len(mass)) / mass)[:splits]
+    found = []
+    for rows in counts:
+        halves = rows[:, chosen] * random.uniform(*CUT, (len(rows), splits)).astype(np.float32)
+        found.append(np.hstack([rows, halves]))
+        found[-1][:, chosen] -= halves
+    return found

@@ -1,0 +1,83 @@
+"""What a Gaussian model would lose without a component, once the components most like it took over its part.
+
+A component's own squares do not tell. Where two components share one pattern, or three share two, each is
+large and yet one is spare. So the model less a component is fitted to the model itself, by alternating least
+squares. Its new columns are mixtures of the old ones, so this needs only each mode's Gram matrix.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.solvers.arithmetic import all_but_each
+
+MOST_HEIRS = 7
+MOST_SWEEPS = 30
+SETTLED = 1e-3
+"""The sweeps end when no price falls by this part of the mean component's squares."""
+DAMPING = 1e-4
+ALIKE = 0.1
+"""An heir that is less alike takes over nothing."""
+
+
+class Handovers(NamedTuple):
+    """For each of some components, how the model does without it."""
+
+    prices: Array
+    """The squares of the model's change."""
+    members: Array
+    """(components, heirs + 1): the component, and then its heirs."""
+    mixtures: Array
+    """(modes, components, heirs + 1, heirs): the heirs' new columns in terms of the members' old ones."""
+
+
+def cheapest(grams: Sequence[Array], count: int) -> Handovers:
+    """Up to `count` components that can be spared together, the cheapest first."""
+    likeness = _likeness(grams)
+    prices, members, mixtures = _hand_over(grams, likeness)
+    chosen: list[int] = []
+    for component in np.argsort(prices):
+        # Of two alike components, each may be cheap only because the other stays.
+        if len(chosen) < count and (likeness[component, chosen] < ALIKE).all():
+            chosen.append(component)
+    return Handovers(prices[chosen], members[chosen], mixtures[:, chosen])
+
+
+def _likeness(grams: Sequence[Array]) -> Array:
+    """For each pair, their cosine if the mode in which they differ most is left out."""
+    lengths = [np.sqrt(np.diag(gram) + 1e-300) for gram in grams]
+    cosines = [np.abs(gram / each[:, None] / each) for gram, each in zip(grams, lengths, strict=True)]
+    likeness: Array = np.max(all_but_each(cosines), axis=0)
+    np.fill_diagonal(likeness, np.inf)
+    return likeness
+
+
+def _hand_over(grams: Sequence[Array], likeness: Array) -> Handovers:
+    """Each component on its own, all in one batch."""
+    heirs = min(MOST_HEIRS, int(np.count_nonzero(likeness >= ALIKE, axis=1).max()) - 1)
+    members = np.argsort(-likeness, axis=1)[:, : heirs + 1]
+    alike = np.take_along_axis(likeness, members, axis=1) >= ALIKE
+    old = np.array([gram[members[:, :, None], members[:, None, :]] for gram in grams])
+    old *= alike[:, :, None] & alike[:, None, :] | np.eye(heirs + 1, dtype=bool)
+    mixtures = np.zeros((*old.shape[:3], heirs)) + np.eye(heirs + 1)[:, 1:]
+    across, new = old[..., 1:].copy(), old[..., 1:, 1:].copy()
+    whole, prices = old.prod(axis=0).sum(axis=(1, 2)), np.full(len(members), np.inf)
+    tolerance = SETTLED * np.prod([np.diag(gram) for gram in grams], axis=0).mean()
+    for _ in range(MOST_SWEEPS):
+        for mode, mixture in enumerate(mixtures):
+            target, hessian = (np.delete(part, mode, axis=0).prod(axis=0) for part in (across, new))
+            damped = hessian + np.eye(heirs) * (DAMPING * hessian + 1e-300)
+            mixture += _turned(np.linalg.solve(damped, _turned(target - mixture @ hessian)))
+            across[mode] = old[mode] @ mixture
+            new[mode] = _turned(mixture) @ across[mode]
+        before = prices
+        prices = whole - 2 * across.prod(axis=0).sum(axis=(1, 2)) + new.prod(axis=0).sum(axis=(1, 2))
+        if (before - prices <= tolerance).all():
+            break
+    return Handovers(prices, members, mixtures)
+
+
+def _turned(matrices: Array) -> Array:
+    return matrices.transpose(0, 2, 1)

@@ -1,0 +1,99 @@
+"""Chooses the trials of each generation, keeps the best models, and decides when the search has ended.
+
+Budgets are in trials, and a trial's is in nonzeros, so a busy machine finds as good a model as an idle one.
+"""
+
+import math
+import random
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from elastic_cp.model.problem import Problem
+
+MOST_SEARCHERS = 32
+KEPT = 3
+"""Models. With one, a search more often stays with a poor one."""
+HEAT = (0.1, 0.42)
+HEAT_CHANGE = 0.05
+"""A trial has its parent's heat, give or take this much."""
+GAIN = 5e-4
+"""Of what the best model explains. Models that differ by less are as good as each other."""
+CONFIRMATIONS = 4
+"""The search ends once so many trials in a row have come to the best model's score, or have not passed it."""
+ENOUGH = (6, 96)
+"""It also ends after this many generations and trials."""
+MOST_GENERATIONS = 24
+
+
+class Trial(msgspec.Struct, frozen=True, array_like=True):
+    seed: int
+    parent: int | None
+    """Which kept model it starts from. Without one it starts from the earlier result, or else at random."""
+    heat: float
+    """How far the model is softened while it trains. Zero only scores the earlier result as it is."""
+
+
+class Kept(msgspec.Struct, frozen=True, array_like=True):
+    score: float
+    heat: float
+
+
+class Standings(msgspec.Struct, frozen=True):
+    """What outlives an epoch, beside the kept models' rows."""
+
+    generations: int = 0
+    trials: int = 0
+    confirmations: float = 0.0
+    kept: tuple[Kept, ...] = ()
+    """The best first. None, once a search is done, means that the earlier result has not been beaten."""
+    done: bool = False
+
+
+class Winner(NamedTuple):
+    """Where a kept model's rows are: with a searcher, or among those that were kept before."""
+
+    searcher: int | None
+    earlier: int | None
+
+
+def choose_trials(problem: Problem, standings: Standings, searchers: int) -> list[Trial]:
+    draws = random.Random(f"{problem.settings.seed} {standings.generations}")
+    trials = []
+    for searcher in range(searchers):
+        heat = HEAT[1] - (HEAT[1] - HEAT[0]) * ((searcher + draws.random()) / searchers) ** 2
+        parent = searcher % len(standings.kept) if standings.kept else None
+        if parent is not None:
+            heat = min(max(draws.gauss(standings.kept[parent].heat, HEAT_CHANGE), HEAT[0] / 2), HEAT[1])
+        trials.append(Trial(draws.getrandbits(32), parent, heat))
+    return trials
+
+
+def judge(
+    standings: Standings, trials: Mapping[int, tuple[Trial, float]], earlier: float | None
+) -> tuple[Standings, list[Winner]]:
+    """`trials` has each searcher's with its score, and `earlier` the score of a warm start's own rows."""
+    scored = {searcher: each for searcher, each in trials.items() if math.isfinite(each[1])}
+    field = [(kept, Winner(None, place)) for place, kept in enumerate(standings.kept)]
+    field += [
+        (Kept(score, trial.heat), Winner(searcher, None)) for searcher, (trial, score) in scored.items()
+    ]
+    field = sorted(field, key=lambda each: -each[0].score)[:KEPT]
+    best = field[0][0].score if field else -math.inf
+    before = standings.kept[0].score if standings.kept else earlier
+    margin = GAIN * abs(best)
+
+    if before is None:
+        confirmations = float(sum(score >= best - margin for _, score in scored.values()))
+    elif best > before + margin:
+        confirmations = 0.0
+    else:
+        # Such a trial starts near its parent, so it says less than one that found the same by itself.
+        confirmations = standings.confirmations + len(trials) / 2
+        field = field if standings.kept else []
+    generations, count = standings.generations + 1, standings.trials + len(trials)
+    spent = generations >= MOST_GENERATIONS or (generations >= ENOUGH[0] and count >= ENOUGH[1])
+    done = spent or confirmations >= CONFIRMATIONS
+    kept = tuple(each for each, _ in field)
+    return Standings(generations, count, confirmations, kept, done), [winner for _, winner in field]

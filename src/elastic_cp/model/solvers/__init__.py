@@ -1,0 +1,10 @@
+"""Local steps for every loss but Poisson, which has a faster kernel of its own.
+
+Start at `steps.py`, which says what a replica asks of a kind of step.
+
+    the kinds of step    choice, multiplicative, newton, squares, log_link, pooled
+    what they walk over  chunks, cells, absent, pool
+    mathematics          arithmetic, linear, units
+
+Throughout, `rows` are rows of the slice mode, and `others` holds the rows of each other mode.
+"""

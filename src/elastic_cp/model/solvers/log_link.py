@@ -1,0 +1,143 @@
+"""Local steps for the losses whose model is a logarithm: of a rate, or of odds.
+
+Their curvature grows exponentially with the model, so a step that looks small on average can make a few
+cells cost more than all the rest. Every step here is therefore bounded by what it does at the extremes.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.losses import FreeLoss
+from elastic_cp.model.scoring.zeros import row_chances
+from elastic_cp.model.solvers.arithmetic import all_but_each
+from elastic_cp.model.solvers.chunks import Chunk
+from elastic_cp.model.solvers.newton import NewtonSteps, Term
+
+LARGEST_SLICE_CHANGE = 2.0
+"""Of the model at any cell that a slice's step looks at."""
+HOT = 1000.0
+"""A slice whose model expects this many times its count has run away."""
+EXTREME_DEVIATIONS = 3.0
+SAMPLED_SLICE_STEP = 0.3
+EXTREME_SHARE = 0.3
+"""The share of draws that go to the components' extremes. The rest follow the margins."""
+LARGEST_SLOPE = 1000.0
+"""In mean values: what one drawn cell may add to the gradient of a row that many slices share."""
+
+
+class LogLinkSteps(NewtonSteps):
+    """For a block that lists all its cells."""
+
+    pace = 0.5
+    momentum = 0.0
+    change_per_pass = 4.0
+    """The most at a row's most extreme cell. A slice is not refitted to such a change for a whole pass."""
+
+    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        if not rows.any():
+            rows = self._level_rows(chunk)
+        terms = self._terms(chunk, rows)
+        moved = self._newton_step(chunk, rows, terms, step)
+        # Newton's method lowers an exponent by only 1 a step. The loss is convex in a row, so a row that is
+        # far too high gains more by going half of the way to a harmless one.
+        hot = terms[-1].cells.per_slice(terms[-1].slope) > HOT * (chunk.nonzeros.per_slice(chunk.x) + 1)
+        if hot.any():
+            moved[hot] = ((rows + self._level_rows(chunk)) / 2)[hot]
+        return moved
+
+    def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
+        # Taking the scale's part out of a gradient would spread the busy rows' noise over the quiet ones.
+        moves = super().finish(fraction, rate, [1.0] * len(scale_shares))
+        assert self._mean_moment is not None
+        slice_extremes = EXTREME_DEVIATIONS * np.sqrt(np.diag(self._mean_moment))
+        for move, extremes in zip(moves, all_but_each(self._extremes()), strict=True):
+            change = np.linalg.norm(move * (slice_extremes * extremes).astype(np.float32), axis=1)
+            move /= np.maximum(1, rate * change / (self.change_per_pass * fraction))[:, None]
+        return moves
+
+    def _extremes(self) -> list[Array]:
+        return [np.abs(other).max(axis=0) + np.float32(1e-20) for other in self.others]
+
+    def _level_rows(self, chunk: Chunk) -> Array:
+        """Rows that give each slice about its mean value everywhere. Rows of zeros would give it 1."""
+        levels = np.log(chunk.nonzeros.per_slice(chunk.x) + 0.1) - math.log(math.prod(map(len, self.others)))
+        means = [
+            np.average(other, axis=0, weights=self._row_weights(n)) for n, other in enumerate(self.others)
+        ]
+        constant = self._slice_hessian.solve(np.prod(means, axis=0)[None], np.ones(1, np.float32))
+        return np.asarray(levels[:, None] * constant, np.float32)
+
+    def _step_lengths(
+        self, best: Array, terms: Sequence[Term], changes: Sequence[Array], step: float
+    ) -> Array:
+        largest = [t.cells.per_slice(np.abs(c), np.maximum) for t, c in zip(terms, changes, strict=True)]
+        return np.asarray(
+            np.minimum(np.minimum(best, 1), LARGEST_SLICE_CHANGE / (np.max(largest, axis=0) + 1e-30))
+        )
+
+
+class SampledLogLinkSteps(LogLinkSteps):
+    """For a sparse block. A sampled curvature is too noisy to divide by, so the data's counts stand in.
+
+    These short steps serve where blocks share their slices. `pooled.py` has longer ones for the rest.
+    """
+
+    pace = 0.3
+    draws_per_entry = 3.0
+    change_per_pass = 8.0
+    noisy = True
+
+    def __init__(
+        self,
+        loss: FreeLoss,
+        ridge: float,
+        block: Block,
+        blocks: int,
+        random: np.random.Generator,
+        margins: Sequence[Array],
+    ) -> None:
+        """`margins` are those of the modes other than the slice mode."""
+        super().__init__(loss, ridge, block, blocks, random)
+        self._chances = [row_chances(margin).astype(np.float32) for margin in margins]
+        self._mean_value = float(block.values.mean(dtype=np.float64)) if len(block.values) else 1.0
+
+    def _terms_for_others(self, chunk: Chunk, rows: Array) -> list[Term]:
+        entries, absent = self._terms(chunk, rows)
+        return [entries, absent._replace(slope=np.minimum(absent.slope, LARGEST_SLOPE * self._mean_value))]
+
+    def _guides(self) -> list[Array]:
+        """An exponential of a CP model is no CP model. The first column follows the margins instead."""
+        return [
+            chances[:, None] * np.hstack([np.ones((len(other), 1), np.float32), (other / extremes) ** 4])
+            for chances, other, extremes in zip(self._chances, self.others, self._extremes(), strict=True)
+        ]
+
+    def _slice_guide(self, rows: Array, mass: Array) -> Array:
+        reach = np.square(rows * np.prod(self._extremes(), axis=0)) + 1e-12
+        reach *= EXTREME_SHARE / reach.sum(axis=1, keepdims=True)
+        return np.hstack([np.full((len(rows), 1), 1 - EXTREME_SHARE, np.float32), reach])
+
+    def _slice_curvatures(self, chunk: Chunk, terms: Sequence[Term]) -> Array:
+        return np.asarray(chunk.nonzeros.per_slice(chunk.x) + self._mean_value * (self._mean_entries + 1) / 4)
+
+    def _step_lengths(
+        self, best: Array, terms: Sequence[Term], changes: Sequence[Array], step: float
+    ) -> Array:
+        # Cutting a step short whenever a large cell is drawn would let such cells grow, so some overshoot
+        # is allowed.
+        return np.asarray(
+            np.minimum(super()._step_lengths(2 * best, terms, changes, step), SAMPLED_SLICE_STEP * step)
+        )
+
+    def _add_curvatures(self, terms: Sequence[Term]) -> None:
+        pass
+
+    def _row_curvatures(self, mode: int, fraction: float, rate: float) -> Array:
+        return np.asarray(self._row_weights(mode) * np.float32(self._slice_curvature / fraction))
+
+    def _row_weights(self, mode: int) -> Array:
+        """Quiet rows count for more than their data, which makes their noisy steps shorter."""
+        return np.asarray(self._chances[mode] + 1 / len(self._chances[mode]))

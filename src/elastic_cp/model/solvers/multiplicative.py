@@ -1,0 +1,230 @@
+"""Local steps for the losses that keep factors non-negative.
+
+The gradient of an entry is its rise less its fall, and a step multiplies the entry by fall / rise. The fall
+comes from the nonzeros alone. The rise is a sum over all cells. Where an absent cell costs about its model,
+the rise is Poisson's closed form times a discount, and only the discount is sampled. Under a beta above 1
+it is likewise what the component would have alone, times a sampled surcharge for the others.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.losses import NonnegativeLoss
+from elastic_cp.model.solvers.absent import drop_nonzeros
+from elastic_cp.model.solvers.arithmetic import all_but_each, blend, column_sums, row_dots
+from elastic_cp.model.solvers.cells import Cells
+from elastic_cp.model.solvers.chunks import Chunk
+from elastic_cp.model.solvers.steps import Steps
+
+LEAST_MODEL = np.float32(1e-25)
+TINY = np.float32(1e-30)
+LEAST_SHARE = 1e-5
+"""No component holds less of a row than this, since a multiplicative step cannot bring back a zero."""
+DRAWS_PER_DISCOUNT = 3
+DRAWS_PER_ENTRY = (1 / 32, 2)
+"""The least and the most."""
+MANY_DRAWS_PER_ENTRY = 0.2
+"""Beyond this the zeros matter enough for shorter steps, and for taking the nonzeros out of their sample."""
+LEAST_SLICE_STEP = 0.4
+SLICE_PRIOR, OTHERS_PRIOR = 0.02, 0.005
+"""The weight of "no discount" against the sample, which decides where no drawn cell touches an entry."""
+LEAST_ABSENT = 1e-3
+"""Of an entry's cells. Taking the nonzeros from a closed form in float32 cannot resolve much less."""
+MOST_GROWTH = 2.0
+"""Of an entry in a step, under the beta loss. Its ratio has no bound where the model is far below a value,
+and all modes take their steps at once."""
+MODES_AT_ONCE = 1.5
+"""Under the beta loss, the steps of the modes together correct a cell's error at most this many times."""
+LEAST_RISE = 0.2
+"""A sampled rise is not believed below this part of what the component would have alone."""
+
+
+class MultiplicativeSteps(Steps):
+    pace = 1.0
+
+    def __init__(
+        self,
+        loss: NonnegativeLoss,
+        ridge: float,
+        block: Block,
+        blocks: int,
+        random: np.random.Generator,
+        replicated: bool,
+    ) -> None:
+        """Where slices are `replicated`, the blocks' steps are averaged, so each must be linear."""
+        super().__init__(ridge, block, blocks, random)
+        self._loss = loss
+        self._replicated = replicated
+        # A ridge makes the rise grow with the row, so the plain ratio would overshoot.
+        self._damping = 1 / (1 / loss.damping + bool(ridge))
+        self._power = loss.degree or 1.0
+        self._discounted = loss.near_zero is not None and not self.listed
+        self._anchored = self._discounted or (self._power > 1 and not self.listed)
+        """Whether only the rise's ratio to a closed form is sampled."""
+        if self._power != 1:
+            self.pace = min(1.0, MODES_AT_ONCE / len(block.sizes))
+        self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0
+        self._draws_per_entry = 0.5 if self._discounted else 1.0
+        self._mean_rises: list[Array | None] = [None] * (len(block.sizes) - 1)
+        self.other_weights = self._mean_rises
+
+    def begin(self, others: Sequence[Array]) -> None:
+        super().begin(others)
+        self._falls: list[Array] = []
+        self._rises: list[Array] = []
+        self._other_guides = self._guides()
+        self._sums = [column_sums(guide) for guide in self._other_guides]
+        self._squares = [column_sums(other * other) for other in others] if self._ridge else []
+        self._many_draws = self._draws_per_entry > MANY_DRAWS_PER_ENTRY and not self.listed
+        # Large odds sit at the nonzeros. With their rise moved over to their fall, the rest varies little.
+        self._absent_only = self._many_draws and self._loss.binary
+
+    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        self._weigh(chunk, rows)
+        fall = chunk.nonzeros.sum_into_slices(self._fall_weights, self.others)
+        rise = self._drawn.sum_into_slices(self._rise_weights, self.others)
+        product = np.prod(self._sums, axis=0)
+        if self._anchored:
+            seen = self._drawn.sum_into_slices(self._stands_for, self._other_guides)
+            present = chunk.nonzeros.sum_into_slices(chunk.x, self.others) if self._absent_only else None
+            rise = self._discount(rise, seen, rows, product, present, SLICE_PRIOR)
+        elif not self.listed:
+            fall, rise = self._steadied(fall, rise, rows, product)
+        if self._ridge:
+            rise += _narrow(2 * self._ridge * np.prod(self._squares, axis=0)) * rows
+        rise += TINY
+        self.slice_weights = rise
+        ratio = 1 + self._damping * (fall / rise - 1) if self._replicated else self._damped(fall / rise)
+        if self._many_draws:
+            ratio = 1 + max(step, LEAST_SLICE_STEP) * (ratio - 1)
+        return self._revived(rows * self._limited(ratio), rise, product)
+
+    def add(self, chunk: Chunk, rows: Array) -> None:
+        # The refit's weights serve again, with the rows that they were computed from.
+        rows = self._weighed_rows
+        falls = chunk.nonzeros.sum_into_others(self._fall_weights, rows, self.others)
+        rises = self._drawn.sum_into_others(self._rise_weights, rows, self.others)
+        products = self._products = all_but_each([column_sums(self._guide(rows)), *self._sums])[1:]
+        if self._anchored:
+            seen = self._drawn.sum_into_others(self._stands_for, self._guide(rows), self._other_guides)
+            present: Sequence[Array | None] = [None] * len(seen)
+            if self._absent_only:
+                present = chunk.nonzeros.sum_into_others(chunk.x, rows, self.others)
+            for mode, product in enumerate(products):
+                rises[mode] = self._discount(
+                    rises[mode], seen[mode], self.others[mode], product, present[mode], OTHERS_PRIOR
+                )
+        elif not self.listed:
+            for mode, other in enumerate(self.others):
+                falls[mode], rises[mode] = self._steadied(falls[mode], rises[mode], other, products[mode])
+        if self._ridge:
+            products = all_but_each([column_sums(rows * rows), *self._squares])[1:]
+            for rise, other, product in zip(rises, self.others, products, strict=True):
+                rise += _narrow(2 * self._ridge * product) * other
+        if self._falls:
+            for total, part in zip(self._falls + self._rises, falls + rises, strict=True):
+                total += part
+        else:
+            self._falls, self._rises = falls, rises
+
+    def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
+        moves = []
+        for mode, (other, fall, rise) in enumerate(zip(self.others, self._falls, self._rises, strict=True)):
+            scale_error = (column_sums(other * fall) + TINY) / (column_sums(other * rise) + TINY)
+            fall *= _narrow(scale_error ** (scale_shares[mode] - 1))
+            mean_rise = self._mean_rises[mode] = blend(self._mean_rises[mode], rise / fraction + TINY, rate)
+            ratio = np.maximum(1 + (rate / fraction) * (fall - rise) / mean_rise, 0)
+            moves.append(
+                (
+                    self._revived(other * self._limited(self._damped(ratio)), mean_rise, self._products[mode])
+                    - other
+                )
+                / rate
+            )
+        return moves
+
+    def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
+        products = all_but_each([column_sums(self._guide(part)) for part in (rows, *others)])
+        return [product[None] for product in products]
+
+    def bounded(self, moved: Array, rows: Array | None) -> Array:
+        least = LEAST_MODEL if rows is None else np.maximum(0.1 * rows, LEAST_MODEL)
+        return np.asarray(np.maximum(moved, least))
+
+    def extrapolate(self, rows: Array, before: Array, part: float) -> Array:
+        growth = np.clip(rows / (before + TINY), 1 / 2, 2)
+        return np.asarray(rows * (1 + part * (growth - 1)))
+
+    def _guide(self, rows: Array) -> Array:
+        return rows if self._power == 1 else rows**self._power
+
+    def _damped(self, ratio: Array) -> Array:
+        return ratio if self._damping == 1 else ratio**self._damping
+
+    def _limited(self, ratio: Array) -> Array:
+        return ratio if self._power == 1 else np.minimum(ratio, np.float32(MOST_GROWTH))
+
+    def _revived(self, rows: Array, rise: Array, product: Array) -> Array:
+        if self._power > 1:
+            # The rise vanishes with the entry, so it is no measure of what a revived entry would cost.
+            rise = np.broadcast_to(_narrow(product ** (1 / self._power)) + TINY, rows.shape)
+        totals = row_dots(rows, rise)[:, None]
+        # A component that is all but absent from this block must not be inflated to fill its share.
+        return np.asarray(np.maximum(rows, LEAST_SHARE * totals / (rise + 1e-6 * rise.max())))
+
+    def _model(self, cells: Cells, rows: Array) -> Array:
+        m = cells.predict(rows, self.others)
+        return np.asarray(np.maximum(m, LEAST_MODEL, out=m))
+
+    def _weigh(self, chunk: Chunk, rows: Array) -> None:
+        """Works out the fall at the chunk's nonzeros, and the rise at cells that stand for all of its own."""
+        self._weighed_rows = rows
+        m = self._model(chunk.nonzeros, rows)
+        self._fall_weights = np.minimum(self._loss.fall(chunk.x, m), 1e28)
+        self._drawn, self._stands_for = self._all_cells(chunk, rows, self._draws_per_entry)
+        if self._absent_only:
+            self._fall_weights *= self._loss.rise(m)
+            drop_nonzeros(self._drawn, self._stands_for, chunk.nonzeros)
+        slopes = self._loss.rise(m if self.dense else self._model(self._drawn, rows))
+        self._rise_weights = self._stands_for * slopes
+        if self._discounted and len(slopes):
+            # The cells follow the model, so this is the mean discount. A small one needs few draws.
+            discount = 1 - float(slopes.mean()) / self._slope_at_zero
+            wanted = float(np.clip(DRAWS_PER_DISCOUNT * discount, *DRAWS_PER_ENTRY))
+            self._draws_per_entry += 0.2 * (wanted - self._draws_per_entry)
+
+    def _discount(
+        self,
+        sampled: Array,
+        seen: Array,
+        rows: Array,
+        product: Array,
+        present: Array | None,
+        prior_share: float,
+    ) -> Array:
+        """The closed form times the sample's mean slope. Unlike a difference, this cannot fall below zero.
+
+        `seen` is what `sampled` would be if every slope were 1, or the other modes' part of the component's
+        own. `present` is the same sum over the nonzeros, where the sample leaves them out.
+        """
+        mass = _narrow(product)
+        if present is not None:
+            mass = np.maximum(mass - present, LEAST_ABSENT * mass)
+        prior = prior_share * mass + TINY
+        sampled += prior * (self._slope_at_zero if self._discounted else rows ** (self._power - 1))
+        seen += prior
+        sampled /= seen
+        sampled *= mass
+        return sampled
+
+    def _steadied(self, fall: Array, rise: Array, rows: Array, product: Array) -> tuple[Array, Array]:
+        """Lifts a sampled rise until it is safe to divide by, and the fall alike to keep the gradient."""
+        alone = _narrow(product) * np.maximum(rows, LEAST_MODEL) ** (self._power - 1)
+        lift = np.maximum(LEAST_RISE * alone - rise, 0)
+        return fall + lift, rise + lift
+
+
+def _narrow(numbers: Array) -> Array:
+    return np.minimum(numbers, 1e30).astype(np.float32)

@@ -1,0 +1,50 @@
+"""Cells that a run of slices shares, so that the model at them is one matrix product."""
+
+import math
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.losses import PoissonLog
+from elastic_cp.model.solvers.cells import Cells
+
+TILE_CELLS = 1 << 17
+"""Slices times cells of the pool that are modelled at once, which stay in the cache."""
+KEY_MULTIPLIERS = np.random.default_rng(0).integers(0, 2**64, 7, dtype=np.uint64)
+
+
+class Pool:
+    """Distinct cells that stand for all the cells of any slice."""
+
+    def __init__(self, drawn: Cells, stands_for: Array, others: Sequence[Array], loss: PoissonLog) -> None:
+        keys = drawn.indices.astype(np.uint64) @ KEY_MULTIPLIERS[: len(others)]
+        kept = np.unique(keys, return_index=True)[1]
+        self._indices = drawn.indices[kept]
+        # One over the chance of being drawn at all, so that a cell that is always drawn adds no noise.
+        self._weights = -1 / np.expm1(-1 / stands_for[kept])
+        products = math.prod(other[rows] for other, rows in zip(others, self._indices.T, strict=True))
+        self._columns = np.ascontiguousarray(np.transpose(products))
+        self._weighted = products * self._weights[:, None]
+        self._loss = loss
+        self._sums = np.zeros_like(self._weighted)
+
+    def tiles(self, run: range) -> Iterator[Array]:
+        size = max(8, TILE_CELLS // len(self._indices))
+        return (np.arange(first, min(first + size, run.stop)) for first in run[::size])
+
+    def evaluate(self, rows: Array) -> tuple[Array, Array]:
+        """What each slice would cost if it were empty, and its slope at each cell."""
+        costs, slopes = self._loss.absent_terms(rows @ self._columns)
+        return costs @ self._weights, slopes
+
+    def slice_gradient(self, slopes: Array) -> Array:
+        return np.asarray(slopes @ self._weighted)
+
+    def add(self, slopes: Array, rows: Array) -> None:
+        self._sums += slopes.T @ rows
+
+    def other_gradients(self, others: Sequence[Array]) -> list[Array]:
+        """Of the slices that have been added."""
+        each_alone = Cells(np.arange(len(self._indices) + 1), self._indices)
+        return each_alone.sum_into_others(self._weights, self._sums, others)

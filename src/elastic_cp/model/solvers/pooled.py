@@ -1,0 +1,176 @@
+"""Local steps for a log link on a sparse block that has its slices to itself.
+
+A slice's rates gather on a few cells, which its own few draws would seldom meet, and its Hessian is unlike
+any other's. So a run of slices shares one large pool of cells, where the model is a matrix product. And the
+Hessian is taken from the nonzeros, which lie where the rates do, and solved with by conjugate gradients.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.losses import PoissonLog
+from elastic_cp.model.solvers.arithmetic import row_dots
+from elastic_cp.model.solvers.chunks import Chunk
+from elastic_cp.model.solvers.linear import conjugate_gradients
+from elastic_cp.model.solvers.log_link import SampledLogLinkSteps
+from elastic_cp.model.solvers.newton import System, Term
+from elastic_cp.model.solvers.pool import Pool
+from elastic_cp.model.solvers.steps import NO_VALUE
+
+POOL_SLICES = 128
+POOL_DRAWS_PER_ENTRY = 48
+"""Of the mean slice."""
+LEAST_POOL_DRAWS = 256
+MOST_POOL_NUMBERS = 1 << 21
+"""Bounds draws times rank."""
+SLICE_ITERATIONS, OTHERS_ITERATIONS = 3, 3
+SLICE_PRIOR, OTHERS_PRIOR = 0.1, 1.0
+"""The weight of the Hessian that all rows share, which covers the directions that the nonzeros do not."""
+SHORTER_STEPS = (0.3, 0.09, 0.0)
+LEAST_SLICE_STEP = 1 / 8
+FULL_REFIT_POOLS, FULL_REFIT_STEP = 8, 0.5
+"""A period that only refits can afford pools this many times as large, and so longer steps."""
+JOLT = 4.0
+"""A slice whose last move changed its model this many times as much as the median's has no momentum."""
+HOT = 10.0
+"""A slice that costs this many times its count is moved toward a level row, by `COOLING` at a time."""
+COOLING = 0.15
+MOST_COOLINGS = 20
+LARGEST_ODDS_COST = 4.0
+"""For each 1 in a slice: a cell that is nearly sure to be 1 would cost much if it were absent."""
+
+
+class PooledLogLinkSteps(SampledLogLinkSteps):
+    _loss: PoissonLog
+    pace = 1.0
+    momentum = 0.9
+    fine_step = LEAST_SLICE_STEP
+    damping = 1e-3
+    change_per_pass = math.inf
+
+    def begin(self, others: Sequence[Array]) -> None:
+        super().begin(others)
+        self._added: list[tuple[Chunk, Array]] = []
+
+    def extrapolate_slices(self, rows: Array, before: Array, part: float) -> Array:
+        # A seldom drawn cell can jolt a slice. Carried on, that move would take hundreds of passes to undo.
+        moves = rows - before
+        squares = row_dots(moves @ self._slice_hessian.moments.astype(np.float32), moves)
+        moves[squares > JOLT**2 * np.median(squares)] = 0
+        return np.asarray(rows + np.float32(part) * moves)
+
+    def refit_fully(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        for _ in range(self.full_refits):
+            rows = self.refit(chunk, rows, max(step, FULL_REFIT_STEP), FULL_REFIT_POOLS)
+        return rows
+
+    def refit(self, chunk: Chunk, rows: Array, step: float, pool_scale: int = 1) -> Array:
+        level = self._level_rows(chunk)
+        rows = (rows if rows.any() else level).copy()
+        runs = [range(len(rows))[first : first + POOL_SLICES] for first in range(0, len(rows), POOL_SLICES)]
+        self._pools = [self._draw_pool(chunk, rows, run, pool_scale) for run in runs]
+        tiles = [
+            (pool, tile) for pool, run in zip(self._pools, runs, strict=True) for tile in pool.tiles(run)
+        ]
+        counts = chunk.nonzeros.per_slice(chunk.x) + np.float32(self._mean_value)
+
+        costs, gradient = np.empty_like(counts), np.empty_like(rows)
+        for pool, hot in tiles:
+            for coolings_left in reversed(range(MOST_COOLINGS)):
+                costs[hot], slopes = pool.evaluate(rows[hot])
+                gradient[hot] = pool.slice_gradient(slopes)
+                hot = hot[costs[hot] > HOT * counts[hot]]
+                if not (len(hot) and coolings_left):
+                    break
+                rows[hot] += COOLING * (level[hot] - rows[hot])
+
+        # The loss's other terms, from the nonzeros and the ridge, need no pool.
+        penalty = self._slice_hessian.penalty
+        rest = penalty * rows - chunk.nonzeros.sum_into_slices(chunk.x, self.others)
+        move = max(step, LEAST_SLICE_STEP) * self._slice_move(chunk, rows, gradient + rest)
+        # The nonzeros understate the curvature of a slice whose rates are too high.
+        move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
+        return self._backtracked(tiles, rows, move, costs, row_dots(rest - penalty * move / 2, move))
+
+    def _draw_pool(self, chunk: Chunk, rows: Array, run: range, scale: int) -> Pool:
+        sampler = self._current_sampler(int(np.ptp(chunk.nonzeros.starts[[run.start, run.stop]])))
+        guide = self._slice_guide(rows[run.start : run.stop], sampler.mass).mean(axis=0, keepdims=True)
+        draws = scale * max(POOL_DRAWS_PER_ENTRY * self._mean_entries, LEAST_POOL_DRAWS)
+        drawn, stands_for = sampler.draw(guide, np.array([min(draws, MOST_POOL_NUMBERS // rows.shape[1])]))
+        return Pool(drawn, stands_for, self.others, self._loss)
+
+    def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array) -> Array:
+        nonzeros, hessian, weights = chunk.nonzeros, self._slice_hessian, chunk.x
+        if self._loss.binary:
+            weights = 1 - self._loss.derivative(NO_VALUE, nonzeros.predict(rows, self.others))
+        curvatures = nonzeros.per_slice(weights) + np.float32(self._mean_value)
+
+        def times_hessian(move: Array) -> Array:
+            own = nonzeros.sum_into_slices(weights * nonzeros.predict(move, self.others), self.others)
+            return np.asarray(own + hessian.times(move, SLICE_PRIOR * curvatures))
+
+        return conjugate_gradients(
+            times_hessian, lambda rest: hessian.solve(rest, curvatures), gradient, SLICE_ITERATIONS, row_dots
+        )
+
+    def _backtracked(
+        self, tiles: Sequence[tuple[Pool, Array]], rows: Array, move: Array, costs: Array, gains: Array
+    ) -> Array:
+        """Takes as much of each move as lowers the loss, and adds the result to its pool.
+
+        `gains` are those of a whole move, in the terms that the pools leave out.
+        """
+        moved = rows - move
+        for pool, tile in tiles:
+            new_costs, slopes = pool.evaluate(moved[tile])
+            worse = tile[~(new_costs <= costs[tile] + gains[tile])]
+            for part in SHORTER_STEPS:
+                if not len(worse):
+                    break
+                moved[worse] = rows[worse] - part * move[worse]
+                new_costs, slopes[worse - tile[0]] = pool.evaluate(moved[worse])
+                worse = worse[~(new_costs <= costs[worse] + part * gains[worse])]
+            pool.add(slopes, moved[tile])
+        return np.asarray(moved)
+
+    def add(self, chunk: Chunk, rows: Array) -> None:
+        super().add(chunk, rows)
+        for pool in self._pools:
+            for gradient, part in zip(self._gradients, pool.other_gradients(self.others), strict=True):
+                gradient += part
+        self._added.append((chunk, rows))
+
+    def _terms_for_others(self, chunk: Chunk, rows: Array) -> list[Term]:
+        return [Term(chunk.nonzeros, -chunk.x, NO_VALUE)]
+
+    def _solve(self, systems: Sequence[System], fraction: float) -> list[Array]:
+        """One Gauss-Newton step for all the other modes together, whose rows are stacked for it."""
+        others = list(self.others)
+        cuts = np.cumsum([len(other) for other in others])[:-1]
+
+        def times_hessian(stacked: Array) -> Array:
+            moves = np.split(stacked, cuts)
+            parts = [
+                s.hessian.times(m, OTHERS_PRIOR * s.curvatures) for s, m in zip(systems, moves, strict=True)
+            ]
+            for chunk, rows in self._added:
+                moved_alone = ([*others[:n], move, *others[n + 1 :]] for n, move in enumerate(moves))
+                change = sum(chunk.nonzeros.predict(rows, each) for each in moved_alone)
+                own = chunk.nonzeros.sum_into_others(chunk.x * change / fraction, rows, others)
+                parts = [part + more for part, more in zip(parts, own, strict=True)]
+            return np.vstack(parts)
+
+        def precondition(stacked: Array) -> Array:
+            pairs = zip(systems, np.split(stacked, cuts), strict=True)
+            return np.vstack([system.hessian.solve(rest, system.curvatures) for system, rest in pairs])
+
+        descent = np.vstack([system.descent for system in systems])
+        move = conjugate_gradients(times_hessian, precondition, descent, OTHERS_ITERATIONS, _whole_dot)
+        return np.split(move, cuts)
+
+
+def _whole_dot(first: Array, second: Array) -> Array:
+    return np.asarray(row_dots(first, second).sum(keepdims=True))

@@ -1,0 +1,114 @@
+"""Local steps that take the zeros' gradient from the sum of the model's squares, which has a closed form."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.solvers.arithmetic import all_but_each, moment, row_dots
+from elastic_cp.model.solvers.chunks import Chunk
+from elastic_cp.model.solvers.linear import Hessian
+from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
+from elastic_cp.model.solvers.steps import NO_VALUE
+
+
+class GaussianSteps(NewtonSteps):
+    """Every cell has the same curvature, so the Hessian is exact and nothing is sampled."""
+
+    full_refits = 1
+    momentum = 0.8
+    damping = 1e-5
+
+    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        terms = self._terms(chunk, rows)
+        curvature = self._slice_curvatures(chunk, terms)
+        gradient = self._slice_gradient(terms, rows)
+        gradient += rows @ (curvature * self._slice_hessian.moments).astype(np.float32)
+        return np.asarray(rows - self._slice_hessian.solve(gradient, curvature))
+
+    def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
+        """The very matrices that the steps are solved with. Any others would merge them off the optimum."""
+        grams = all_but_each([len(each) * moment(each, None) for each in (rows, *others)])
+        hessians = [Hessian(gram, np.diag(gram), self._ridge, self.damping) for gram in grams]
+        return [hessian.times(np.eye(rows.shape[1]), np.array([2.0])) for hessian in hessians]
+
+    def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
+        return [Term(chunk.nonzeros, -2 * chunk.x, NO_VALUE)]
+
+    def _slice_curvatures(self, chunk: Chunk, terms: Sequence[Term]) -> Array:
+        return self._each_slice_curvature()
+
+    def _each_slice_curvature(self) -> Array:
+        return np.array([2.0 * math.prod(map(len, self.others))], np.float32)
+
+    def _trusted(self, move: Array, rows: Array, rate: float) -> Array:
+        return move
+
+    def _add_curvatures(self, terms: Sequence[Term]) -> None:
+        pass
+
+    def _gradient(self, mode: int, rest_moments: Array) -> Array:
+        other = self.others[mode]
+        squares = other @ (self._slice_moment * rest_moments / len(other)).astype(np.float32)
+        return np.asarray(self._gradients[mode] + squares)
+
+    def _row_curvatures(self, mode: int, fraction: float, rate: float) -> Array:
+        return np.array([self._slice_curvature / fraction / len(self.others[mode])], np.float32)
+
+
+class ExactGaussianSteps(GaussianSteps):
+    """Whole passes that the owners merge into exactly the step of the whole tensor.
+
+    Each block's own step stays large at the optimum, where only their weighted sum vanishes. So none may be
+    shortened on its own, and each is weighed by the very matrix that it was solved with.
+    """
+
+    momentum = 0.95
+    damping = 1e-4
+    largest_growth = math.inf
+    exact = True
+
+    def begin(self, others: Sequence[Array]) -> None:
+        super().begin(others)
+        self._mean_moment = self._mean_squares = None
+        self._systems: Sequence[System] = ()
+
+    def _solve(self, systems: Sequence[System], fraction: float) -> list[Array]:
+        self._systems = systems
+        return super()._solve(systems, fraction)
+
+    def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
+        pairs = [(self._slice_hessian, self._each_slice_curvature())]
+        pairs += [(system.hessian, system.curvatures) for system in self._systems]
+        return [hessian.times(np.eye(rows.shape[1]), curvature) for hessian, curvature in pairs]
+
+
+class SparseHuberSteps(GaussianSteps):
+    """An absent cell costs its square, less a sampled amount where the model is beyond the threshold."""
+
+    full_refits = 8
+    pace = 0.3
+    momentum = 0.0
+    damping = 1e-2
+    noisy = True
+    curvatures = NewtonSteps.curvatures
+
+    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        return np.asarray(rows + step * (super().refit(chunk, rows, step) - rows))
+
+    def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
+        loss, m = self._loss, chunk.nonzeros.predict(rows, self.others)
+        entries = Term(chunk.nonzeros, loss.derivative(chunk.x, m) - loss.derivative(NO_VALUE, m), NO_VALUE)
+
+        cells, stands_for = self._all_cells(chunk, rows, self.draws_per_entry)
+        m = cells.predict(rows, self.others)
+        gram = (math.prod(map(len, self.others)) * self._slice_hessian.moments).astype(np.float32)
+        squares = row_dots(rows @ gram, rows)
+        # A slice whose sample overstates its squares would otherwise seem to gain by growing without end.
+        correction = np.minimum(squares / (cells.per_slice(stands_for * m * m) + 1e-30), 2)
+        stands_for *= np.repeat(correction, np.diff(cells.starts))
+        return [entries, Term(cells, stands_for * (loss.derivative(NO_VALUE, m) - 2 * m), NO_VALUE)]
+
+    def _guide(self, rows: Array) -> Array:
+        return np.asarray(np.square(rows))

@@ -1,0 +1,143 @@
+"""What a replica asks of a kind of local step, and the absent cells that every kind visits or draws."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.solvers.absent import EveryCell, Sampler
+from elastic_cp.model.solvers.cells import Cells
+from elastic_cp.model.solvers.chunks import Chunk, other_sizes
+
+LISTED_CELLS_PER_ENTRY = 8
+LISTED_TENSOR_CELLS = 1 << 17
+"""A block that is this dense, or part of a tensor this small, visits all its cells and samples none."""
+LEAST_DRAWS = 1 << 14
+"""In a pass over the whole tensor. A small one can afford them, and would not come to rest with fewer."""
+NO_VALUE = np.zeros(1, np.float32)
+
+
+class Steps:
+    """Moves a replica's rows. A mini-batch is `begin`, then `refit` and `add` on each chunk, and `finish`."""
+
+    full_refits = 8
+    pace: float
+    """The part of the way to a mini-batch's own optimum that all modes can safely go at once."""
+    replicated_pace = 1.0
+    """The same for the slice mode, where blocks share its rows and it moves at once with the rest."""
+    noisy = False
+    """Whether sampled zeros make even a whole pass's gradient so noisy that steps must keep shrinking."""
+    exact = False
+    """Whether it takes whole passes that have no noise and no bias, so that its step need never shrink."""
+    momentum = 0.8
+    """The largest part of the center's last move by which a period starts ahead of it."""
+    fine_step = 0.0
+    """From this step down, mini-batches are large. Private rows, which a visit takes only so far, then
+    start ahead too."""
+
+    slice_weights: Array
+    """For non-negative factors: what the last refit divided each entry's gradient by."""
+    other_weights: Sequence[Array | None] = ()
+    """The same for the other modes' last step."""
+
+    def __init__(self, ridge: float, block: Block, blocks: int, random: np.random.Generator) -> None:
+        sizes = other_sizes(block)
+        entries = len(block.values)
+        self.dense = entries == math.prod(block.sizes)
+        self.listed = lists_its_cells(block, blocks)
+        self._ridge = ridge
+        self._every_cell = EveryCell(sizes) if self.listed and not self.dense and entries else None
+        self._mean_entries = entries / max(block.sizes[block.slice_mode], 1)
+        self._least_draws_per_entry = LEAST_DRAWS / max(1, entries * blocks)
+        self._random = random
+        self._sampler: Sampler | None = None
+        self._entries_served = 0
+        self._rebuild_at = 0
+        self.others: Sequence[Array] = ()
+
+    def begin(self, others: Sequence[Array]) -> None:
+        """Starts a mini-batch, during which the other modes' rows stay as given."""
+        self.others = others
+
+    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        """The chunk's rows after one step toward their optimum."""
+        raise NotImplementedError
+
+    def refit_fully(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        """The chunk's private rows, in a period that does nothing else."""
+        for _ in range(self.full_refits):
+            rows = self.refit(chunk, rows, step)
+        return rows
+
+    def add(self, chunk: Chunk, rows: Array) -> None:
+        """Adds the chunk that was just refitted to the gradients of the other modes."""
+        raise NotImplementedError
+
+    def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
+        """The full step of each other mode, of which the caller takes `rate`.
+
+        The mini-batch held `fraction` of the block. Every mode sees the same error in a component's
+        scale, so each corrects only its part of it, which `scale_shares` gives.
+        """
+        raise NotImplementedError
+
+    def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
+        """How firmly the block holds the slice mode and each other mode: (1, rank) or (rank, rank)."""
+        raise NotImplementedError
+
+    def bounded(self, moved: Array, rows: Array | None) -> Array:
+        """Where `rows` may go when a step would take them to `moved`. Without them, any allowed place."""
+        return moved
+
+    def extrapolate(self, rows: Array, before: Array, part: float) -> Array:
+        """Carries on `part` of the way that led from `before` to `rows`."""
+        return np.asarray(rows + part * (rows - before))
+
+    def extrapolate_slices(self, rows: Array, before: Array, part: float) -> Array:
+        """The same for the slice mode's rows."""
+        return self.extrapolate(rows, before, part)
+
+    def adapt(self, worse: bool, caution: float) -> None:
+        """Called before each period, with whether the center has become markedly worse."""
+
+    def forget_sampler(self) -> None:
+        self._sampler = None
+
+    def _guide(self, rows: Array) -> Array:
+        """Turns a mode's rows into those of the model that the zeros are drawn from."""
+        raise NotImplementedError
+
+    def _guides(self) -> list[Array]:
+        return [self._guide(other) for other in self.others]
+
+    def _slice_guide(self, rows: Array, mass: Array) -> Array:
+        """How each slice's draws are shared among the guide's components, whose totals are `mass`."""
+        return np.asarray(self._guide(rows) * mass)
+
+    def _all_cells(self, chunk: Chunk, rows: Array, draws_per_entry: float) -> tuple[Cells, Array]:
+        """Cells that stand for all those of the chunk, and how many each stands for."""
+        if self.listed:
+            cells = self._every_cell.cells(len(rows)) if self._every_cell else chunk.nonzeros
+            return cells, np.ones(1, np.float32)
+        sampler = self._current_sampler(len(chunk.x))
+        draws_per_entry = max(draws_per_entry, self._least_draws_per_entry)
+        counts = draws_per_entry * (np.diff(chunk.nonzeros.starts) + self._mean_entries) / 2
+        return sampler.draw(self._slice_guide(rows, sampler.mass), counts)
+
+    def _current_sampler(self, entries: int) -> Sampler:
+        """For slices that hold this many entries."""
+        if self._sampler is None or self._entries_served >= self._rebuild_at:
+            self._sampler = Sampler(self._guides(), self._random)
+            # The model changes fastest at first, so the first samplers are the shortest lived.
+            self._rebuild_at = self._entries_served + min(self._entries_served // 4, 16 * self._sampler.size)
+        self._entries_served += entries
+        return self._sampler
+
+
+def lists_its_cells(block: Block, blocks: int) -> bool:
+    return are_listed(block.sizes, len(block.values), blocks)
+
+
+def are_listed(sizes: Sequence[int], entries: int, blocks: int = 1) -> bool:
+    return math.prod(sizes) <= max(LISTED_CELLS_PER_ENTRY * entries, LISTED_TENSOR_CELLS // blocks)

@@ -1,0 +1,35 @@
+"""The data's unit. Rows are float32, so they are kept near it whatever the values' magnitude."""
+
+import math
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Problem
+
+
+def unit_of(problem: Problem) -> float:
+    """The size of a typical value, or 1 if the loss takes the values as they are."""
+    if loss_named(problem.settings.loss).degree is None:
+        return 1.0
+    return math.sqrt(problem.totals.squares / problem.totals.nnz)
+
+
+def scaled(numbers: Array, scale: float) -> Array:
+    """A float32 copy. The scale itself may be beyond float32."""
+    if 1e-30 < scale < 1e30 and numbers.dtype != np.float64:
+        return np.asarray(np.multiply(numbers, scale, dtype=np.float32))
+    return np.asarray(numbers * np.float64(scale), dtype=np.float32)
+
+
+def rescaled(problem: Problem, mode: int, rows: Array) -> Array:
+    """Rows whose slice mode alone carries the data's unit, with that spread over all modes to fit float32."""
+    unit = unit_of(problem)
+    power = 1 / len(problem.shape) - (mode == problem.slice_mode)
+    return np.asarray(rows * np.float64(unit**power), np.float32)
+
+
+def ridge_in_units(problem: Problem) -> float:
+    degree = loss_named(problem.settings.loss).degree or 0
+    return min(problem.settings.ridge * unit_of(problem) ** (2 - degree), 1e20)

@@ -1,0 +1,49 @@
+"""How much work a period holds: the same rules for every loss."""
+
+import math
+import time
+from collections.abc import Callable
+
+from elastic_cp.model.exchange import Plan
+from elastic_cp.model.problem import Settings
+
+
+class Budget:
+    """Counts one period's work. Make it when `train` starts, and run mini-batches while `more()`.
+
+    `entries` is the number of nonzeros in a pass, and `batch` the replica's own choice of mini-batch.
+    A period of `sync` is one mini-batch, so there the plan's passes set the batch.
+    """
+
+    def __init__(
+        self, settings: Settings, plan: Plan, entries: int, batch: int, stopped: Callable[[], bool]
+    ) -> None:
+        planned = math.ceil(plan.passes * entries)
+        if settings.method == "sync":
+            self.batch = max(1, min(settings.batch or planned, entries))
+            self.planned = self.batch
+        else:
+            self.batch = max(1, min(settings.batch or batch, entries))
+            self.planned = settings.period * self.batch if settings.period else planned
+        self.done = 0
+        self._plan = plan
+        self._entries = entries
+        self._stopped = stopped
+        self._start = time.monotonic()
+
+    @property
+    def seconds(self) -> float:
+        return time.monotonic() - self._start
+
+    @property
+    def passes(self) -> float:
+        return self.done / self._entries if self._entries else self._plan.passes
+
+    def spend(self, entries: int) -> None:
+        self.done += entries
+
+    def more(self) -> bool:
+        """Whether to run another mini-batch. A block with entries always runs one."""
+        if self._entries == 0 or self.done >= self.planned:
+            return False
+        return self.done == 0 or not self._stopped()

@@ -1,0 +1,98 @@
+"""The center's rows: where they start, and how an owner applies a step to them."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.exchange import Proposal, Rule
+from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.solvers import units
+from elastic_cp.model.training import first_rows, merging
+from elastic_cp.model.training.assigning import fixed_rows
+
+WARM_SMOOTHING = 0.002
+"""This much of the margins is mixed into a warm start, since EM cannot raise an entry from zero."""
+
+
+def uniform_rows(hashes: Array, seed: int, rank: int) -> Array:
+    """Uniform float32 numbers in [0, 1): a row for each hash, which depends on it and the seed alone."""
+    keys = np.random.default_rng(seed % 2**64).integers(0, 2**64, rank, dtype=np.uint64)
+    bits = hashes[:, None] ^ keys
+    for multiplier in (0xBF58476D1CE4E5B9, 0x94D049BB133111EB):  # SplitMix64's mixing function
+        bits ^= bits >> np.uint64(30)
+        bits *= np.uint64(multiplier)
+    return (bits >> np.uint64(40)).astype(np.float32) * np.float32(2**-24)
+
+
+def initial_rows(problem: Problem, mode: int, margins: Array, hashes: Array, earlier: Array | None) -> Array:
+    """The first center for some rows of a mode. `earlier` has a row of NaN for each new label."""
+    if problem.assigning:
+        return fixed_rows(problem, margins, earlier)
+    if problem.settings.is_poisson:
+        return _nonnegative_rows(problem, mode, margins, hashes, earlier)
+    loss = loss_named(problem.settings.loss)
+    if not loss.nonnegative:
+        rows = first_rows.signed_rows(problem, mode, margins, _noise(problem, mode, hashes), earlier)
+    elif mode == problem.slice_mode:
+        rows = loss.model_for(
+            np.repeat(margins[:, None] / problem.settings.rank, problem.settings.rank, axis=1)
+        )
+    else:
+        rows = _nonnegative_rows(problem, mode, margins, hashes, earlier)
+    return units.rescaled(problem, mode, rows)
+
+
+def _noise(problem: Problem, mode: int, hashes: Array) -> Array:
+    return uniform_rows(hashes, problem.settings.seed * len(problem.shape) + mode, problem.settings.rank)
+
+
+def _nonnegative_rows(
+    problem: Problem, mode: int, margins: Array, hashes: Array, earlier: Array | None
+) -> Array:
+    rank = problem.settings.rank
+    if mode == problem.slice_mode:
+        return np.repeat((margins / rank).astype(np.float32)[:, None], rank, axis=1)
+    shares = (margins / problem.totals.absolute).astype(np.float32)[:, None]
+    if earlier is not None:
+        known = np.where(np.isnan(earlier), shares, earlier)
+        return np.asarray((1 - WARM_SMOOTHING) * known + WARM_SMOOTHING * shares, np.float32)
+    return np.asarray(shares * (0.05 - 0.95 * np.log1p(-_noise(problem, mode, hashes))), np.float32)
+
+
+def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Sequence[Proposal]) -> Array:
+    """Applies one step to some rows of a mode. Writes none of its inputs."""
+    if not proposals:
+        return center
+    if problem.is_private(mode) and (mode == problem.slice_mode or not problem.settings.is_poisson):
+        return proposals[0].rows
+    if problem.settings.is_poisson:
+        return _merge_counts(problem, rule, mode, center, combine(problem, rule, proposals)[0].rows)
+    if proposals[0].rows.shape[1] > center.shape[1]:
+        return merging.merge_by_entry(center, proposals, rule.rate)
+    return merging.merge_by_curvature(center, proposals, rule.rate)
+
+
+def combine(problem: Problem, rule: Rule, proposals: Sequence[Proposal]) -> list[Proposal]:
+    """The sum of proposals of shared rows where they merge by addition, and otherwise all of them."""
+    if not problem.settings.is_poisson or len(proposals) == 1:
+        return list(proposals)
+    rows = proposals[0].rows + proposals[1].rows
+    for proposal in proposals[2:]:
+        rows += proposal.rows
+    return [Proposal(rows)]
+
+
+def _merge_counts(problem: Problem, rule: Rule, mode: int, center: Array, added: Array) -> Array:
+    if mode != problem.slice_mode:
+        assert rule.mass is not None
+        before, after = rule.mass
+        counts = added * (1 / after).astype(np.float32)
+        if not rule.anew:
+            counts += center * (before / after).astype(np.float32)
+        return np.asarray(np.maximum(counts, 0, out=counts))
+    # With a ridge, a row of the slice mode stands for more counts than it holds.
+    ridge = problem.settings.ridge
+    counts = added if rule.anew else np.maximum(added + center * (1 + 2 * ridge * center if ridge else 1), 0)
+    return np.asarray(counts * (2 / (1 + np.sqrt(1 + 8 * ridge * counts)))) if ridge else counts

@@ -1,0 +1,275 @@
+"""The replica for every loss but Poisson: a period of local steps, and the proposal that it ends in."""
+
+import functools
+import math
+import threading
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.exchange import Gauge, Plan, Proposal, Report, Score
+from elastic_cp.model.losses import loss_of
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.scoring.zeros import AllCells
+from elastic_cp.model.solvers.cells import aligned
+from elastic_cp.model.solvers.choice import steps_for
+from elastic_cp.model.solvers.chunks import Chunker, other_sizes
+from elastic_cp.model.solvers.units import scaled, unit_of
+from elastic_cp.model.training import scoring
+from elastic_cp.model.training.budget import Budget
+from elastic_cp.model.training.merging import pack_share
+from elastic_cp.model.training.momentum import Momentum
+
+ENTRIES_PER_ROW = 40
+"""A full local step rests on at least this many entries for each row that it moves."""
+MOST_STEPS_PER_PASS = 8
+FINE_ENTRIES_PER_ROW = 2000
+"""The same for a mini-batch of fine steps, which the noise of smaller ones would hold back."""
+LEAST_BATCH = 1 << 15
+"""The end of a mini-batch costs about as much as this many entries. A small tensor can afford that."""
+LEAST_STEP = 1 / 8
+"""That of `sync` too, whose passes define "converged"."""
+_TURNS = threading.Semaphore(2)
+"""These replicas often take the interpreter lock, so many at once would starve each other and their node."""
+
+
+class GeneralReplica:
+    """Works on a copy of the model that is rescaled to suit float32, whatever the data's magnitude."""
+
+    def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
+        self._problem = problem
+        self._index = index
+        self._block = block
+        self._margins = margins
+        self._loss = loss_of(problem)
+        self._all_cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
+        self._modes = [block.slice_mode, *(n for n in range(len(block.sizes)) if n != block.slice_mode)]
+        self._private = problem.is_private(block.slice_mode)
+
+        self._unit = unit_of(problem)
+        self._scales: list[float] = []
+        """What each of `_modes` is divided by. Their product is the unit."""
+        self._steps = steps_for(problem, index, block, margins)
+        self._chunker = Chunker(block, problem.settings.rank, self._unit, self._steps.listed)
+        self._slice_weights: Array | None = None
+        """Blocks that share slices are unlike, so only a weight for each entry merges them without bias."""
+        if not self._private and self._loss.nonnegative:
+            self._slice_weights = np.zeros((block.sizes[block.slice_mode], problem.settings.rank), np.float32)
+
+        # Whole modes leave a component's scale to the slice mode. Split ones have a scale for each layer.
+        split = [problem.grid[mode] > 1 for mode in self._modes[1:]]
+        self._scale_shares = [is_split / (1 + sum(split)) for is_split in split]
+        other_rows = sum(other_sizes(block))
+        self._steps_per_pass = min(
+            max(len(block.values) / (ENTRIES_PER_ROW * other_rows + 1), 1), MOST_STEPS_PER_PASS
+        )
+
+        self._next_slice = 0
+        self._tied: list[Array] = []
+        self._momentum = Momentum()
+        self._last_step = self._last_caution = 1.0
+        self._visited_all = False
+        """Whether the latest period did. A row must not be carried on and on without a visit."""
+
+    def score(self, factors: list[Array]) -> Score:
+        with _TURNS:
+            return scoring.score(self._loss, self._block, self._all_cells, factors)
+
+    def gauge(self, factors: list[Array]) -> Gauge:
+        """Of rows that need no refit."""
+        with _TURNS, np.errstate(all="ignore"):
+            return self._gauger.gauge(factors)
+
+    def train(
+        self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
+    ) -> tuple[list[Proposal | None], Report]:
+        with _TURNS:
+            return self._train(plan, factors, stopped)
+
+    def _train(
+        self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
+    ) -> tuple[list[Proposal | None], Report]:
+        entries, least_step = len(self._block.values), self._least_step()
+        precise = self._steps.exact or plan.step <= least_step
+        plan = replace(plan, step=plan.caution * (1.0 if self._steps.exact else max(plan.step, least_step)))
+        budget = Budget(self._problem.settings, plan, entries, self._default_batch(plan, entries), stopped)
+        proposals: list[Proposal | None] = [None] * len(factors)
+        gauge, finite = Gauge(0.0, 0.0) if plan.gauge else None, True
+        self._steps.adapt(plan.caution < self._last_caution, plan.caution)
+        self._last_step, self._last_caution = plan.step, plan.caution
+        if all(self._block.sizes):
+            # Overflow ends in a proposal that is not finite, which the controller answers by backing off.
+            with np.errstate(all="ignore"):
+                try:
+                    center = self._working_copy(factors)
+                    if plan.gauge:
+                        gauge = self._gauger.gauge(self._gauged(factors, center))
+                    moved = (
+                        self._refit(center, budget, stopped)
+                        if plan.refit
+                        else self._period(plan, center, budget)
+                    )
+                    proposals = self._proposals(moved, center)
+                except (np.linalg.LinAlgError, FloatingPointError):
+                    finite = False
+        finite &= all(
+            np.isfinite(p.rows).all() and np.isfinite(p.share).all()
+            for p in proposals
+            if p and p.share is not None
+        )
+        return proposals, Report(
+            seconds=budget.seconds,
+            entries=budget.done,
+            passes=budget.passes or plan.passes,
+            stride=min(budget.passes, 1) * plan.caution,
+            precise=precise,
+            finite=finite,
+            gauge=gauge,
+        )
+
+    def _least_step(self) -> float:
+        """Small batches of `sync` need an average over most of a pass."""
+        settings, problem = self._problem.settings, self._problem
+        if settings.method == "sync" and settings.batch:
+            return min(LEAST_STEP, 2 * settings.batch * problem.blocks / problem.totals.nnz)
+        return LEAST_STEP
+
+    def _default_batch(self, plan: Plan, entries: int) -> int:
+        """Divides a pass evenly, so that a period of one pass visits no slice twice."""
+        wanted = 1 if self._steps_per_pass < 2 or self._steps.exact else 2 * self._steps_per_pass
+        if plan.step <= self._steps.fine_step:
+            wanted = min(wanted, entries / (FINE_ENTRIES_PER_ROW * sum(other_sizes(self._block)) + 1))
+        affordable = entries / max(1, min(LEAST_BATCH, self._problem.totals.nnz // 64))
+        return math.ceil(entries / max(1, round(min(wanted, affordable))))
+
+    def _working_copy(self, factors: list[Array]) -> list[Array]:
+        """The slice mode's rows and then the others', rescaled."""
+        if not self._scales:
+            scales = [float(np.abs(factors[mode]).max()) or 1.0 for mode in self._modes[1:]]
+            self._scales = [self._unit / math.prod(scales), *scales]
+        parts = [
+            scaled(factors[mode], 1 / scale) for mode, scale in zip(self._modes, self._scales, strict=True)
+        ]
+        parts = [self._steps.bounded(part, None) for part in parts]
+        self._steps.forget_sampler()
+        return [parts[0], *map(aligned, parts[1:])]
+
+    def _proposals(self, moved: list[Array], center: list[Array]) -> list[Proposal | None]:
+        proposals: list[Proposal | None] = [None] * len(center)
+        curvatures = self._steps.curvatures(moved[0] if self._private else center[0], center[1:])
+        power = (self._loss.degree or 1) if self._loss.nonnegative else 2
+        weights = self._slice_weights, *self._steps.other_weights
+        for place, (mode, rows) in enumerate(zip(self._modes, moved, strict=False)):
+            scale, curvature = self._scales[place], curvatures[place]
+            # Blocks scale their rows differently, so curvatures are compared in the center's units.
+            share = pack_share(self._problem.grid[mode] / self._problem.blocks, curvature / scale**power)
+            rows = scaled(rows, scale)
+            by_entry = self._slice_weights is not None and not self._problem.is_private(mode)
+            if by_entry and (held := weights[place]) is not None:
+                held = scaled(held, self._unit ** (1 / len(center)) / scale)
+                rows = np.hstack([rows, np.clip(held, 1e-30, 1e30)])
+            proposals[mode] = Proposal(rows, share)
+        return proposals
+
+    def _gauged(self, factors: list[Array], center: list[Array]) -> list[Array]:
+        """Private rows were fitted to this replica's own rows, and that would hide the center's progress."""
+        if not self._private:
+            return factors
+        rows = center[0][: self._gauger.slices].copy()
+        self._steps.begin(center[1:])
+        for run, chunk in self._chunker.chunks(len(rows)):
+            rows[run] = self._steps.refit(chunk, rows[run], self._last_step)
+        factors = list(factors)
+        factors[self._block.slice_mode] = scaled(rows, self._scales[0])
+        return factors
+
+    def _refit(self, center: list[Array], budget: Budget, stopped: Callable[[], bool]) -> list[Array]:
+        """Moves the slice mode's rows alone."""
+        rows = center[0].copy()
+        self._steps.begin(center[1:])
+        refit = self._steps.refit_fully if self._private else self._steps.refit
+        for run, chunk in self._chunker.chunks(len(rows)):
+            if stopped():
+                break
+            rows[run] = refit(chunk, rows[run], self._last_step)
+            self._keep_weights(run)
+            budget.spend(len(chunk.x))
+        return [rows]
+
+    def _keep_weights(self, run: slice) -> None:
+        if self._slice_weights is not None:
+            self._slice_weights[run] = self._steps.slice_weights
+
+    def _period(self, plan: Plan, center: list[Array], budget: Budget) -> list[Array]:
+        steps, method = self._steps, self._problem.settings.method
+        pull = plan.pull if method == "elastic" else 0.0
+        carries_slices = not self._private or (self._visited_all and plan.step <= steps.fine_step)
+        ways = [
+            steps.extrapolate_slices if carries_slices else None,
+            *[steps.extrapolate] * (len(center) - 1),
+        ]
+        start, *seen = self._momentum.ahead_of(
+            center, min(plan.momentum, steps.momentum * plan.caution), ways
+        )
+        seen = [aligned(each) for each in seen]
+        rows, others = start.copy(), self._tied or seen
+        while True:
+            steps.begin(others)
+            fraction = self._visit_batch(rows, start, plan, budget)
+            rate = self._rate(plan, fraction)
+            moves = steps.finish(fraction, rate, self._scale_shares)
+            others = [
+                aligned(steps.bounded(x + rate / (1 + pull) * (move - pull * (x - anchor)), x))
+                for x, move, anchor in zip(others, moves, seen, strict=True)
+            ]
+            if not budget.more():
+                break
+        self._visited_all = budget.passes >= 1
+
+        pairs = list(zip(others, seen, strict=True))
+        if method == "tied":
+            self._tied = [aligned(x + plan.pull * (anchor - x)) for x, anchor in pairs]
+        if pull:
+            # The spring has shortened the way from the center by 1 + pull.
+            others = [steps.bounded(x + pull * (x - anchor), x) for x, anchor in pairs]
+        return [rows, *others]
+
+    def _rate(self, plan: Plan, fraction: float) -> float:
+        """How much of a full step to take on a mini-batch that held `fraction` of the block."""
+        steps = self._steps
+        # The mini-batch holds enough entries for so many local steps.
+        worth = self._steps_per_pass * fraction
+        if self._problem.settings.method == "sync":
+            worth = max(worth, 1)
+        rate = plan.step * (worth if plan.step <= steps.fine_step else min(worth, 1))
+        if not steps.noisy:
+            # One step a pass already averages over all the data, so a stall is no reason to take less.
+            rate = max(rate, plan.caution * fraction)
+        return min(steps.pace * rate, 1)
+
+    def _visit_batch(self, rows: Array, start: Array, plan: Plan, budget: Budget) -> float:
+        """Refits the next slices' `rows` and adds up their gradients. Returns their part of the block."""
+        steps, visited = self._steps, 0
+        entries = math.inf if budget.batch >= self._block.starts[len(rows)] else budget.batch
+        self._next_slice %= len(rows)
+        for run, chunk in self._chunker.chunks(len(rows), self._next_slice, entries):
+            if self._private:
+                rows[run] = steps.refit(chunk, rows[run].copy(), plan.step)
+                steps.add(chunk, rows[run])
+            else:
+                # A row that other blocks share must not follow this one alone, so it takes a single step
+                # from the center, and the other modes see it unmoved.
+                moved = steps.refit(chunk, start[run], plan.step)
+                rows[run] = start[run] + steps.replicated_pace * plan.caution * (moved - start[run])
+                self._keep_weights(run)
+                steps.add(chunk, start[run])
+            budget.spend(len(chunk.x))
+            visited += run.stop - run.start
+        self._next_slice = (self._next_slice + visited) % len(rows)
+        return visited / len(rows)
+
+    @functools.cached_property
+    def _gauger(self) -> scoring.Gauger:
+        return scoring.Gauger(self._problem, self._index, self._block, self._margins)

@@ -1,0 +1,58 @@
+"""The groups of slices that a gauge reports on, because "converged" also holds for any 512th of them.
+
+The whole loss cannot stand in for them. Near an optimum it changes with the square of the shared rows' error,
+and a group's loss with the error itself. And of quiet slices, the model may explain a millionth of what it
+does of the others.
+"""
+
+import math
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.losses import loss_of
+from elastic_cp.model.problem import Problem
+
+GAUGED_PART = 1 / 16
+LEAST_GAUGED = {True: 1 << 20, False: 1 << 22}
+"""Nonzeros over all blocks, by whether the loss is Poisson. Otherwise one slice may sway a group."""
+GROUPS = (32, 512)
+"""The least and the most."""
+REPORTED_GROUPS = 1 << 14
+"""By all blocks together, so that a large cluster's reports stay small."""
+LEAST_NOISY_SLICES = 64
+"""In a group. Where steps sample their zeros, fewer would never seem to be at rest."""
+
+
+def gauged_part(problem: Problem) -> float:
+    return min(1.0, max(GAUGED_PART, LEAST_GAUGED[problem.settings.is_poisson] / problem.totals.nnz))
+
+
+class Groups:
+    """One block's terms, from its leading slices, which are a fair sample."""
+
+    def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
+        mode, part = block.slice_mode, gauged_part(problem)
+        self.slices = math.ceil(part * block.sizes[mode])
+        self._activity = margins[mode][: self.slices]
+        self._count = min(max(REPORTED_GROUPS // problem.blocks, GROUPS[0]), GROUPS[1])
+        if not (problem.settings.is_poisson or loss_of(problem).quadratic):
+            self._count = min(self._count, max(1, int(part * problem.shape[mode]) // LEAST_NOISY_SLICES))
+        # A layer with fewer slices than there are groups must not always use the same ones.
+        offset = np.random.default_rng(int(np.unravel_index(index, problem.grid)[mode])).random()
+        places = (np.arange(self.slices) + offset) / max(1, self.slices)
+        self._groups = (places * self._count).astype(np.int64)
+        self._orders: list[Array] = []
+
+    def sums(self, by_slice: Array, rows: Array) -> Array:
+        """A row of groups by activity, and one by the likeness of the first `rows` that are given."""
+        if not self._orders:
+            self._orders = [np.argsort(self._activity, kind="stable"), _by_likeness(rows[: self.slices])]
+        return np.array([np.bincount(self._groups, by_slice[order], self._count) for order in self._orders])
+
+
+def _by_likeness(rows: Array) -> Array:
+    """Stands in for the order of the labels, which no worker knows. Neighbours there may gain together."""
+    sizes = np.abs(rows, dtype=np.float64)
+    sizes /= sizes.sum(axis=0) + 1e-300
+    return np.lexsort((sizes.max(axis=1) / (sizes.sum(axis=1) + 1e-300), sizes.argmax(axis=1)))

@@ -1,0 +1,61 @@
+"""How an owner merges proposals into the center: each counts as firmly as its block holds the rows."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.exchange import Proposal
+
+EVEN_WEIGHT = 1e-9
+"""Of a component's mean curvature, given to every block so that the weights always have an inverse."""
+
+
+def pack_share(fraction: float, curvature: Array) -> Array:
+    """A proposal's share: its block's fraction of the blocks that touch the rows, above its curvature."""
+    return np.vstack([np.full(curvature.shape[1], fraction), curvature])
+
+
+def merge_by_entry(center: Array, proposals: Sequence[Proposal], rate: float) -> Array:
+    """As `merge_by_curvature`, for proposals in which each row is followed by a weight for each entry."""
+    fraction, rank = _fraction(proposals, rate), center.shape[1]
+    total = sum(proposal.rows[:, rank:] for proposal in proposals)
+    mean = sum(proposal.rows[:, rank:] / total * proposal.rows[:, :rank] for proposal in proposals)
+    return np.asarray(max(1 - fraction, 0) * center + fraction * mean)
+
+
+def _share(proposal: Proposal) -> Array:
+    assert proposal.share is not None
+    return proposal.share
+
+
+def _fraction(proposals: Sequence[Proposal], rate: float) -> float:
+    return rate * sum(float(_share(proposal)[0, 0]) for proposal in proposals)
+
+
+def merge_by_curvature(center: Array, proposals: Sequence[Proposal], rate: float) -> Array:
+    """Moves the center toward the rows that suit the proposals best, by the part of the blocks that they are.
+
+    A curvature is a row of weights, one a component, or a matrix that also says how components trade off.
+    """
+    fraction = _fraction(proposals, rate)
+    curvatures = np.array([_share(proposal)[1:] for proposal in proposals])
+    curvatures /= np.abs(curvatures).max() or 1
+    is_matrix = curvatures.shape[1] > 1
+    mean = curvatures.mean(axis=0)
+    sizes = np.diag(mean) if is_matrix else mean[0]
+    sizes = np.maximum(sizes, 1e-30)
+
+    step = np.zeros_like(center)
+    if is_matrix:
+        curvatures += np.diag(EVEN_WEIGHT * sizes)
+        lengths = np.sqrt(sizes)
+        outer = np.outer(lengths, lengths)
+        inverse = np.linalg.inv(curvatures.sum(axis=0) / outer) / outer
+        for proposal, curvature in zip(proposals, curvatures, strict=True):
+            step += (proposal.rows - center) @ (fraction * curvature @ inverse).astype(np.float32)
+        return np.asarray(center + step)
+    curvatures += EVEN_WEIGHT * sizes
+    for proposal, weights in zip(proposals, curvatures / curvatures.sum(axis=0), strict=True):
+        step += proposal.rows * (fraction * weights).astype(np.float32)
+    return np.asarray(max(1 - fraction, 0) * center + step)

@@ -1,0 +1,267 @@
+"""The replica for the Poisson loss: mini-batch EM on expected counts, which blocks merge by addition.
+
+The slice mode's rows hold counts, and every other mode's columns sum to 1 over the whole tensor. The center
+is the sum of the blocks' latest counts. A worker remembers its own, and proposes how they have changed. So a
+step may leave out any blocks, and the fit still comes to rest exactly where synchronous EM does (Neal and
+Hinton, "A view of the EM algorithm that justifies incremental, sparse, and other variants", 1998).
+"""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.exchange import Gauge, Plan, Proposal, Report, Score
+from elastic_cp.model.kernel import Inner, Kernel, column_sums
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.training.budget import Budget
+from elastic_cp.model.training.groups import Groups
+from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
+from elastic_cp.model.training.scoring import poisson_null_losses, poisson_score
+
+FIRST_INNER = Inner(16, 0.01, floor=0.1)
+INNER = Inner(8, 0.02, floor=0.1)
+REFIT_INNER = Inner(30, 0.003, floor=0.01)
+REPLICATED_INNER = Inner(1)
+"""Solved to its own block's optimum, a row that blocks share would stall the fit."""
+MEMORY = 0.25
+"""The time constant of a replica's running average, in passes, at a step of 1."""
+PRECISE = 0.3
+"""A replica that goes at most this part of the way to its block's own optimum leaves no bias to be seen."""
+BATCH_ENTRIES_PER_ROW = 8
+"""The end of a mini-batch touches every shared row, and should cost a small part of it."""
+MOST_BATCHES = 16
+POLL_FLOATS = 1 << 24
+"""Nonzeros times rank between looks at whether the epoch has ended: some milliseconds."""
+TINY = 1e-300
+
+
+class Start(NamedTuple):
+    """What a period starts from."""
+
+    own: Array
+    """The slice mode's rows."""
+    shared: list[Array]
+    sums: list[Array]
+    """The column sums of the shared rows."""
+    own_sums: Array
+
+    @property
+    def exposure(self) -> Array:
+        """The part of a slice's counts that falls in this block, for each component."""
+        return np.asarray(np.prod(self.sums, axis=0))
+
+    @property
+    def scales(self) -> list[Array]:
+        """For each shared mode, what turns its rows into this block's expected counts."""
+        return [self.own_sums * self.exposure / (column + TINY) for column in self.sums]
+
+
+class PoissonReplica:
+    def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
+        self._problem, self._block, self._margins = problem, block, margins
+        self._settings = problem.settings
+        self._private = problem.has_private_slices
+        self._shared_modes = [mode for mode in range(len(block.sizes)) if mode != block.slice_mode]
+        self._shared_rows = sum(block.sizes[mode] for mode in self._shared_modes)
+        self._unit = problem.totals.total / problem.totals.nnz
+        self._kernel = Kernel(block, self._settings.rank, self._unit)
+        self._total = float(block.values.sum(dtype=np.float64))
+        self._groups = Groups(problem, index, block, margins)
+        self._nulls: Array | None = None
+        self._momentum = Momentum()
+        self._held: dict[int, Array] = {}
+        """By mode: the counts that the center holds for this block."""
+        self._started: list[Array] = []
+        """The shared rows that the latest period started from."""
+        self._tied: list[Array] = []
+        """For `tied`: the replica's columns, which outlive an exchange."""
+
+    def score(self, factors: list[Array]) -> Score:
+        return poisson_score(self._problem, self._block, factors)
+
+    def train(
+        self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
+    ) -> tuple[list[Proposal | None], Report]:
+        mode, entries = self._block.slice_mode, len(self._block.values)
+        batches = min(max(1, entries // (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1)), MOST_BATCHES)
+        budget = Budget(self._settings, plan, entries, math.ceil(entries / batches), stopped)
+        center = self._start(factors)
+        # Private rows are refitted in place, and those that a period does not reach stay as they were.
+        own = center.own.copy() if self._private else self._replicated_counts(center)
+        if plan.refit:
+            self._refit(center, own, budget, plan.final, stopped)
+            finite = bool(np.isfinite(column_sums(own)).all())
+            refitted = [Proposal(own) if each == mode else None for each in range(len(factors))]
+            return refitted, Report(seconds=budget.seconds, entries=budget.done, finite=finite)
+
+        gauge = self._gauge(center, own) if plan.gauge else None
+        moved = _distance(self._started, center.shared, center.own_sums)
+        ways = [None if self._private and n == mode else extrapolate_positive for n in range(len(factors))]
+        ahead = self._momentum.ahead_of(factors, plan.momentum * (budget.planned >= entries), ways)
+        start = self._start(ahead, center.own_sums if self._private else None)
+        counts, looseness, weight = self._run_period(plan, budget, start, own)
+        self._started = start.shared
+
+        proposals, mass = self._propose(plan, start, counts, own, weight)
+        return proposals, Report(
+            seconds=budget.seconds,
+            entries=budget.done,
+            passes=budget.passes,
+            stride=self._momentum.stride * weight,
+            precise=looseness <= PRECISE,
+            finite=bool(np.isfinite(mass).all()),
+            gauge=gauge,
+            mass=mass,
+            spread=_distance(start.shared, counts, center.own_sums),
+            moved=moved,
+        )
+
+    def _start(self, factors: list[Array], own_sums: Array | None = None) -> Start:
+        own, shared = factors[self._block.slice_mode], [factors[mode] for mode in self._shared_modes]
+        own_sums = column_sums(own) if own_sums is None else own_sums
+        return Start(own, shared, [column_sums(rows) for rows in shared], own_sums)
+
+    def _replicated_counts(self, center: Start) -> Array:
+        if (held := self._held.get(self._block.slice_mode)) is not None and self._settings.method != "tied":
+            return held.copy()
+        return np.asarray(center.own * (center.exposure * (self._total > 0)).astype(np.float32))
+
+    def _load(self, start: Start, own: Array | None, inner: Inner) -> None:
+        """Gives the kernel the rows to start from. It writes each slice's counts to `own`."""
+        if self._private:
+            self._kernel.set_slices(start.own if own is None else own, np.ones(self._settings.rank), own)
+            self._kernel.set_inner(inner, self._settings.ridge)
+        else:
+            self._kernel.set_slices(start.own, start.exposure, own)
+            self._kernel.set_inner(REPLICATED_INNER)
+        if self._total:
+            self._kernel.start(start.shared, start.scales)
+
+    def _gauge(self, center: Start, own: Array) -> Gauge:
+        slices = self._groups.slices
+        if not self._total:
+            return Gauge(float(center.own[:slices].sum(axis=0) @ center.exposure) / self._unit, 0.0)
+        if self._nulls is None:
+            self._nulls = poisson_null_losses(
+                self._block, self._margins, slices, self._problem.totals.total, self._unit
+            )
+        # Private rows were fitted to other shared rows than these, which would hide the center's progress.
+        self._load(center, own if self._private else None, REFIT_INNER)
+        if not self._private:
+            self._kernel.set_inner(
+                Inner(0),
+                self._settings.ridge * self._problem.grid[self._block.slice_mode] / self._problem.blocks,
+            )
+        losses = self._kernel.gauge(slices)
+        groups = self._groups.sums(self._nulls - losses, own if self._private else center.own)
+        return Gauge(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
+
+    def _chunk(self, batch: int) -> int:
+        """Nonzeros between looks at `stopped`. The end of a mini-batch costs about a nonzero a row."""
+        return math.ceil(POLL_FLOATS / (max(16, self._settings.rank) * (1 + self._shared_rows / batch)))
+
+    def _refit(
+        self, center: Start, own: Array, budget: Budget, final: bool, stopped: Callable[[], bool]
+    ) -> None:
+        entries = len(self._block.values)
+        self._load(center, own, REFIT_INNER)
+        self._kernel.seek(0)
+        while budget.done < entries and not stopped():
+            budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), final))
+        if self._private and not np.allclose(center.exposure, 1, rtol=1e-5):
+            own /= np.maximum(center.exposure, 1e-30).astype(np.float32)
+
+    def _run_period(
+        self, plan: Plan, budget: Budget, start: Start, own: Array
+    ) -> tuple[list[Array], float, float]:
+        """Returns the block's counts for each shared mode, the part of the way to them that the replica went
+        before it was pulled back, and the part of the way that the center is to go.
+        """
+        method, kernel = self._settings.method, self._kernel
+        if not self._total:
+            return [np.zeros_like(rows) for rows in start.shared], 0.0, 1.0
+        self._load(start, own, INNER if self._started else FIRST_INNER)
+        first = start.shared
+        if self._tied:
+            first = [
+                x + np.float32(plan.pull) * (_normalised(y) - x)
+                for x, y in zip(self._tied, first, strict=True)
+            ]
+            kernel.start(first, [start.own_sums * start.exposure] * len(first))
+        # The spring holds an entry of the mean size with the plan's pull, and a noisier, smaller one harder.
+        pull = plan.pull if method == "elastic" else 0.0
+        mean_entry = self._total / self._unit / (self._shared_rows * self._settings.rank)
+        memory = MEMORY / plan.step / plan.caution
+        kernel.set_steps(batch=budget.batch, memory=memory, anchor=pull * mean_entry)
+        chunk = self._chunk(budget.batch)
+        while budget.more():
+            budget.spend(kernel.advance(min(chunk, budget.planned - budget.done)))
+        ending = kernel.finish()
+        if method in ("elastic", "sync"):
+            # A short period saw few slices, and counts for that much less. It is noisy until damped.
+            looseness = ending.weight / (1 + pull) * (budget.done > budget.batch)
+            if budget.passes < 1:
+                looseness = max(looseness, min(1.0, 1 / memory))
+            return (
+                self._scaled(ending.counts),
+                looseness,
+                min(1.0, min(budget.passes, 1) * min(plan.caution, 1 / memory)),
+            )
+
+        # Averaging and the tied rule propose the replica itself, in which its start has not yet faded.
+        counts = self._scaled(ending.averages)
+        if method == "average":
+            return counts, ending.weight, ending.weight
+        mass = (start.own_sums * start.exposure * (1 - ending.weight)).astype(np.float32)
+        counts = [
+            np.float32(ending.weight) * new + mass * _normalised(old)
+            for new, old in zip(counts, first, strict=True)
+        ]
+        self._tied = [_normalised(rows) for rows in counts]
+        return counts, ending.weight / (plan.pull + TINY), min(1.0, plan.pull * self._problem.blocks)
+
+    def _scaled(self, counts: list[Array]) -> list[Array]:
+        scale = np.float32(self._total / column_sums(counts[-1]).sum())
+        return [rows * scale for rows in counts]
+
+    def _propose(
+        self, plan: Plan, start: Start, counts: list[Array], own: Array, weight: float
+    ) -> tuple[list[Proposal | None], Array]:
+        """Moves the block's part of the center `weight` of the way to the counts."""
+        mode = self._block.slice_mode
+        proposals: list[Proposal | None] = [None] * (len(counts) + 1)
+        parts = dict(
+            zip(self._shared_modes, zip(counts, start.shared, start.scales, strict=True), strict=True)
+        )
+        if self._private:
+            proposals[mode] = Proposal(own)
+        else:
+            parts[mode] = own, start.own, start.exposure
+        for each, (new, rows, scale) in parts.items():
+            held = None if plan.anew else self._held[each]
+            if held is None or self._settings.method == "tied":
+                held = rows * scale.astype(np.float32) if weight < 1 or not plan.anew else None
+            if held is not None and weight < 1 and each != mode:
+                new = held + np.float32(weight) * (new - held)
+            self._held[each] = new
+            proposals[each] = Proposal(new if plan.anew or held is None else new - held)
+        smallest = proposals[min(self._shared_modes, key=self._block.sizes.__getitem__)]
+        assert smallest is not None
+        return proposals, column_sums(smallest.rows)
+
+
+def _normalised(rows: Array) -> Array:
+    return np.asarray(rows / (column_sums(rows) + 1e-30).astype(np.float32))
+
+
+def _distance(first: list[Array], second: list[Array], mass: Array) -> float:
+    """Hellinger's, squared, between the components' columns, and weighted by the components' counts."""
+    total = 0.0
+    for one, other in zip(first, second, strict=False):
+        step = max(1, len(one) // 2048)
+        apart = np.sqrt(_normalised(one[::step])) - np.sqrt(_normalised(other[::step]))
+        total += float(column_sums(apart * apart) @ mass / (mass.sum() + TINY))
+    return total

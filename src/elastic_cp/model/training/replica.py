@@ -1,0 +1,46 @@
+"""What a worker runs on its block."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.exchange import Plan, Proposal, Report, Score
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.training.assigning import AssigningReplica
+from elastic_cp.model.training.general import GeneralReplica
+from elastic_cp.model.training.poisson import PoissonReplica
+
+
+class Replica(Protocol):
+    """Lives for one epoch on one block. It may keep state, but works when made afresh from a version.
+
+    `factors` holds, for each mode, the center's rows of the block's layer. They are read-only.
+    """
+
+    def train(
+        self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
+    ) -> tuple[list[Proposal | None], Report]:
+        """Runs one period, and returns a proposal for each mode (None leaves the mode alone).
+
+        Runs in a thread, and returns soon after `stopped()` turns true.
+        """
+
+    def score(self, factors: list[Array]) -> Score:
+        """The block's term of the loss, without the ridge penalty. May run while `train` does."""
+
+
+def make_replica(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
+    """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
+    if problem.assigning:
+        return AssigningReplica(problem, block)
+    kind = PoissonReplica if problem.settings.is_poisson else GeneralReplica
+    return kind(problem, index, block, margins)
+
+
+def refit_private(
+    problem: Problem, replica: Replica, factors: list[Array], stopped: Callable[[], bool]
+) -> Array:
+    """A block's private slices fitted to the shared rows, from wherever they stand."""
+    proposals, _ = replica.train(Plan(refit=True, gauge=False), factors, stopped)
+    proposal = proposals[problem.slice_mode]
+    return proposal.rows if proposal else factors[problem.slice_mode]

@@ -1,0 +1,108 @@
+"""A node's side of the search: giving excerpts of its blocks, and running trials on samples."""
+
+import math
+from typing import NamedTuple
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.search import samples
+from elastic_cp.model.search.searcher import Searcher
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.records import Stored
+from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.tensor.dictionary import Dictionary, joined
+from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows
+from elastic_cp.tensor.labels import Labels
+
+
+class _Ready(NamedTuple):
+    searcher: Searcher
+    labels: dict[str, Labels]
+    """By the name of each mode but the slice mode."""
+
+
+class Searching:
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._ready: _Ready | None = None
+        self._generation: float = -1
+        """The latest to have begun. A trial of an earlier one is late, and gives up."""
+        self._rows: dict[int, dict[str, EarlierRows]] = {}
+
+    async def excerpt(self, request: m.GetExcerpt) -> samples.Excerpt:
+        held, problem = self._session.blocks[request.cut.block], request.problem
+        margins = held.margins[problem.slice_mode]
+        return await self._session.threads.quick(
+            lambda: samples.excerpt(problem, held.block, margins, request.cut.part)
+        )
+
+    async def run_trial(self, request: m.RunTrial) -> float:
+        session, rank = self._session, request.setting.problem.settings.rank
+        self._generation = max(self._generation, request.generation)
+
+        def is_late() -> bool:
+            return session.scope.closed or self._generation > request.generation
+
+        async def load_parent() -> dict[str, EarlierRows] | None:
+            return (
+                await session.store.load(request.parent, dict[str, EarlierRows]) if request.parent else None
+            )
+
+        _, earlier = await both(
+            session.scope.once("searcher", lambda: self._prepare(request.setting)), load_parent()
+        )
+        if (ready := self._ready) is None or is_late():
+            return -math.inf
+
+        def run() -> tuple[float, list[Array]]:
+            parent = earlier and [
+                earlier_rows(earlier, name, each, rank) for name, each in ready.labels.items()
+            ]
+            return ready.searcher.run(request.trial, parent or None, is_late)
+
+        score, rows = await session.threads.compute(run)
+        if request.trial.heat and not is_late():
+            pairs = zip(ready.labels.items(), rows, strict=True)
+            self._rows = {
+                request.generation: {name: EarlierRows(labels, each) for (name, labels), each in pairs}
+            }
+        return score
+
+    async def keep_trial(self, request: m.KeepTrial) -> Stored:
+        return await self._session.save(request.file, self._rows[request.generation])
+
+    async def end(self, _: m.EndSearch) -> None:
+        self._generation, self._ready, self._rows = math.inf, None, {}
+
+    async def _prepare(self, setting: m.SearchSetting) -> None:
+        session, problem = self._session, setting.problem
+
+        async def sample(cuts: tuple[samples.Cut, ...]) -> Block:
+            requests = (
+                (setting.addresses[cut.block], m.GetExcerpt(session.epoch, problem, cut)) for cut in cuts
+            )
+            excerpts = list(
+                zip(cuts, await every(session.peers.insist(*each) for each in requests), strict=True)
+            )
+            return await session.threads.compute(
+                lambda: samples.assemble(problem, setting.layer_sizes, setting.alike, excerpts)
+            )
+
+        with span("gather samples"):
+            blocks, shards = await both(
+                every(map(sample, dict.fromkeys((setting.training, setting.validation)))),
+                every(session.store.load(each, Dictionary) for each in setting.dictionaries),
+            )
+
+        def make() -> _Ready:
+            whole = joined(shards, [mode for mode in range(len(problem.shape)) if mode != problem.slice_mode])
+            searcher = session.numerics.make_searcher(
+                problem, blocks[0], blocks[-1], list(whole.margins.values())
+            )
+            return _Ready(
+                searcher, {setting.schema.modes[mode].name: each for mode, each in whole.labels.items()}
+            )
+
+        ready = await session.threads.compute(make)
+        self._ready = ready if self._generation < math.inf else None

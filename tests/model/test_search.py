@@ -1,0 +1,104 @@
+"""Samples, merges and the tournament."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.search import samples, tournament
+from elastic_cp.model.search.agglomeration import merged_down
+from elastic_cp.model.search.samples import Cut
+from tests.model.counts import draw_counts, draw_factors
+from tests.model.inprocess import Partitioned, sample
+
+
+def slices_of(block, orders):
+    """Each slice as its sorted entries, with the other modes' original indices."""
+    cells = np.column_stack([order[each] for order, each in zip(orders, block.indices.T, strict=True)])
+    table = np.column_stack([cells, block.values]).tolist()
+    return sorted(
+        sorted(table[first:end]) for first, end in zip(block.starts, block.starts[1:], strict=False)
+    )
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_sample_of_any_grid_holds_whole_slices_of_the_tensor(seed):
+    random, shape = np.random.default_rng(seed), (60, 9, 8)
+    coords, values = draw_counts(draw_factors(shape, 2, seed), 2000, seed)
+    grid, ranges = tuple(random.integers(1, 4, 3).tolist()), bool(seed % 2)
+    tensor, whole = (
+        Partitioned(coords, values, shape, grid, ranges=ranges),
+        Partitioned(coords, values, shape, (1, 1, 1)),
+    )
+    problem, orders = tensor.problem(Settings(rank=2)), [np.concatenate(each) for each in tensor.rows[1:]]
+    everything = slices_of(whole.blocks[0], [each[0] for each in whole.rows[1:]])
+    for part in (1.0, 0.4):
+        taken = sample(tensor, problem, not ranges, [Cut(block, part) for block in range(problem.blocks)])
+        found = slices_of(taken, orders)
+        assert len(found) == pytest.approx(part * shape[0], abs=grid[0])
+        assert all(each in everything for each in found) and (part < 1 or found == everything)
+
+
+@pytest.mark.parametrize("heavy", [0, 7, 1999])
+@pytest.mark.parametrize("grid", [(4, 1, 1), (2, 2, 1)])
+def test_every_stretch_of_a_sample_holds_its_share_of_a_heavy_slice(heavy, grid):
+    """Half of the events are one slice's, at stations that no other slice has."""
+    shape = (2000, 400, 200)
+    truth = draw_factors(shape, 2, seed=1)
+    truth[0][:, 0] = np.arange(shape[0]) == heavy
+    truth[1] = np.eye(2).repeat(200, axis=0) / 200
+    truth[2][:] = 1 / 200
+    tensor = Partitioned(*draw_counts(truth, 60_000, seed=2), shape, grid)
+    taken = sample(tensor, tensor.problem(Settings(rank=1)), False, [Cut(block, 0.5) for block in range(4)])
+    is_heavy = np.concatenate(tensor.rows[1])[taken.indices[:, 0]] < 200
+    for stretch in np.array_split(np.arange(len(is_heavy)), 5):
+        assert np.average(is_heavy[stretch], weights=taken.values[stretch]) == pytest.approx(0.5, abs=0.1)
+
+
+def test_searchers_share_one_sample_and_have_their_own_to_train_on(monkeypatch):
+    monkeypatch.setattr(samples, "TRAINING", (0, 100, 100))
+    monkeypatch.setattr(samples, "VALIDATION", (0, 100, 100))
+    coords, values = draw_counts(draw_factors((600, 9, 8), 2, 0), 2000, 0)
+    problem = Partitioned(coords, values, (600, 9, 8), (8, 1, 1)).problem(Settings(rank=2))
+    assert [samples.training_cuts(problem, True, block) for block in (2, 5)] == [
+        (Cut(2, 1.0),),
+        (Cut(5, 1.0),),
+    ]
+    for cuts in (samples.validation_cuts(problem, True), samples.training_cuts(problem, False, 2)):
+        assert sum(cut.part for cut in cuts) / 8 == pytest.approx(100 / len(values)) and len(cuts) == 8
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_merging_joins_the_halves_of_each_pattern_whatever_their_weights(seed):
+    random, truth = np.random.default_rng(seed), draw_factors((300, 50, 20), 5, seed)
+    mass = 1000 * 0.4 ** np.arange(5)
+    cuts = [random.uniform(0.3, 0.7, rows.shape) for rows in truth]
+    own, *counts = (
+        np.hstack([rows * cut, rows * (1 - cut)]).astype(np.float32) * np.tile(mass, 2).astype(np.float32)
+        for rows, cut in zip(truth, cuts, strict=True)
+    )
+    for merged, rows in zip(merged_down(own, counts, 5), truth[1:], strict=True):
+        np.testing.assert_allclose(merged, rows * mass, rtol=1e-4, atol=1e-6)
+
+
+def judged(scores, standings=None, earlier=None):
+    trials = {searcher: (tournament.Trial(0, None, 0.2), score) for searcher, score in enumerate(scores)}
+    return tournament.judge(standings or tournament.Standings(), trials, earlier)
+
+
+def test_trials_that_agree_end_a_search_at_once_and_others_do_not():
+    assert judged([1.0, 1.0, 1.0, 1.0, 0.5])[0].done
+    standings, winners = judged([0.9, 1.0, np.nan, 0.8, 0.7])
+    assert not standings.done and [winner.searcher for winner in winners] == [1, 0, 3]
+
+
+def test_a_search_goes_on_while_it_gains_and_never_loses_its_best():
+    standings, winners = judged([1.1] + [0.1] * 7, judged([1.0, 0.9])[0])
+    assert not standings.done and winners == [(0, None), (None, 0), (None, 1)]
+    standings, winners = judged([1.0] * 8, standings)
+    assert standings.done and winners[0] == (None, 0)
+
+
+@pytest.mark.parametrize(("score", "kept"), [(1.0001, False), (1.02, True)])
+def test_an_earlier_result_stands_unless_it_is_clearly_beaten(score, kept):
+    standings, winners = judged([score] * 8, earlier=1.0)
+    assert bool(winners) == kept == (not standings.done)
