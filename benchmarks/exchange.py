@@ -1,13 +1,15 @@
 """What one exchange of 1.56 MB costs each of many nodes on one machine: processor time, requests and bytes.
 
-    python benchmarks/exchange.py 256 [--direct] [--method sync]
+    python benchmarks/exchange.py 256 [--direct] [--method sync] [--kill]
 
-Packed nodes share their cores and skip TLS, so their wall time says nothing of separate machines.
+Packed nodes share their cores and skip TLS, so their wall time says nothing of separate machines. The
+coordinator's processor time is mostly heartbeats, and what is left after subtracting them is noise.
 """
 
 import argparse
 import json
 import os
+import signal
 import tempfile
 import time
 from pathlib import Path
@@ -61,24 +63,50 @@ def measure(cluster: elastic_cp.Cluster, job, rounds: int, idle: np.ndarray) -> 
 
     began = time.monotonic()
     first, before = after(3)
+    first_at = time.monotonic()
     last, later = after(first + rounds)
+    wall_ms = round(1e3 * (time.monotonic() - first_at) / (last - first), 1)
     costs = (later - before) / (last - first)
     roles = [node.roles for node in cluster.nodes()]
     groups = {"median": np.median(costs, axis=0)}
     for role in ("owner", "coordinator"):
         groups[role] = np.median(costs[[role in each for each in roles]], axis=0)
     figures = {name: dict(zip(FIGURES, each.round(2).tolist(), strict=True)) for name, each in groups.items()}
-    return {"owners": sum("owner" in each for each in roles), **figures}
+    return {"owners": sum("owner" in each for each in roles), "wall_ms": wall_ms, **figures}
+
+
+def recovery(cluster: elastic_cp.Cluster, job, path: Path) -> list[str]:
+    """Kills an owner. Returns the coordinator's spans from the new epoch to the start of its workers."""
+    while not any("every block is on" in event.text for event in job.logs()):
+        time.sleep(1)
+    nodes, epoch = cluster.nodes(), job.status().epoch
+    os.kill(next(node.pid for node in nodes if "owner" in node.roles), signal.SIGKILL)
+    while (status := job.status()).epoch == epoch or status.state != "running":
+        time.sleep(0.2)
+    time.sleep(3)
+    job.cancel()
+    job.trace(path)
+    events = json.loads(path.read_text())["traceEvents"]
+    began = max(event["ts"] for event in events if event["name"] == "recover")
+    return [
+        f"{(event['ts'] - began) / 1e3:6.0f} ms {event['name']}: {event['dur'] / 1e3:.0f} ms, {event['args']}"
+        for event in sorted((event for event in events if event["ph"] == "X"), key=lambda event: event["ts"])
+        if event["ts"] >= began and event["name"].startswith(("call", "write to the ledger", "seal"))
+    ]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("count", type=int)
     parser.add_argument("--direct", action="store_true", help="without relays and heads of rows")
+    parser.add_argument("--one-host", action="store_true", help="do not pretend that hosts are separate")
     parser.add_argument("--method", default="elastic", help="sync exchanges behind a barrier")
+    parser.add_argument("--kill", action="store_true", help="then show the calls of a recovery")
     parser.add_argument("--rounds", type=int, default=10)
     parser.add_argument("--folder", type=Path, help="where the cluster's temporary folder goes")
     args = parser.parse_args()
+    if args.one_host:
+        os.environ["EXCHANGE_ON_ONE_HOST"] = "1"
     if args.direct:
         os.environ["EXCHANGE_DIRECTLY"] = "1"
     with (
@@ -90,7 +118,9 @@ def main() -> None:
         write_tensor(data := Path(scratch, "taps.parquet"), args.count)
         idle = idle_rates(cluster)
         job = cluster.submit(data, RANK, modes=("rider", "station"), grid=(args.count, 1), method=args.method)
-        print(json.dumps({"nodes": args.count, **measure(cluster, job, args.rounds, idle)}))
+        print(json.dumps({"nodes": args.count, **measure(cluster, job, args.rounds, idle)}), flush=True)
+        if args.kill:
+            print(*recovery(cluster, job, Path(scratch, "trace.json")), sep="\n")
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""An entry script whose nodes exchange for ever and do no arithmetic. Each claims a host of its own."""
+"""An entry script whose nodes exchange for ever and do no arithmetic. Each may claim a host of its own."""
 
 import dataclasses
 import math
@@ -14,6 +14,7 @@ from elastic_cp.model.exchange import Decision, Plan, Proposal, Report, Rule
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.train import versions
 
 ENTRY = (__file__,)
 CountedNode = runpy.run_path(str(Path(__file__).with_name("counted_node.py")))["CountedNode"]
@@ -46,7 +47,10 @@ class Rounds:
 
     def step(self, reports, now):
         mass = np.full((2, self._problem.settings.rank), len(reports), np.float32)
-        return Decision(rule=Rule(mass=mass), plan=self.plan, may_save=False)
+        return Decision(rule=Rule(mass=mass), plan=self.plan)
+
+    def memory(self):
+        return bytes(200)
 
     def status(self):
         return {}
@@ -60,8 +64,11 @@ class ExchangeNode(CountedNode):
         if os.environ.get("EXCHANGE_DIRECTLY"):
             placement.are_many = lambda nodes: False
             View.hop = lambda view, member: member.address
+        versions.FIRST_SAVE_AFTER_S = versions.LONGEST_GAP_S = math.inf
         numerics = dataclasses.replace(GENERALIZED_CP, make_replica=Echo, make_controller=Rounds)
-        super().__init__(dataclasses.replace(host, me=replace(host.me, host=host.me.machine)), numerics)
+        if not os.environ.get("EXCHANGE_ON_ONE_HOST"):
+            host = dataclasses.replace(host, me=replace(host.me, host=host.me.machine))
+        super().__init__(host, numerics)
 
     def counts(self, request):
         """Heartbeats and greetings come by the second, however long packed nodes take for an exchange."""
