@@ -59,11 +59,14 @@ class Link:
             if barrier:
                 fresh = session.scope.spawn(self._gather(lambda shard: m.StageAndRead(stages[shard])))
             else:
-                with span("stage", block=block):
-                    await every(session.peers.insist(self._addresses[s], each) for s, each in stages.items())
+                stagings = [session.peers.insist(self._addresses[s], each) for s, each in stages.items()]
+                staged = session.scope.spawn(every(stagings))
+                # Each read follows its part at once, so that the receiver is woken once for both.
                 fresh = session.scope.spawn(
                     self._gather(lambda shard: m.Read(session.epoch, shard, block, sequence))
                 )
+                with span("stage", block=block):
+                    await staged
             with span("await the step", block=block):
                 sealed = await self._announce(m.Announcement(block, sequence, report, self._bytes(proposals)))
             if block in sealed.carried:
