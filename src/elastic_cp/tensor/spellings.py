@@ -5,14 +5,14 @@ looks at the column's bytes with NumPy.
 """
 
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import text_array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 
 WITH_EXPONENT = r"^-?[0-9]([.,][0-9]+)?[eE]\+[0-9][0-9]$"
 _WITH_FRACTION = r"^-?[0-9]+\.[0-9]*[1-9]0*$"
@@ -103,14 +103,22 @@ def words_of(column: pa.Array) -> pa.Array:
     return column.dictionary if pa.types.is_dictionary(column.type) else column
 
 
-def short_cells(texts: pa.Array, most_bytes: int) -> tuple[np.ndarray, np.ndarray]:
-    """Their positions, and their first bytes: -1 for an empty cell."""
-    lengths = np.diff(offsets := _offsets(texts)) if len(texts) else np.empty(0, np.int32)
-    rows = np.flatnonzero(lengths <= most_bytes)
-    if not len(rows) or not len(text := _bytes(texts)):
-        return rows, np.full(len(rows), -1)
-    firsts = text.view(np.uint8).take(offsets[rows] - offsets[0], mode="clip")
-    return rows, np.where(lengths[rows] > 0, firsts, np.int16(-1))
+def among(texts: pa.Array, words: Sequence[str]) -> np.ndarray:
+    """Which cells are null, empty or one of the words. Only those short enough are looked up."""
+    if not len(texts):
+        return np.zeros(0, np.bool_)
+    text, lengths = _bytes(texts).view(np.uint8), np.diff(_offsets(texts))
+    found: np.ndarray = (lengths == 0) | (as_numpy(texts.is_null()) if texts.null_count else False)
+    if not (words := [word for word in words if word]) or lengths.min() > max(len(w.encode()) for w in words):
+        return found
+    least, greatest = text.min(initial=255), text.max(initial=0)
+    possible = [word for word in map(str.encode, words) if least <= min(word) and max(word) <= greatest]
+    if possible:
+        rows = np.flatnonzero(lengths <= max(map(len, possible)))
+        firsts = text.take(_offsets(texts)[rows] - _offsets(texts)[0], mode="clip")
+        rows = rows[np.isin(firsts, [word[0] for word in possible], kind="table")]
+        found[rows] |= as_numpy(pc.is_in(texts.take(as_arrow(rows)), text_array(words)))
+    return found
 
 
 def _in_full(word: str) -> str:

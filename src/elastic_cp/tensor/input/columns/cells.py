@@ -6,13 +6,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
+from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text
 from elastic_cp.tensor.spellings import (
     WITH_EXPONENT,
+    among,
     fractions_in,
     may_hold_floats,
     same_number,
-    short_cells,
     with_whole_numbers,
     words_of,
 )
@@ -50,7 +50,7 @@ def empty_cells(column: pa.Array, markers: Sequence[str], *, nan_is_empty: bool)
             return None
         column = decoded(column)
     if is_text(column.type):
-        empty = _among(column, ["", *markers])
+        empty = among(column, markers)
     elif nan_is_empty and pa.types.is_floating(column.type):
         empty = as_numpy(column.cast(pa.float64()).is_null(nan_is_null=True))
     elif column.null_count:
@@ -58,18 +58,6 @@ def empty_cells(column: pa.Array, markers: Sequence[str], *, nan_is_empty: bool)
     else:
         return None
     return empty if empty.any() else None
-
-
-def _among(texts: pa.Array, words: Sequence[str]) -> np.ndarray:
-    """Nulls count too. Only cells of a likely length and first byte are looked up, which is slow."""
-    found = as_numpy(texts.is_null()).copy() if texts.null_count else np.zeros(len(texts), np.bool_)
-    starts = np.zeros(257, np.bool_)
-    starts[[word.encode()[0] if word else -1 for word in words]] = True
-    rows, firsts = short_cells(texts, max(len(word.encode()) for word in words))
-    suspects = rows[starts[firsts]]
-    if len(suspects):
-        found[suspects] |= as_numpy(pc.is_in(texts.take(as_arrow(suspects)), text_array(words)))
-    return found
 
 
 def integer_labels(column: pa.Array) -> pa.Array:

@@ -182,9 +182,9 @@ class DelimitedTable(Table):
             if found := re.search(escaped, block):
                 cause = 'a quote is escaped as \\", and only "" is read; in Spark, write with escape=\'"\''
                 raise self._text.error(offset + found.start(), 0, cause)
-        text = np.frombuffer(block, np.uint8)
-        spaces = np.flatnonzero((text[1:] == ord('"')) & (text[:-1] == ord(" ")))
-        if not len(spaces):
+        # Compared as pairs of bytes, since `in` is slow where quotes are frequent.
+        pairs = (np.frombuffer(block, np.uint16, (len(block) - at) // 2, at) for at in (0, 1))
+        if not any((some == np.frombuffer(b' "', np.uint16)).any() for some in pairs):
             return block
         return re.sub(rb'(?<![^%b]) *("(?:[^"]|"")*+")' % ends, rb"\1", block)
 
