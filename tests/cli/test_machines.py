@@ -9,31 +9,16 @@ import pytest
 from elastic_cp import Cluster, InputError
 from elastic_cp.client.monitor import dashboard
 from tests.cli.running import COMMAND, MODES, run, run_json
-from tests.cluster.machines import loopback_subnet
+from tests.cli.sites import three_machines
 from tests.cluster.waiting import eventually
 
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
-    """A cluster file, and its three machines' processes. The first keeps the ledger."""
     folder = tmp_path_factory.mktemp("site")
-    subnet = loopback_subnet()
     (folder / "data").mkdir()
-    path = folder / "cluster.json"
-    run("cluster", "init", path, "--ledger", f"{subnet}.1", "--data-folder", folder / "data")
-    machines = []
-    try:
-        for number in (1, 2, 3):
-            options = f"--nodes 1 --machine m{number} --address {subnet}.{number}".split()
-            command = [*COMMAND, "node", "--cluster", path, "--data-dir", folder / f"m{number}", *options]
-            machines.append(subprocess.Popen(command))
-        with Cluster(path) as cluster:
-            eventually(lambda: sum(node.alive for node in cluster.nodes()) == 3)
-        yield path, machines
-    finally:
-        for machine in reversed(machines):
-            machine.terminate()
-            machine.wait()
+    with three_machines(folder, folder / "data") as started:
+        yield started
 
 
 def test_files_travel_where_the_nodes_may_not_read_or_write(site, taps_csv, tmp_path):

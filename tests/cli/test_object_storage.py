@@ -18,8 +18,8 @@ from elastic_cp import Cluster, ElasticError, InputError, Result, fit, inspect, 
 from elastic_cp.client.results import remote
 from elastic_cp.protocol.access import rendering
 from elastic_cp.tensor.input.files import list_files, whole_content
-from tests.cli.running import COMMAND, MODES, TAP_MODES, run, run_json, taps
-from tests.cluster.machines import loopback_subnet
+from tests.cli.running import MODES, TAP_MODES, run, run_json, taps
+from tests.cli.sites import three_machines
 from tests.cluster.waiting import eventually
 from tests.tensor.reading_support import read
 
@@ -77,23 +77,11 @@ def bucket(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def site(bucket, tmp_path_factory):
-    """A cluster of three machines that may use `s3://lake/team`."""
-    folder, subnet = tmp_path_factory.mktemp("site"), loopback_subnet()
-    path = folder / "cluster.json"
-    run("cluster", "init", path, "--ledger", f"{subnet}.1", "--data-folder", "s3://lake/team/")
-    machines = []
-    try:
-        for number in (1, 2, 3):
-            options = f"--nodes 1 --machine m{number} --address {subnet}.{number}".split()
-            command = [*COMMAND, "node", "--cluster", path, "--data-dir", folder / f"m{number}", *options]
-            machines.append(subprocess.Popen(command))
-        with Cluster(path) as cluster:
-            eventually(lambda: sum(node.alive for node in cluster.nodes()) == 3)
-            yield cluster
-    finally:
-        for machine in reversed(machines):
-            machine.terminate()
-            machine.wait()
+    with (
+        three_machines(tmp_path_factory.mktemp("site"), "s3://lake/team/") as (path, _),
+        Cluster(path) as cluster,
+    ):
+        yield cluster
 
 
 @pytest.fixture
