@@ -107,6 +107,7 @@ def test_two_weeks_from_objects_to_objects(bucket, tmp_path, monkeypatch):
     run("assign", first, "s3://lake/taps/2", "--out", "s3://lake/riders")
     assert "_SUCCESS" in bucket.keys("riders")
     assert inspect("s3://lake/riders", modes=["label", "component"]).rows == len(taps(1)["card"].unique())
+    assert run_json("anomalies", first, "s3://lake/taps/1", "--by", "station") == []
     run("strip", second, "--out", "s3://lake/fits/shared")
     assert Result("s3://lake/fits/shared").exported_modes == ("station", "hour-of-week", "fare")
     assert {key.split("/")[0] for key in bucket.keys("fits/2")} == {

@@ -41,7 +41,9 @@ class _Axis:
 def modes_behind(result: ResultFolder, by: Sequence[str]) -> list[str]:
     """The result's mode for each name. `weekday` can be had from the hours of the week."""
     if result.summary.loss_name != "poisson":
-        raise InputError(f"{result.path} has the {result.summary.loss_name} loss, and anomalies need poisson")
+        raise InputError(
+            f"{result.location} has the {result.summary.loss_name} loss, and anomalies need poisson"
+        )
     weeks = [mode for mode in result.exported_modes if kind_of(result, mode) == "week"]
     modes = [weeks[0] if name == WEEKDAY and name not in result.modes and weeks else name for name in by]
     for mode in modes:
