@@ -58,6 +58,16 @@ command follows. A watching process alone dies in a power cut. So `scratch.py` h
 breaks; and a lock in the folder, by which a later command knows that it is abandoned. A folder is renamed before it is removed, so that a
 wrong verdict makes an export fail, and can never publish half of one.
 
+An upload whose client has died is deleted by the leader, once its record has stood still for 10 minutes of the leader's own clock. A live client rewrites it
+every minute. Marking the job as failed would keep its files for a restart, and nobody may ever learn its id.
+
+## Open files
+
+Under the usual limit of 1,024, two of three fits on 512 nodes failed in the client. An export has a connection to each node. When the leader is slow to list the
+nodes, the client probes each on a second, urgent one, which by the count is the cause; it was not reproduced at that size. Raising the soft limit fails where the
+hard one is 1,024 too, and changes a notebook's whole process. So the transport keeps within the limit, less 256 or a half for files, and closes its longest idle connection
+to make room. Keeping a quarter for files was too little in the test, with 48 nodes and a limit of 64. Past 768 nodes under 1,024, an export repeats some handshakes.
+
 ## The status page has no script
 
 It is rendered on the server and reloads itself, so it shares the report's templates and escaping, and its content policy forbids
