@@ -94,7 +94,7 @@ def main():
         for node in [*everyone[: 4 * OWNERS], *everyone[-2:], *having("coordinator")]:
             os.setpriority(os.PRIO_PROCESS, node.pid, PRIORITY)
         time.sleep(SETTLE_S)
-        job = cluster.submit([args.input], rank=32, owners=OWNERS, seed=1)
+        job = cluster.submit([args.input], rank=32, owners=OWNERS, seed=1, method="tied")
         until(job, lambda status: status.version)
         time.sleep(8)
         time_recovery(job, "coordinator", having("coordinator") + everyone[-1:] * args.with_deputy)

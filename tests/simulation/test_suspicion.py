@@ -154,7 +154,7 @@ async def test_a_peer_counts_as_unreachable_only_until_a_repeat_gets_through(wor
 async def test_an_outage_of_the_ledger_costs_no_heartbeat(world):
     job = await long_job(world)
     epoch, world.ledger.timeout_chance = world.records[job].epoch, 1.0
-    await asyncio.sleep(28)
+    await asyncio.sleep(40)
     assert len(world.leader.node._election.leader._members.alive()) == MACHINES
     assert world.records[job].epoch == epoch
     world.ledger.timeout_chance = 0.0

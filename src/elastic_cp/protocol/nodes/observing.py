@@ -65,7 +65,7 @@ class Observing:
         reported: tuple[str, ...] = ()
         try:
             while True:
-                await asyncio.sleep(TICK_S if self._watches else pulse().interval_s * 2)
+                await asyncio.sleep(TICK_S if self._watches else pulse().patience_s / 2)
                 passed_s, ticked_at = min(now() - ticked_at, 2 * TICK_S), now()
                 self._assign(pulse().subjects)
                 for subject, watch in self._watches.items():
