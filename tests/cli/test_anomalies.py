@@ -47,3 +47,14 @@ def test_cards_that_the_fit_left_out_stay_out_and_its_dates_do_not(cluster):
     result = fit(rows, 3, modes=TAP_MODES, cluster=cluster, **options)
     assert anomalies(result, rows, BY, since="2025-03-10") == anomalies(result, taps(1), BY) == []
     assert anomalies(result, with_outage(rows), BY, since="2025-03-10")[0].observed == 0
+
+
+def test_a_warm_result_marks_the_component_whose_riders_have_moved(cluster):
+    earlier, rows = fit(taps(0), 3, modes=TAP_MODES, cluster=cluster), taps(1).to_pandas()
+    assert earlier.summary.similarities == earlier.summary.changed_components == []
+    same = fit(rows, 3, modes=TAP_MODES, cluster=cluster, warm_start=earlier).summary
+    assert min(same.similarities) > 0.98 and same.changed_components == []
+    rows["station"] = rows["station"].replace({"Harbour": "Pier", "Zoo": "Park"})
+    moved = fit(rows, 3, modes=TAP_MODES, cluster=cluster, warm_start=earlier)
+    pier = moved.matrix("station")[moved.labels("station").to_pylist().index("Pier")]
+    assert moved.summary.changed_components == [pier.argmax()]

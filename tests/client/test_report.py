@@ -129,7 +129,9 @@ def test_a_warm_report_opens_with_taps_and_blames_no_group_whose_share_alone_mov
         "Since last-week",
     ):
         assert expected in opening
-    assert "c1" not in opening and "Saturday" not in opening
+    marked, amounts = opening.split("is not that of one group")
+    assert "c1 Weekend middays" in marked and "c0" not in marked
+    assert "c1" not in amounts and "Saturday" not in amounts
 
 
 def test_a_report_names_its_input_its_dates_and_the_days_that_are_missing(tmp_path):

@@ -9,6 +9,8 @@ from pathlib import Path
 import msgspec
 
 from elastic_cp.client.api import warm_start
+from elastic_cp.client.results.comparison import with_similarities
+from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import FACTORS
 from elastic_cp.client.results.summary import (
     FORMAT,
@@ -79,6 +81,8 @@ async def export_into(
         total_s = time.monotonic() - began
     seconds |= {"wait": max(0.0, total_s - worked_s), "total": total_s}
     _summary(exported, inputs, seconds).without(omit).write(folder)
+    if record.warm_start:
+        await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)).write(folder))
 
 
 def history_of(record: JobRecord) -> list[SavedVersion]:

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.client.pages.comparison import Comparison
+from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import DAY_NAMES, HOURS_A_DAY, named, plural
 from elastic_cp.model.block import Array

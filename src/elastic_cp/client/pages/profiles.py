@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow.compute as pc
 
-from elastic_cp.client.pages.comparison import Comparison
+from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import DAYS, HOURS_A_DAY, HOURS_A_WEEK, Kind, kind_of, label_text
 from elastic_cp.model.block import Array
@@ -32,8 +32,11 @@ def profiles(result: ResultFolder, mode: str, signs: Array, compared: Comparison
     """One for each component, times its sign."""
     kind = kind_of(result, mode)
     columns = _largest(result, mode) if kind == "top" else _in_order(result, mode, kind)
+    cosines = compared.cosines() if compared else np.empty(0)
     return [
-        Profile(mode, kind, labels, [sign * value for value in values], *_change(compared, number, sign))
+        Profile(
+            mode, kind, labels, [sign * value for value in values], *_change(compared, cosines, number, sign)
+        )
         for number, (sign, (labels, values)) in enumerate(zip(signs.tolist(), columns, strict=True))
     ]
 
@@ -73,17 +76,16 @@ def _peaks(column: Array, count: int) -> list[int]:
 
 
 def _change(
-    compared: Comparison | None, component: int, sign: float
+    compared: Comparison | None, cosines: Array, component: int, sign: float
 ) -> tuple[float | None, tuple[tuple[str, float], ...]]:
     if compared is None:
         return None, ()
     now, before = sign * compared.now[:, component], sign * compared.before[:, component]
-    lengths = np.linalg.norm(now) * np.linalg.norm(before)
     movers = tuple(
         (compared.name(row) + (" (gone)" if row >= len(compared.labels) else ""), now[row] - before[row])
         for row in _peaks(now - before, MOVERS)
     )
-    return float(now @ before / lengths) if lengths else 0.0, movers
+    return float(cosines[component]), movers
 
 
 def describe_week(values: list[float]) -> str:

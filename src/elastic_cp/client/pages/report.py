@@ -5,12 +5,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from elastic_cp.client.pages.changes import changes
-from elastic_cp.client.pages.comparison import compare
 from elastic_cp.client.pages.coverage import coverage
 from elastic_cp.client.pages.index import LEAST_SHARE, index
 from elastic_cp.client.pages.profiles import Profile, describe_week, profiles
 from elastic_cp.client.pages.rendering import fit_curve, render
 from elastic_cp.client.results import modes, privacy
+from elastic_cp.client.results.comparison import compare, with_similarities
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.summary import Spread
@@ -39,11 +39,8 @@ class Component:
     few: str | None
     """Says that a handful of people make the component."""
     title: str
-
-    @property
-    def similarity(self) -> float | None:
-        cosines = [profile.similarity for profile in self.profiles if profile.similarity is not None]
-        return sum(cosines) / len(cosines) if cosines else None
+    similarity: float | None
+    has_changed: bool
 
     @property
     def leaders(self) -> list[tuple[str, float]]:
@@ -59,7 +56,7 @@ class Component:
 
 
 def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
-    summary, shown = result.summary, [mode for mode in result.modes if mode not in hidden]
+    summary, shown = with_similarities(result), [mode for mode in result.modes if mode not in hidden]
     compared = {mode: found for mode in shown if (found := compare(result, mode))}
     signs = {mode: _signs(result, mode) for mode in result.exported_modes}
     by_mode = [profiles(result, mode, signs[mode], compared.get(mode)) for mode in shown]
@@ -86,6 +83,8 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
             members=spread.members[number] if spread and spread.members else None,
             effective=spread.effective[number] if spread else None,
             few=_few(spread, number, people) if spread and people and is_crowd else None,
+            similarity=summary.similarities[number] if summary.similarities else None,
+            has_changed=number in summary.changed_components,
             title=describe_week(weeks[0].values) if weeks else "",
         )
         components.append(component)

@@ -110,6 +110,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     date_orders: dict[str, DateOrder] = {}
     dates: list[datetime.date] = []
     spread: dict[str, Spread] = {}
+    similarities: list[float] = []
+    changed_components: list[int] = []
 
     @property
     def identity(self) -> tuple[str, int]:

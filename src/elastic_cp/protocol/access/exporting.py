@@ -226,7 +226,10 @@ class _Rendering:
             inventory.locate(self._manifest.shards, shard),
             inventory.locate(layout.dictionaries, shard),
         )
-        request = m.Render(rows, dictionary, modes, self._order, self._destination.staging)
+        # After a warm start the client compares the short modes with their earlier selves, so it needs them.
+        is_compared = layout.problem.warm and modes.keys() != {layout.grid.slice_mode}
+        staging = None if is_compared else self._destination.staging
+        request = m.Render(rows, dictionary, modes, self._order, staging)
         try:
             return await self._control.network.call(holder.address, request)
         except Unreachable:

@@ -4,13 +4,18 @@ from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import rows_among
 from elastic_cp.client.results.modes import Kind, kind_of, label_text
+from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.factor_files import LABEL
+
+LEAST_SIMILARITY = 0.9
+"""Below it, a component has become something else."""
 
 
 @dataclass(frozen=True)
@@ -24,9 +29,25 @@ class Comparison:
     now: Array
     before: Array
 
+    def cosines(self) -> Array:
+        """By component. 0 for an empty one."""
+        lengths = np.linalg.norm(self.now, axis=0) * np.linalg.norm(self.before, axis=0)
+        return np.asarray(np.einsum("ij,ij->j", self.now, self.before) / np.where(lengths > 0, lengths, 1))
+
     def name(self, row: int) -> str:
         label = self.labels[row] if row < len(self.labels) else self.gone[row - len(self.labels)]
         return label_text(label.as_py(), self.mode, self.kind)
+
+
+def with_similarities(result: ResultFolder) -> Summary:
+    """Its summary, with how like its earlier self each component is. Dates are all new, and do not count."""
+    if result.summary.similarities:
+        return result.summary
+    compared = (compare(result, mode) for mode in result.exported_modes if mode != "date")
+    cosines = [np.abs(each.cosines()) for each in compared if each]  # Pairs of signs may flip.
+    means = np.mean(cosines, axis=0).round(4).tolist() if cosines else []
+    changed = [number for number, mean in enumerate(means) if mean < LEAST_SIMILARITY]
+    return replace(result.summary, similarities=means, changed_components=changed)
 
 
 def compare(result: ResultFolder, mode: str) -> Comparison | None:
@@ -40,5 +61,9 @@ def compare(result: ResultFolder, mode: str) -> Comparison | None:
     old_rows[is_gone] = len(labels) + np.arange(is_gone.sum())
     now, before = np.zeros((2, len(labels) + is_gone.sum(), result.rank))
     now[: len(labels)] = result.matrix(mode)
-    np.add.at(before, old_rows, np.column_stack([previous[name].to_numpy() for name in result.components]))
-    return Comparison(mode, kind_of(result, mode), labels, pc.filter(old_labels, is_gone), now, before)
+    np.add.at(
+        before,
+        old_rows,
+        np.column_stack([as_numpy(previous[name].combine_chunks()) for name in result.components]),
+    )
+    return Comparison(mode, kind_of(result, mode), labels, old_labels.filter(as_arrow(is_gone)), now, before)
