@@ -14,6 +14,7 @@ from elastic_cp.model.exchange import Decision, Plan, Proposal, Report, Rule
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import versions
 
 ENTRY = (__file__,)
@@ -28,11 +29,8 @@ class Echo:
         self._problem = problem
 
     def train(self, plan, factors, stopped):
-        share = np.ones(self._problem.settings.rank)
         private = map(self._problem.is_private, range(len(factors)))
-        return [
-            None if own else Proposal(rows, share) for own, rows in zip(private, factors, strict=True)
-        ], Report()
+        return [None if own else Proposal(rows) for own, rows in zip(private, factors, strict=True)], Report()
 
 
 class Rounds:
@@ -47,7 +45,7 @@ class Rounds:
 
     def step(self, reports, now):
         mass = np.full((2, self._problem.settings.rank), len(reports), np.float32)
-        return Decision(rule=Rule(mass=mass), plan=self.plan)
+        return Decision(rule=Rule(anew=True, mass=mass), plan=self.plan)
 
     def memory(self):
         return bytes(200)
@@ -64,6 +62,7 @@ class ExchangeNode(CountedNode):
         if os.environ.get("EXCHANGE_DIRECTLY"):
             placement.are_many = lambda nodes: False
             View.hop = lambda view, member: member.address
+        searching.is_due = lambda view, layout: False
         versions.FIRST_SAVE_AFTER_S = versions.LONGEST_GAP_S = math.inf
         numerics = dataclasses.replace(GENERALIZED_CP, make_replica=Echo, make_controller=Rounds)
         if not os.environ.get("EXCHANGE_ON_ONE_HOST"):
