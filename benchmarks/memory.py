@@ -1,9 +1,10 @@
 """Compares the memory that `inspect` promises with the measured peak of a whole `fit`, on several shapes.
 
-    python benchmarks/memory.py FOLDER [CASE ...] [--seconds 20]
+    python benchmarks/memory.py FOLDER [CASE ...] [--seconds 60]
 
-The inputs are written to FOLDER if they are not there. Each fit is stopped after that many seconds. The
-estimate should be between 1 and 1.5 times the peak; the exit status is 1 if some case's is not.
+The inputs are written to FOLDER if they are not there. Each fit is stopped after that many seconds, which
+must be enough to reach its late stages, where the peak is. The estimate should be between 1 and 1.5 times the
+peak; the exit status is 1 if some case's is not.
 """
 
 import argparse
@@ -20,10 +21,12 @@ CASES = {
     "few-trips": ("few-trips", 10_000_000, 32, "poisson"),
     "few-trips-rank-8": ("few-trips", 10_000_000, 8, "poisson"),
     "few-trips-gaussian": ("few-trips", 3_000_000, 16, "gaussian"),
+    "few-trips-log": ("few-trips", 3_000_000, 16, "poisson-log"),
     "commuters": ("commuters", 30_000_000, 32, "poisson"),
     "small": ("commuters", 300_000, 8, "poisson"),
     "three-large": ("three-large", 3_000_000, 128, "poisson"),
     "three-large-gaussian": ("three-large", 3_000_000, 48, "gaussian"),
+    "three-large-beta": ("three-large", 3_000_000, 48, "beta"),
     "signed": ("signed", 20_000_000, 16, "gaussian"),
     "binary": ("binary", 10_000_000, 16, "bernoulli-odds"),
     "taps": ("taps", 20_000_000, 32, "poisson"),
@@ -35,7 +38,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("cases", nargs="*", default=list(CASES))
-    parser.add_argument("--seconds", type=int, default=20)
+    parser.add_argument("--seconds", type=int, default=60)
     args = parser.parse_args()
     ratios = []
     for name in args.cases:

@@ -4,11 +4,13 @@ import itertools
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.protocol.load import shuffler, shuffling
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.tensor import needs
 from elastic_cp.tensor.draft import Draft
 from elastic_cp.tensor.receipts import Receipts
 from tests.simulation import inputs, users
@@ -172,6 +174,23 @@ def test_on_one_host_only_the_first_failure_reads_the_input_again():
         assert (await finished(world, job)).epoch > 2 and not reads
 
     play(story, World(0, BLOCKS, one_host=True))
+
+
+@pytest.mark.parametrize(("known_from", "last_request"), [("rows", "SurveyPiece"), ("labels", "Build")])
+def test_a_job_is_refused_as_soon_as_it_is_known_to_be_too_large(known_from, last_request, plant):
+    @plant(needs, "block_memory")
+    def huge(block_memory, extent, *rest):
+        is_known = known_from == "rows" or extent.entries < extent.rows
+        return replace(block_memory(extent, *rest), fitting=10**13 * is_known)
+
+    async def story(world):
+        seen = requests(world, "SurveyPiece", "Shuffle", "Build", "Serve", "Work")
+        job = await users.submit(world)
+        await users.until(world, lambda: world.records[job].state == "failed")
+        assert "GB of memory on m" in world.records[job].reason and seen[-1].kind == last_request
+        await world.control.delete(job)
+
+    play(story, World(0))
 
 
 # Planted bugs.

@@ -15,10 +15,10 @@ CLIENT_BYTES = 130e6
 ROWS_IN_FLIGHT = 4_000_000
 PRIVATE_COPIES = 8
 """Of a private row: the center, the replica, momentum, a mark to return to, and a version being saved."""
-SHARED_COPIES = 26
+GENERAL_PRIVATE_COPIES = 13
+"""The same under the losses other than Poisson."""
+SHARED_COPIES = 18
 """Of a row that other blocks have too: those, the running averages, and the proposals on their way."""
-GENERAL_COPIES = 1.6
-"""How many times more the losses other than Poisson keep."""
 
 
 class Extent(msgspec.Struct, frozen=True, array_like=True):
@@ -57,10 +57,9 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     entry_bytes = len(others) * (2 if max(others) <= 2**16 else 4) + extent.value_bytes
     modes = list(zip(extent.layers, extent.label_bytes, grid.counts, strict=True))
     row_bytes = 16 + sum(14 + 2 * length for _, length, _ in modes)
-    copies = 1 if settings.is_poisson else GENERAL_COPIES
+    private = PRIVATE_COPIES if settings.is_poisson else GENERAL_PRIVATE_COPIES
     factors = sum(
-        layer
-        * (4 * settings.rank * copies * (PRIVATE_COPIES if count == grid.blocks else SHARED_COPIES) + 64)
+        layer * (4 * settings.rank * (private if count == grid.blocks else SHARED_COPIES) + 64)
         for layer, _, count in modes
     )
     labels = sum(layer * (96 + 4 * length) for layer, length, _ in modes)
