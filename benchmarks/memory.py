@@ -50,12 +50,14 @@ def main() -> None:
         options = ["--rank", str(rank), "--loss", loss, "--time-limit", str(args.seconds)]
         options += [word for names in modes.values() for word in ("--modes", ",".join(names))]
         found = elastic_cp.inspect(data, rank, loss=loss, **modes)
-        peak_gb = timed_fit(data, options, verify=False, scratch=args.folder, sample_s=0.02)["peak_gb"]
+        fit = timed_fit(data, options, verify=False, scratch=args.folder, sample_s=0.02)
+        peak_gb, end = fit["peak_gb"], "converged" if fit["converged"] else "stopped"
         ratios.append(found.memory_bytes / 1e9 / peak_gb)
         shape = " x ".join(str(mode.size) for mode in found.modes)
         print(
             f"{name:22} {shape:30} {found.rows:>9} rows, {nodes_for([str(data)], None)} nodes: "
-            f"estimate {found.memory_bytes / 1e9:.2f} GB, peak {peak_gb:.2f} GB, ratio {ratios[-1]:.2f}",
+            f"estimate {found.memory_bytes / 1e9:.2f} GB, peak {peak_gb:.2f} GB, "
+            f"ratio {ratios[-1]:.2f}, {end}",
             flush=True,
         )
     sys.exit(not all(1 <= ratio <= 1.5 for ratio in ratios))

@@ -10,15 +10,24 @@ from elastic_cp.tensor.grid import Grid
 @pytest.mark.parametrize(
     ("shape", "rows", "rank", "loss", "value_bytes", "peak_gb"),
     [
-        ((2_703_453, 500, 168), 10_000_000, 32, "poisson", 1, 2.88),
-        ((2_703_453, 500, 168), 10_000_000, 8, "poisson", 1, 1.03),
-        ((807_636, 500, 168), 3_000_000, 16, "gaussian", 1, 0.91),
-        ((398_636, 1200, 168, 9), 29_650_000, 32, "poisson", 1, 1.11),
-        ((19_985, 14_994, 9995), 3_000_000, 128, "poisson", 1, 0.92),
+        ((2_703_453, 500, 168), 10_000_000, 32, "poisson", 1, 1.36),
+        ((2_703_453, 500, 168), 10_000_000, 8, "poisson", 1, 0.80),
+        ((807_636, 500, 168), 3_000_000, 16, "gaussian", 1, 0.71),
+        ((19_985, 14_994, 9995), 3_000_000, 48, "gaussian", 1, 0.62),
+        ((398_636, 1200, 168, 9), 29_650_000, 32, "poisson", 1, 1.05),
+        ((19_985, 14_994, 9995), 3_000_000, 128, "poisson", 1, 0.90),
     ],
 )
 def test_it_is_never_under_and_within_half(shape, rows, rank, loss, value_bytes, peak_gb):
     grid = Grid((3, *[1] * (len(shape) - 1)), 0)
     extent = needs.Extent(rows // 3, rows // 3, value_bytes, (shape[0] // 3, *shape[1:]), (0,) * len(shape))
     memory = needs.block_memory(extent, grid, Settings(rank=rank, loss=loss))
-    assert 1 <= (needs.CLIENT_BYTES + 3 * needs.node_bytes([memory])) / 1e9 / peak_gb <= 1.5
+    assert 1 <= (needs.CLIENT_BYTES + needs.host_bytes([[memory]] * 3, 10**11)) / 1e9 / peak_gb <= 1.5
+
+
+@pytest.mark.parametrize(("nodes", "has_gb"), [(32, 48), (512, 128)])
+def test_the_weekly_job_is_admitted_on_one_machine(nodes, has_gb):
+    rows = 3_000_000_000 // nodes
+    extent = needs.Extent(rows, rows, 1, (40_000_000 // nodes, 12_000, 168, 9), (0,) * 4)
+    memory = needs.block_memory(extent, Grid((nodes, 1, 1, 1), 0), Settings(rank=32))
+    assert 21e9 + 3 * 5.1e9 < needs.host_bytes([[memory]] * nodes, has_gb * 10**9) < has_gb * 1e9

@@ -6,19 +6,24 @@ from collections.abc import Sequence
 import msgspec
 
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.search import samples
+from elastic_cp.model.search.tournament import MOST_SEARCHERS
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.survey import Survey
 
-NODE_BYTES = 50e6
+NODE_BYTES = 25e6
 """A process with the libraries' own buffers."""
-CLIENT_BYTES = 130e6
+CLIENT_BYTES = 150e6
 ROWS_IN_FLIGHT = 4_000_000
-PRIVATE_COPIES = 8
-"""Of a private row: the center, the replica, momentum, a mark to return to, and a version being saved."""
-GENERAL_PRIVATE_COPIES = 13
-"""The same under the losses other than Poisson."""
-SHARED_COPIES = 18
-"""Of a row that other blocks have too: those, the running averages, and the proposals on their way."""
+SHARE_FOR_READING = 0.15
+"""Of a host's memory. It matters where a host runs many more nodes than it has cores."""
+POISSON_COPIES = (4.25, 18)
+"""Of a private row: the center's, the replica's, a pinned one, and its files on their way. Of a shared row:
+those, the running averages, and the proposals on their way."""
+GENERAL_COPIES = (13, 26)
+"""The same under the other losses."""
+SEARCH_COPIES = 12
+"""Of the whole shared modes, on a node that searches."""
 
 
 class Extent(msgspec.Struct, frozen=True, array_like=True):
@@ -41,6 +46,9 @@ class Memory(msgspec.Struct, frozen=True, array_like=True):
     reading: int
     """The batches and chunks on their way, which a node's blocks share."""
     building: int
+    kept: int
+    """The block itself, beside which come the next two in turn."""
+    searching: int
     fitting: int
 
 
@@ -56,17 +64,25 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     others = [layer for mode, layer in enumerate(extent.layers) if mode != grid.slice_mode]
     entry_bytes = len(others) * (2 if max(others) <= 2**16 else 4) + extent.value_bytes
     modes = list(zip(extent.layers, extent.label_bytes, grid.counts, strict=True))
-    row_bytes = 16 + sum(14 + 2 * length for _, length, _ in modes)
-    private = PRIVATE_COPIES if settings.is_poisson else GENERAL_PRIVATE_COPIES
+    row_bytes = 4 + sum(12 + 2.6 * length for _, length, _ in modes)
+    private, shared = POISSON_COPIES if settings.is_poisson else GENERAL_COPIES
     factors = sum(
-        layer * (4 * settings.rank * (private if count == grid.blocks else SHARED_COPIES) + 64)
+        layer * (4 * settings.rank * (private if count == grid.blocks else shared) + 64)
         for layer, _, count in modes
     )
     labels = sum(layer * (96 + 4 * length) for layer, length, _ in modes)
+    shape = [layer * count for layer, _, count in modes]
+    shared_rows = sum(shape) - shape[grid.slice_mode]
+    sampled = sum(
+        min(extent.entries * grid.blocks, samples.wanted_entries(shared_rows, settings.rank, *sizes))
+        for sizes in (samples.TRAINING, samples.VALIDATION)
+    )
     return Memory(
         reading=int(min(extent.rows, ROWS_IN_FLIGHT) * row_bytes),
         building=int(extent.rows * (entry_bytes + 3) + labels),
-        fitting=int(extent.entries * entry_bytes + factors),
+        kept=extent.entries * entry_bytes,
+        searching=2 * sampled * entry_bytes + SEARCH_COPIES * 4 * settings.rank * shared_rows,
+        fitting=int(factors),
     )
 
 
@@ -76,10 +92,15 @@ def least_memory(rows: int, grid: Grid, settings: Settings) -> Memory:
     return block_memory(Extent(each, 1, 1, (1,) * modes, (0,) * modes), grid, settings)
 
 
-def node_bytes(blocks: Sequence[Memory]) -> int:
-    """The peak of a node with these blocks."""
-    loading = max((each.reading for each in blocks), default=0) + sum(each.building for each in blocks)
-    return int(NODE_BYTES + max(loading, sum(each.fitting for each in blocks)))
+def host_bytes(nodes: Sequence[Sequence[Memory]], has_bytes: int) -> int:
+    """The peak of a host's nodes, each with its blocks. With less memory, fewer of them read at once."""
+    blocks, firsts = [each for node in nodes for each in node], [node[0] for node in nodes if node]
+    buffers = [each.reading for each in firsts]
+    reading = min(sum(buffers), max([SHARE_FOR_READING * has_bytes, *buffers]))
+    searching = sum(sorted(each.searching for each in firsts)[-MOST_SEARCHERS:])
+    loading = reading + sum(each.building for each in blocks)
+    working = sum(each.kept for each in blocks) + max(searching, sum(each.fitting for each in blocks))
+    return int(NODE_BYTES * len(nodes) + max(loading, working))
 
 
 def version_bytes(shape: Sequence[int], rank: int) -> int:

@@ -141,9 +141,13 @@ def assemble(
     return _block(blocks[0], problem.shape, lengths, all_indices.take(entries, axis=0), values[entries])
 
 
-def _part(problem: Problem, per_parameter: int, least: int, most: int) -> float:
-    parameters = (sum(problem.shape) - problem.shape[problem.slice_mode]) * min(problem.settings.rank, 32)
-    entries = min(max(per_parameter * parameters, least), most)
+def wanted_entries(shared_rows: int, rank: int, per_parameter: int, least: int, most: int) -> int:
+    return min(max(per_parameter * shared_rows * min(rank, 32), least), most)
+
+
+def _part(problem: Problem, *sizes: int) -> float:
+    shared_rows = sum(problem.shape) - problem.shape[problem.slice_mode]
+    entries = wanted_entries(shared_rows, problem.settings.rank, *sizes)
     return min(1.0, entries / problem.totals.nnz / (1 if searches_as_poisson(problem) else SLOWER_SOLVERS))
 
 

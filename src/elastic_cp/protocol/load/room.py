@@ -1,6 +1,6 @@
 """Whether a job's blocks fit on the hosts that they were given to."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 from elastic_cp.errors import InputError
@@ -18,15 +18,14 @@ def host_memory(view: View) -> Counter[str]:
 
 def memory_shortage(view: View, by_block: Sequence[needs.Memory]) -> str | None:
     """Why the placed blocks do not fit in their hosts' memory, if they do not."""
-    by_node: dict[object, list[needs.Memory]] = {node: [] for node in view.members}
-    for node, memory in zip(view.blocks, by_block, strict=False):
-        by_node[node].append(memory)
-    wanted: Counter[str] = Counter()
+    by_host: dict[str, dict[str, list[needs.Memory]]] = defaultdict(dict)
     for node in view.members:
-        wanted[node.host] += needs.node_bytes(by_node[node])
+        by_host[node.host][node.id] = []
+    for node, memory in zip(view.blocks, by_block, strict=False):
+        by_host[node.host][node.id].append(memory)
     for host, has in host_memory(view).items():
-        if wanted[host] > has:
-            return f"it needs {wanted[host] / 1e9:.1f} GB of memory on {host}, which has {has / 1e9:.1f} GB"
+        if (wanted := needs.host_bytes(list(by_host[host].values()), has)) > has:
+            return f"it needs {wanted / 1e9:.1f} GB of memory on {host}, which has {has / 1e9:.1f} GB"
     return None
 
 

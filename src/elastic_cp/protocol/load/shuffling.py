@@ -13,14 +13,13 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load.listing import readers
 from elastic_cp.protocol.load.room import host_memory
 from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.needs import SHARE_FOR_READING
 from elastic_cp.tensor.receipts import Owed, Receipts, owed
 
 BUNDLE_ROWS = 4_000_000
 BUNDLES_IN_FLIGHT = 2
 """A node reads one bundle while it sends another."""
 BUNDLE_MEMORY_BYTES = 300e6
-SHARE_FOR_BUNDLES = 0.15
-"""Of a host's memory. It matters where a host runs many more nodes than it has cores."""
 
 
 def pieces_of(inputs: Inputs) -> list[tuple[Source, int]]:
@@ -71,7 +70,7 @@ async def shuffle(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int])
     bundle_rows = min(BUNDLE_ROWS, total_rows / max(1, len(queues_of) * BUNDLES_IN_FLIGHT))
     bundles, read = itertools.count(), 0
     room = {
-        host: asyncio.Semaphore(max(BUNDLES_IN_FLIGHT, int(SHARE_FOR_BUNDLES * memory / BUNDLE_MEMORY_BYTES)))
+        host: asyncio.Semaphore(max(BUNDLES_IN_FLIGHT, int(SHARE_FOR_READING * memory / BUNDLE_MEMORY_BYTES)))
         for host, memory in host_memory(view).items()
     }
 

@@ -275,7 +275,9 @@ class _Census:
             files=file_facts,
             rows_by_day=dict(days),
             rank=rank,
-            memory_bytes=int(needs.CLIENT_BYTES + nodes * needs.node_bytes([memory])),
+            memory_bytes=int(
+                needs.CLIENT_BYTES + needs.host_bytes([[memory]] * nodes, resources.memory_bytes())
+            ),
             version_bytes=needs.version_bytes(shape, rank),
         )
 
