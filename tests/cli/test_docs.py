@@ -50,6 +50,8 @@ def test_the_tutorial(desk):
     answers = follow("".join(blocks("tutorial.md", "sh")))
     cold = (desk / "results/week-1/report.html").read_text()
     assert "Weekday mornings" in cold and "Predictive fit" in cold and "do not trust" not in cold
+    ranks = (desk / "results/best-rank/report.html").read_text()
+    assert "<b>Rank 3</b>, shown here" in ranks and "Rank 12" in ranks
     cards = pyarrow.parquet.read_table(desk / "cards/week-2").to_pylist()
     assert len({(int(card["label"][1:]) % 3, card["component"]) for card in cards}) == 3
     warm = (desk / "results/week-2/report.html").read_text()

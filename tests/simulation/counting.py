@@ -4,6 +4,7 @@ Column 0 of a row is its label's mark, and never changes. Column 1 + b starts at
 Each exchange draws a serial that no other has, and proposes to add the difference between that and the value
 that it read. So the column holds the serial of b's last exchange exactly when each of b's exchanges was
 added once. As in the real model, an exchange may leave the private rows alone, and a later one catches up.
+At a rank above RANK, the further columns stay at 1.
 
 The settings steer it: `seed` tells jobs apart, `period` is the exchanges that each block must make, `batch`
 is the milliseconds of a period, `pull` is how often the fit diverges, and `sync` puts a barrier everywhere.
@@ -50,8 +51,15 @@ def numerics(witness, spend):
         make_controller=Controller,
         make_searcher=lambda *arguments: Searcher(*arguments, spend),
         objective=objective,
-        held_out=lambda *_: HeldOut(1.0, 2.0),
+        held_out=lambda problem, *_: HeldOut(
+            predictive_fit(problem.settings.seed, problem.settings.rank), 1.0
+        ),
     )
+
+
+def predictive_fit(seed, rank):
+    """The first job's second rank predicts best, the second job's first, and the third job's last."""
+    return (1 + (seed + rank) % 3) / 4
 
 
 def objective(problem, loss, sums, squares):
@@ -60,7 +68,7 @@ def objective(problem, loss, sums, squares):
 
 
 def initial_rows(problem, mode, margins, hashes, earlier):
-    rows = np.full((len(hashes), RANK), FIRST_SERIAL, np.float32)
+    rows = np.full((len(hashes), problem.settings.rank), FIRST_SERIAL, np.float32)
     rows[:, 0] = marks(hashes)
     assert (earlier is not None) == (mode != problem.slice_mode), "the center does not start from the search"
     return rows if earlier is None else np.where(np.isnan(earlier), rows, earlier)
@@ -122,7 +130,8 @@ class Searcher:
     def run(self, trial, parent, stopped):
         assert parent or not self._problem.warm, "a warm start's search lacks the earlier rows"
         self._spend(self._problem.settings.batch / 1000)
-        unknown = [np.full((len(each), RANK), np.nan, np.float32) for each in self._margins]
+        rank = self._problem.settings.rank
+        unknown = [np.full((len(each), rank), np.nan, np.float32) for each in self._margins]
         return 1.0 + (trial.seed % 4 > 0), parent or unknown
 
 

@@ -82,8 +82,7 @@ async def _analyst(world, draw, start_within_s, stormy_s):
     await asyncio.sleep(draw.uniform(0, start_within_s))
     exchanges = draw.randint(2, 8)
     try:
-        job = await users.submit(
-            world,
+        options = dict(
             exchanges=exchanges,
             period_ms=int(1000 * draw.uniform(0.1, 0.7) * stormy_s / exchanges),
             method=draw.choice(("elastic", "elastic", "sync")),
@@ -94,6 +93,9 @@ async def _analyst(world, draw, start_within_s, stormy_s):
             owners=draw.choice((None, None, 1, 3)),
             time_limit_s=draw.uniform(0, stormy_s) if draw.random() < 0.1 else None,
         )
+        if world.seed % 5 == 4 and not options["warm"]:
+            options |= {"ranks": 2 + exchanges % 2, "period_ms": options["period_ms"] // 2}
+        job = await users.submit(world, **options)
     except ElasticError:
         world.counts["requests refused"] += 1
         return

@@ -23,6 +23,7 @@ EXPORT_STALL_S = 10.0
 async def submit(
     world,
     *,
+    ranks=1,
     exchanges=10,
     period_ms=300,
     method="elastic",
@@ -34,7 +35,7 @@ async def submit(
 ):
     world.counts["jobs"] += 1
     settings = Settings(
-        rank=counting.RANK,
+        rank=counting.RANK + ranks - 1,
         method=method,
         period=exchanges,
         batch=period_ms,
@@ -42,6 +43,7 @@ async def submit(
         ridge=ridge,
         seed=world.counts["jobs"],
     )
+    spec["smaller_ranks"] = tuple(range(counting.RANK, settings.rank))
     spec = Spec(
         inputs=(inputs.folder(),), options=InputOptions(modes=inputs.MODES), settings=settings, **spec
     )

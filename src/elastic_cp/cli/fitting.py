@@ -41,7 +41,7 @@ def fit(
     with watching(cluster) as on_status:
         result = elastic_cp.fit(
             inputs,
-            rank,
+            p.ranks(rank),
             out,
             nodes=nodes,
             cluster=cluster,
@@ -70,7 +70,7 @@ def submit(
 ) -> None:
     """Queue a fit on a cluster, print the job's id and return."""
     with elastic_cp.Cluster(cluster) as connected:
-        job = connected.submit(inputs, rank, warm_start=warm_start, upload=upload, **flags.options())
+        job = connected.submit(inputs, p.ranks(rank), warm_start=warm_start, upload=upload, **flags.options())
     if as_json:
         answer_json({"job": job.id})
     else:

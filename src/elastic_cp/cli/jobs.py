@@ -86,9 +86,9 @@ def versions(job: p.JobId, cluster: p.ClusterPath, as_json: p.Json = False) -> N
         answer_json(found)
         return
     answer_table(
-        ("VERSION", "LOSS", "FIT", "TIME", "EXCHANGES"),
+        ("VERSION", "LOSS", "FIT", "TIME", "EXCHANGES", "RANK"),
         [
-            (v.version, f"{v.loss:.10g}", f"{v.fit:.6f}", duration(v.seconds), f"{v.exchanges:.1f}")
+            (v.version, f"{v.loss:.10g}", f"{v.fit:.6f}", duration(v.seconds), f"{v.exchanges:.1f}", v.rank)
             for v in found
         ],
     )

@@ -24,7 +24,10 @@ Inputs = Annotated[
 JobId = Annotated[str, Argument(metavar="JOB", help="The id that `submit` printed.")]
 ResultDir = Annotated[str, Argument(metavar="RESULT_DIR")]
 ClusterPath = Annotated[Path, Option("--cluster", envvar=CLUSTER_VARIABLE, help=CLUSTER_HELP)]
-Rank = Annotated[int, Option(help="The number of components, up to 256.")]
+Rank = Annotated[
+    str,
+    Option(metavar="R[,R...]", help="The number of components, up to 256. Of several, the best predictor."),
+]
 Out = Annotated[str, Option(help="The result folder, or s3:// prefix, to make.")]
 Overwrite = Annotated[bool, Option("--overwrite", help="Replace an earlier result in that folder.")]
 Json = Annotated[bool, Option("--json", help="Answer in JSON.")]
@@ -144,6 +147,13 @@ class FitFlags(InputFlags):
     batch: Annotated[int | None, _tuning(help="Nonzeros a mini-batch.")] = None
     pull: Annotated[float | None, _tuning(help="The strength of the pull toward the center.")] = None
     owners: Annotated[int | None, _tuning(help="Nodes that share the rows that all workers use.")] = None
+
+
+def ranks(text: str) -> list[int]:
+    try:
+        return [int(number) for number in text.split(",")]
+    except ValueError:
+        raise InputError(f"--rank takes a number, or several as in 8,16,32, not {text!r}") from None
 
 
 def _sizes(name: str, text: str) -> list[int]:

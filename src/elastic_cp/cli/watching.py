@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from elastic_cp.cli.output import answer, answer_json, progress_line, say
+from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
 from elastic_cp.client.status import OnStatus, Stalled, Status
 from elastic_cp.client.wording import duration
 
@@ -21,7 +21,8 @@ def status_line(status: Status) -> str:
         done = "" if status.phase_done is None else f" {status.phase_done:.0%}"
         parts = [f"{status.state} ({status.phase}{done})"]
     if status.version is not None:
-        parts.append(f"version {status.version}, fit {status.fit:.4f}")
+        of_rank = f" of rank {status.rank}" if len(status.ranks) > 1 else ""
+        parts.append(f"version {status.version}{of_rank}, fit {status.fit:.4f}")
     if status.exchanges:
         parts.append(f"{status.exchanges:.0f} exchanges")
     if status.reason and not status.ended:
@@ -86,7 +87,23 @@ def announce(summary: "Summary", folder: str, as_json: bool) -> None:
         answer(f"{outcome}: fit {summary.fit:.4f}, loss {summary.loss:.10g}, version {summary.version}")
         if summary.predictive_fit is not None:
             answer(f"predictive fit: {summary.predictive_fit:.3f} (about 0 or less means no pattern)")
+        if len(summary.ranks) > 1:
+            _show_ranks(summary)
         answer(f"time: {phases}")
         if summary.copies_on_one_host:
             answer("note: both saved copies were on one host")
         answer(f"result: {folder}")
+
+
+def _show_ranks(summary: "Summary") -> None:
+    rows = [
+        (
+            each.rank,
+            f"{each.fit:.4f}",
+            None if each.predictive_fit is None else f"{each.predictive_fit:.4f}",
+            None if each.stability is None else f"{each.stability:.2f}",
+            "exported" if each.rank == summary.rank else "",
+        )
+        for each in summary.ranks
+    ]
+    answer_table(("RANK", "FIT", "PREDICTIVE", "STABILITY", ""), rows)

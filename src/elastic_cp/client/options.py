@@ -14,9 +14,12 @@ from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.model.problem import Method
 
 MAX_RANK = 256
+MOST_RANKS = 12
+"""The job's record in the ledger lists the files of a version for each."""
 MOST_LEFT_OUT = 20_000
 """Their hashes are part of the job's record in the ledger."""
 Location: TypeAlias = str | os.PathLike[str]
+Ranks: TypeAlias = int | Sequence[int]
 T = TypeVar("T", bound=Location)
 
 
@@ -66,6 +69,15 @@ _RANGES = {
     "seed": (0, 2**63 - 1),
     "time_limit": (0, math.inf),
 }
+
+
+def checked_ranks(given: Ranks) -> list[int]:
+    """Each once, in rising order."""
+    is_list = isinstance(given, Iterable) and not isinstance(given, str)
+    ranks = {checked(rank, {})["rank"] for rank in cast(Iterable[int], given if is_list else [given])}
+    if not 1 <= len(ranks) <= MOST_RANKS:
+        raise InputError(f"--rank takes 1 to {MOST_RANKS} ranks, not {len(ranks)}")
+    return sorted(ranks)
 
 
 def checked(rank: int, options: Options) -> dict[str, Any]:

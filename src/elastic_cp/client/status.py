@@ -36,6 +36,9 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     submitted_at: float
     inputs: tuple[str, ...]
     rank: int
+    """Of that version, or else the first to be fitted."""
+    ranks: tuple[int, ...] = ()
+    """All that the job fits."""
     loss_name: str
     method: str
     modes: tuple[str, ...] | None = None

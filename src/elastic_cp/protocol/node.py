@@ -58,6 +58,7 @@ class Roles:
         searching = Searching(session)
         self._repeatable: dict[type, Handler] = {
             m.GetExcerpt: searching.excerpt,
+            m.CompareTrials: searching.compare_trials,
             m.EndSearch: searching.end,
             m.Confirm: self._confirm,
             m.SurveyPiece: shuffler.survey_piece,
@@ -91,7 +92,7 @@ class Roles:
             m.MeasureBaseline: (labeller.measure_baseline, ()),
             m.FetchBlocks: (working.fetch_blocks, ()),
             m.SaveBlock: (working.save_block, ("block", "attempt")),
-            m.RunTrial: (searching.run_trial, ("generation", "seed")),
+            m.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
             m.KeepTrial: (searching.keep_trial, ("file",)),
             m.Serve: (serving.serve, ()),
             m.Work: (working.work, ("block",)),

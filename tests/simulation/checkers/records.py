@@ -48,11 +48,13 @@ class RecordChecker:
         self._center, self._written, self._complain = center, written, complain
         self._records = {}
         self._last_exchanges = {}
-        """By job and run: each block's, in the latest version."""
+        """By job, run and rank: each block's, in the latest version."""
         self._versions = {}
         """By job and version: each mode's rows by label."""
         self._objectives = defaultdict(dict)
-        """By job and run, then by version."""
+        """By job, run and rank, then by version."""
+        self._finals = defaultdict(dict)
+        """By job and run, then by rank: the version on which its fit ended."""
 
     def wrote(self, record):
         old, self._records[record.id] = self._records.get(record.id), record
@@ -70,8 +72,13 @@ class RecordChecker:
             self._check_loaded(record)
         if record.version != old.version:
             self._check_version(record, record.manifests[-1])
+            self._check_ranks(record, record.manifests[-1])
+        kept = {each.shards.path for each in record.manifests}
+        if any(each.shards.path not in kept for each in self._finals[record.id, record.run].values()):
+            self._complain("P1: a rank's final version was given up")
         if record.state in FINISHED and record.state != old.state:
-            self._check_finish(record)
+            self._check_finish(record, record.state)
+            self._check_choice(record)
 
     def deleting(self, file):
         record = self._records.get(file.name.split("/")[0])
@@ -97,8 +104,13 @@ class RecordChecker:
         if not _close(exported.weights, weights[order]):
             self._complain(f"P4: the exported weights are not those of version {version}")
         record = self._records[job]
+        final = self._finals[job, exported.record.run].get(exported.manifest.rank)
+        ends_a_rank = (
+            len(record.ranks) > 1 and final and (final.version, final.outcome) == (version, "converged")
+        )
         if (
             exported.converged
+            and not ends_a_rank
             and not record.deleted
             and (record.state, record.version) != ("converged", version)
         ):
@@ -186,12 +198,12 @@ class RecordChecker:
         remembered = msgspec.json.decode(manifest.controller, type=counting.Memory).exchanges
         if not sequences == list(manifest.sequences) == remembered:
             self._complain(f"P2: the center holds {sequences} exchanges; steps named {manifest.sequences}")
-        before = self._last_exchanges.get((record.id, record.run), {})
+        before = self._last_exchanges.get((record.id, record.run, manifest.rank), {})
         if manifest.repeats is None and not all(
             exchange.follows(before.get(block, ORIGIN)) for block, exchange in last.items()
         ):
             self._complain(f"P1: version {manifest.version} does not descend from the one before")
-        self._last_exchanges[record.id, record.run] = last
+        self._last_exchanges[record.id, record.run, manifest.rank] = last
 
     def _check_fit(self, record, manifest, center):
         cell_rows = [
@@ -206,23 +218,45 @@ class RecordChecker:
     def _check_objective(self, record, manifest, center):
         sums = [np.sum(list(rows.values()), axis=0, dtype=np.float64) for rows in center]
         found = counting.objective(record.layout.problem, manifest.score.loss, sums, None)
-        seen = self._objectives[record.id, record.run]
+        seen = self._objectives[record.id, record.run, manifest.rank]
         best = min(seen.values(), default=math.inf)
         if manifest.repeats is not None and not seen.get(manifest.repeats) == found == best:
             self._complain(f"P1: version {manifest.version} goes back, but not to the best version")
-        if record.state in FINISHED and found > best:
+        if (record.state in FINISHED or manifest.outcome) and found > best:
             self._complain(f"P3: the job ends on version {manifest.version}, and readers have seen a better")
         seen[manifest.version] = found
 
-    def _check_finish(self, record):
+    def _check_ranks(self, record, manifest):
+        finals = self._finals[record.id, record.run]
+        if (record.history[-1].rank, manifest.rank in record.ranks) != (manifest.rank, True):
+            self._complain(f"P3: version {manifest.version} is listed under another rank than its rows have")
+        if manifest.rank in finals and record.state not in FINISHED:
+            self._complain(f"P3: rank {manifest.rank} has a version after its final one")
+        elif manifest.outcome and manifest.rank not in finals:
+            finals[manifest.rank] = manifest
+            self._check_finish(record, manifest.outcome)
+
+    def _check_choice(self, record):
+        finals, last = self._finals[record.id, record.run], record.manifests[-1]
+        if sorted(finals) != list(record.ranks):
+            return self._complain(
+                f"P4: the job is {record.state}, and has fitted only ranks {sorted(finals)}"
+            )
+        best = max(record.ranks, key=lambda rank: counting.predictive_fit(record.spec.settings.seed, rank))
+        if last.shards.path != finals[best].shards.path:
+            self._complain(f"P4: the job ends on rank {last.rank}, not on the final version of rank {best}")
+        if record.state == "converged" and any(each.outcome != "converged" for each in finals.values()):
+            self._complain("P4: the job has converged, and one of its ranks has not")
+
+    def _check_finish(self, record, state):
         last, problem = record.manifests[-1], record.layout.problem
         memory = msgspec.json.decode(last.controller, type=counting.Memory)
         refitted, exchanges = memory.refitted, memory.exchanges
         if problem.settings.ridge:  # The final center may have given way to a better version.
             refitted |= last.repeats is not None
             exchanges = [self._center.furthest(problem, block) for block in range(problem.blocks)]
-        if not refitted or (record.state == "converged" and min(exchanges) < problem.settings.period):
-            self._complain(f"P4: the job is {record.state}, but its last version is not the final center")
+        if not refitted or (state == "converged" and min(exchanges) < problem.settings.period):
+            self._complain(f"P4: the job is {state}, but its last version is not the final center")
 
     def _copies(self, name, stored):
         return [

@@ -15,7 +15,7 @@ from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.fixed_result import FixedResult
 from elastic_cp.client.api.job import Job, status_of
 from elastic_cp.client.api.result import Result
-from elastic_cp.client.options import Location, Options, checked, paths_in
+from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, paths_in
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.tables import as_paths
 from elastic_cp.cluster import local
@@ -76,7 +76,7 @@ class Cluster:
     def submit(
         self,
         data: Any,
-        rank: int,
+        rank: Ranks,
         *,
         warm_start: Result | Location | None = None,
         upload: bool | None = None,
@@ -86,7 +86,10 @@ class Cluster:
 
         Files are sent to the cluster if its nodes cannot see them, or if `upload` says so.
         """
-        values = checked(rank, options)
+        *smaller_ranks, largest = checked_ranks(rank)
+        if smaller_ranks and warm_start is not None:
+            raise InputError("a warm start keeps the earlier result's rank, so it cannot try several")
+        values = checked(largest, options)
         settings = msgspec.convert(values, Settings)
         loss_named(settings.loss)
         earlier = warm_start if isinstance(warm_start, Result | None) else Result(warm_start)
@@ -96,6 +99,7 @@ class Cluster:
                 inputs=tuple(paths),
                 options=InputOptions.for_new_job(values),
                 settings=settings,
+                smaller_ranks=tuple(smaller_ranks),
                 grid=tuple(values["grid"]) if values.get("grid") else None,
                 partition=values.get("partition", "hash"),
                 owners=values.get("owners"),

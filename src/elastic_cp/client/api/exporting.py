@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+import statistics
 import time
 from collections.abc import Callable, Collection
 from pathlib import Path
@@ -16,6 +17,7 @@ from elastic_cp.client.results.summary import (
     FORMAT,
     Event,
     Fingerprint,
+    FittedRank,
     SavedVersion,
     Spread,
     Summary,
@@ -26,7 +28,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
-from elastic_cp.protocol.core.records import LOAD_PHASES, Inputs, JobRecord
+from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord
 from elastic_cp.version import __version__
 
 
@@ -86,11 +88,24 @@ async def export_into(
 
 
 def history_of(record: JobRecord) -> list[SavedVersion]:
-    return msgspec.convert(record.history, list[SavedVersion], from_attributes=True)
+    lines = [msgspec.structs.replace(line, rank=line.rank or record.rank) for line in record.history]
+    return msgspec.convert(lines, list[SavedVersion], from_attributes=True)
 
 
 def events_of(record: JobRecord) -> list[Event]:
     return msgspec.convert(record.events, list[Event], from_attributes=True)
+
+
+def _ranks(exported: Exported) -> list[FittedRank]:
+    """The exported version, and the final version of each other rank that has one."""
+    record, fitted = exported.record, []
+    for rank, each in sorted((record.finals | {exported.manifest.rank: exported.manifest}).items()):
+        stability = record.searches.get(rank, Found()).stability
+        mean = round(statistics.fmean(stability), 3) if stability else None
+        fitted.append(
+            FittedRank(rank, exported.layout.baseline.fit(each.score.loss), each.predictive_fit, mean)
+        )
+    return fitted
 
 
 def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float]) -> Summary:
@@ -98,6 +113,8 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
     assert spec is not None
     modes = [mode.name for mode in layout.schema.modes]
     files = [source.file for source in inputs.sources] if inputs else []
+    found = record.searches.get(manifest.rank, Found())
+    history = [saved for saved in history_of(record) if saved.rank == manifest.rank]
     return Summary(
         format=FORMAT,
         software_version=__version__,
@@ -112,8 +129,10 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         saturated_loss=layout.baseline.saturated,
         fit=layout.baseline.fit(manifest.score.loss),
         predictive_fit=manifest.predictive_fit,
-        rank=spec.settings.rank,
+        rank=manifest.rank,
+        ranks=_ranks(exported),
         weights=exported.weights.tolist(),
+        stability=[found.stability[c] for c in exported.order] if found.stability else [],
         modes=modes,
         omitted_modes=[],
         shape=list(layout.problem.shape),
@@ -124,7 +143,7 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         exchanges=manifest.exchanges,
         global_exchanges=manifest.exchanges,
         barriers=barriers_in(manifest.controller),
-        search_trials=record.found.standings.trials,
+        search_trials=found.standings.trials,
         bytes_exchanged=manifest.bytes_exchanged,
         seconds=seconds,
         phase_seconds=record.seconds,
@@ -132,6 +151,7 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         options={
             **msgspec.to_builtins(spec.settings),
             **msgspec.to_builtins(spec.options),
+            "rank": manifest.rank,
             "grid": spec.grid,
             "partition": spec.partition,
             "owners": spec.owners,
@@ -141,7 +161,7 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         grid=list(layout.grid.counts),
         slice_mode=layout.grid.slice_mode,
         layer_sizes=[list(sizes) for sizes in layout.layer_sizes],
-        history=[saved for saved in history_of(record) if saved.version <= manifest.version],
+        history=[saved for saved in history if saved.version <= manifest.version],
         events=events_of(record),
         inputs=msgspec.convert(files, list[Fingerprint], from_attributes=True),
         dates=[datetime.date(1970, 1, 1) + datetime.timedelta(day) for day in layout.days],

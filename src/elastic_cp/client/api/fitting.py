@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Unpack
 
 from elastic_cp import objects
 from elastic_cp.client.api import sizing
-from elastic_cp.client.options import Location, Options, checked, paths_in
+from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, paths_in
 from elastic_cp.client.results.staging import check_destination, nearest_folder
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.status import STALL_TIMEOUT_S, OnStatus
@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 
 def fit(
     data: Any,
-    rank: int,
+    rank: Ranks,
     out: Location | None = None,
     *,
     cluster: "Cluster | Location | None" = None,
@@ -38,12 +38,15 @@ def fit(
 ) -> "Result":
     """Fits `data` and returns the result, which says whether it converged.
 
+    Of several ranks, each is fitted, and the result is the one that predicts best.
+
     `data` is a file, folder or glob, or a list of them; a pandas, Polars or Arrow table, or a dict of
     columns; `Coordinates`, or a tuple of its fields; or a pyttb `sptensor`. Without `out`, the result's
     files last as long as the returned object. Raises InputError, Stalled or JobFailed.
     """
     began = time.monotonic()
-    grid = checked(rank, options).get("grid")
+    ranks = checked_ranks(rank)
+    grid = checked(ranks[-1], options).get("grid")
     if cluster is not None and (nodes is not None or work_dir is not None):
         raise InputError(
             "--nodes and --work-dir are for a fit's own cluster, so they cannot go with --cluster"
@@ -75,7 +78,7 @@ def fit(
         if starting:
             starting.wait()
             cluster.wait_for_nodes()
-        job = cluster.submit(data, rank, warm_start=warm_start, upload=upload, **options)
+        job = cluster.submit(data, ranks, warm_start=warm_start, upload=upload, **options)
         result = job.finish(
             out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
         )

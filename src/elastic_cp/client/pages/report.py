@@ -18,6 +18,7 @@ from elastic_cp.model.block import Array
 
 LEAST_PREDICTIVE_FIT = 0.02
 """Shuffled columns score less."""
+LEAST_STABILITY = 0.8
 FEW = 10
 CROWD = 100
 """Among fewer people than this, any component has few."""
@@ -41,6 +42,11 @@ class Component:
     title: str
     similarity: float | None
     has_changed: bool
+    stability: float | None
+
+    @property
+    def is_unstable(self) -> bool:
+        return self.stability is not None and self.stability < LEAST_STABILITY
 
     @property
     def leaders(self) -> list[tuple[str, float]]:
@@ -85,6 +91,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
             few=_few(spread, number, people) if spread and people and is_crowd else None,
             similarity=summary.similarities[number] if summary.similarities else None,
             has_changed=number in summary.changed_components,
+            stability=summary.stability[number] if summary.stability else None,
             title=describe_week(weeks[0].values) if weeks else "",
         )
         components.append(component)
@@ -102,6 +109,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         coverage=coverage(result, shown),
         indexes=[index(result, columns[0].mode) for columns in by_mode if columns[0].kind == "top"],
         least_predictive_fit=LEAST_PREDICTIVE_FIT,
+        least_stability=LEAST_STABILITY,
         least_share=LEAST_SHARE,
         hidden=hidden,
         curve=fit_curve([(saved.version, saved.seconds, saved.fit) for saved in summary.history]),

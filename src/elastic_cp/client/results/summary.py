@@ -31,6 +31,15 @@ class SavedVersion(msgspec.Struct, frozen=True):
     """Of fitting, loading left out."""
     exchanges: float
     bytes_exchanged: int
+    rank: int | None = None
+
+
+class FittedRank(msgspec.Struct, frozen=True):
+    rank: int
+    fit: float
+    predictive_fit: float | None
+    stability: float | None
+    """The mean over its components."""
 
 
 class Event(msgspec.Struct, frozen=True):
@@ -83,7 +92,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     fit: float
     predictive_fit: float | None = None
     rank: int
+    ranks: list[FittedRank] = []
     weights: list[float]
+    stability: list[float] = []
     modes: list[str]
     omitted_modes: list[str]
     shape: list[int]
@@ -145,6 +156,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             summary = json_files.read(path, Summary, FORMAT)
         except OSError as error:
             raise InputError(f"{folder} is not a result: {SUMMARY}: {error.strerror}") from error
-        if len(summary.weights) != summary.rank or len(summary.shape) != len(summary.modes):
+        lengths = {len(summary.weights), len(summary.stability or summary.weights)}
+        if lengths != {summary.rank} or len(summary.shape) != len(summary.modes):
             raise InputError(f"{path} is damaged: its weights, rank, modes and shape disagree")
         return summary

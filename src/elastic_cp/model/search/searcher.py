@@ -3,13 +3,12 @@
 from collections.abc import Callable
 from typing import Protocol
 
-import numpy as np
-
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.annealing import AnnealingSearcher
 from elastic_cp.model.search.redrawing import RedrawingSearcher
 from elastic_cp.model.search.samples import searches_as_poisson
+from elastic_cp.model.search.stability import matched
 from elastic_cp.model.search.tournament import Trial
 
 
@@ -40,16 +39,5 @@ class _KeepingNumbers:
     ) -> tuple[float, list[Array]]:
         assert parent is not None
         score, rows = self._searcher.run(trial, parent, stopped)
-        pairs = zip(map(_of_length_one, parent), map(_of_length_one, rows), strict=True)
-        likeness = np.abs(np.prod([before.T @ after for before, after in pairs], axis=0))
-        order = np.zeros(len(likeness), np.int64)
-        for _ in order:
-            number, component = divmod(int(likeness.argmax()), len(likeness))
-            order[number] = component
-            likeness[number] = likeness[:, component] = -1
+        order, _ = matched(parent, rows)
         return score, [each[:, order] for each in rows]
-
-
-def _of_length_one(rows: Array) -> Array:
-    rows = np.nan_to_num(rows)
-    return np.asarray(rows / (np.linalg.norm(rows, axis=0) + 1e-30))

@@ -101,9 +101,8 @@ async def export(
         if needs_hold:
             with contextlib.suppress(InputError, LedgerUnavailable):
                 await control.update(job, release)
-    return Exported(
-        record, layout, manifest, weights, record.state == "converged" and manifest is record.latest, order
-    )
+    outcome = record.state if manifest is record.manifests[-1] and not manifest.outcome else manifest.outcome
+    return Exported(record, layout, manifest, weights, outcome == "converged", order)
 
 
 async def keep_connected(control: Control) -> None:

@@ -539,15 +539,29 @@ class RunTrial(Request[float], frozen=True):
     def seed(self) -> int:
         return self.trial.seed
 
+    @property
+    def rank(self) -> int:
+        return self.setting.problem.settings.rank
+
 
 class KeepTrial(Request[Stored], frozen=True):
     epoch: Epoch
+    rank: int
     generation: int
     file: str
 
 
+class CompareTrials(Request[tuple[float, ...]], frozen=True):
+    """Answered with the stability of each of the model's components."""
+
+    epoch: Epoch
+    model: Located
+    independent: tuple[Located, ...]
+
+
 class EndSearch(Request[None], frozen=True):
     epoch: Epoch
+    rank: int
 
 
 class GetExcerpt(Request[Excerpt], frozen=True):

@@ -20,7 +20,8 @@ HOLD_S = 600.0
 """A hold or an upload ends when one leader has seen it go unrenewed for this long, by its own clock."""
 RENEW_HOLD_S = 60.0
 KEPT_VERSIONS = 2
-"""The latest, beside the best. A job that has succeeded keeps only its last."""
+"""The latest, beside the best. A job that has succeeded keeps only each rank's last."""
+LONGEST_HISTORY = 2000
 
 
 class Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -72,6 +73,9 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True):
     """Absolute files, folders or globs."""
     options: InputOptions
     settings: Settings
+    """With the largest rank, for which loading plans."""
+    smaller_ranks: tuple[int, ...] = ()
+    """To be fitted too, in rising order."""
     grid: tuple[int, ...] | None = None
     partition: Literal["hash", "ranges"] = "hash"
     owners: int | None = None
@@ -136,13 +140,21 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     memory: tuple[Memory, ...] = ()
     """What each block needs. Empty in a record from before that was kept."""
 
+    def at_rank(self, rank: int) -> "Layout":
+        settings = msgspec.structs.replace(self.problem.settings, rank=rank)
+        return msgspec.structs.replace(self, problem=msgspec.structs.replace(self.problem, settings=settings))
+
 
 class Found(msgspec.Struct, frozen=True):
-    """How far the search for components has come."""
+    """How far the search for one rank's components has come."""
 
     standings: Standings = Standings()
     models: tuple[Folder, ...] = ()
     """Those that the standings keep, stored as a warm start's rows are, until the first version."""
+    independent: tuple[Folder, ...] = ()
+    """Models of the first generation, until the search is done."""
+    stability: tuple[float, ...] = ()
+    """Then how well each component recurs among those. Empty after a warm start, or with one searcher."""
 
 
 class Norms(msgspec.Struct, frozen=True):
@@ -173,6 +185,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     """The earlier version whose rows this one has, if the fit has gone back to it."""
     undone_exchanges: float = 0.0
     """Made before the fit went back, as a mean per worker."""
+    outcome: State | None = None
+    """How its rank's fit ended, if it did so on this version."""
 
     @property
     def rank(self) -> int:
@@ -194,6 +208,8 @@ class Version(msgspec.Struct, frozen=True, array_like=True):
     """Of fitting, loading left out."""
     exchanges: float
     bytes_exchanged: int
+    rank: int | None = None
+    """None in a record from when a job had one rank."""
 
 
 class Event(msgspec.Struct, frozen=True, array_like=True):
@@ -250,12 +266,13 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     waited_in: int = 0
     """An epoch in which the job waited for its turn or advanced. Earlier failures are not held against it."""
     rolled_back_in: int = 0
-    """The last epoch that ended by going back to the latest version. Workers' rows from it are void."""
+    """The last epoch that ended by going back to a version, or with its rank. Workers' rows are void."""
     setbacks: int = 0
     memory_kills: tuple[MemoryKill, ...] = ()
     """The latest of this run."""
     layout: Layout | None = None
-    found: Found = Found()
+    searches: dict[int, Found] = {}
+    """By rank."""
     manifests: tuple[Manifest, ...] = ()
     """The versions whose files are kept, oldest first."""
     history: tuple[Version, ...] = ()
@@ -287,16 +304,33 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.history[-1].version if self.history else None
 
     @property
+    def ranks(self) -> tuple[int, ...]:
+        return (*self.spec.smaller_ranks, self.spec.settings.rank) if self.spec else ()
+
+    @property
+    def finals(self) -> dict[int, Manifest]:
+        """By rank, for those whose fit has ended."""
+        return {each.rank: each for each in self.manifests if each.outcome}
+
+    @property
+    def rank(self) -> int:
+        """The smallest whose fit has not ended, or else the smallest of those that predict best."""
+        finals = self.finals
+        waiting = [rank for rank in self.ranks if rank not in finals]
+        return waiting[0] if waiting else max(finals, key=lambda r: (finals[r].predictive_fit or 0.0, -r))
+
+    @property
     def latest(self) -> Manifest | None:
-        return self.manifests[-1] if self.manifests else None
+        """Of that rank."""
+        return next((each for each in reversed(self.manifests) if each.rank == self.rank), None)
 
     @property
     def best(self) -> Manifest | None:
-        """Of the versions with the latest one's rank, the last with the lowest objective."""
+        """Of the versions of that rank, the last with the lowest objective."""
         rivals = [
             (each.objective, -each.version, each)
             for each in self.manifests
-            if each.objective is not None and each.rank == self.manifests[-1].rank
+            if each.objective is not None and each.rank == self.rank
         ]
         return min(rivals)[-1] if rivals else None
 
@@ -310,7 +344,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def folders(self) -> list[Folder]:
         """The files that the record keeps, uploaded inputs aside."""
-        found = [manifest.shards for manifest in self.manifests] or list(self.found.models)
+        found = [manifest.shards for manifest in self.manifests]
+        for rank, search in self.searches.items():
+            if all(manifest.rank != rank for manifest in self.manifests):
+                found += (*search.models, *search.independent)
         if self.layout:
             found.append(self.layout.dictionaries)
         if self.layout and self.layout.blocks:
@@ -329,9 +366,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def given_up(self, state: State, reason: str | None, *, bad_input: bool = False) -> "JobRecord":
         """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
-        found = Found(self.found.standings)
+        searches = {
+            rank: Found(each.standings, stability=each.stability) for rank, each in self.searches.items()
+        }
         return msgspec.structs.replace(
-            self, state=state, reason=reason, bad_input=bad_input, layout=layout, found=found
+            self, state=state, reason=reason, bad_input=bad_input, layout=layout, searches=searches
         )
 
     def erased(self) -> "JobRecord":
@@ -343,12 +382,30 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Without the expired holds, and the old versions that no other hold names."""
         holds = {key: hold for key, hold in self.holds.items() if (key, hold) not in expired}
         newest = self.manifests[-1 if self.state in SUCCEEDED else -KEPT_VERSIONS :]
-        wanted = {each.version for each in newest} | {hold.version for hold in holds.values()}
+        wanted = {each.version for each in (*newest, *self.finals.values())}
+        wanted |= {hold.version for hold in holds.values()}
         if best := self.best:
             wanted.add(best.version)
         manifests = tuple(each for each in self.manifests if each.version in wanted)
         unchanged = (len(holds), len(manifests)) == (len(self.holds), len(self.manifests))
         return self if unchanged else msgspec.structs.replace(self, holds=holds, manifests=manifests)
+
+    def with_version(self, manifest: Manifest) -> "JobRecord":
+        assert self.layout is not None
+        line = Version(
+            manifest.version,
+            manifest.score.loss,
+            self.layout.baseline.fit(manifest.score.loss),
+            self.fit_seconds,
+            manifest.exchanges,
+            manifest.bytes_exchanged,
+            manifest.rank,
+        )
+        # A repeated version's copies may have been replaced since it was read.
+        shards = next((each.shards for each in self.manifests if each.version == manifest.repeats), None)
+        saved = msgspec.structs.replace(manifest, shards=shards or manifest.shards)
+        history = (*self.history[-LONGEST_HISTORY + 1 :], line)
+        return msgspec.structs.replace(self, manifests=(*self.manifests, saved), history=history)
 
     def with_event(self, event: Event) -> "JobRecord":
         return msgspec.structs.replace(self, events=(*self.events[-MOST_EVENTS + 1 :], event))

@@ -33,7 +33,7 @@ from elastic_cp.protocol.epochs.view import (
 from elastic_cp.protocol.load import copies, listing, loading
 from elastic_cp.protocol.nodes.membership import TICK_S
 from elastic_cp.protocol.search import searching
-from elastic_cp.protocol.train import restoring, resuming
+from elastic_cp.protocol.train import ranks, restoring, resuming
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.steps import Diverged, Steps
 from elastic_cp.protocol.train.versions import Outdone, Versions
@@ -60,8 +60,10 @@ class Coordinator:
         self._fit: tuple[Controller, Steps, Versions] | None = None
         self._failure = None if record.state == "queued" else "the coordinator was lost"
         """Why the last epoch ended, unless that was planned."""
-        self._earned: State | None = "converged" if record.spec and record.spec.assigns else None
-        """The state that the fit has earned, once all that is left is to refit the private rows."""
+        self._earned: dict[int, State | None] = (
+            {record.rank: "converged"} if record.spec and record.spec.assigns else {}
+        )
+        """By rank, the state that the fit has earned, once all that is left is to refit the private rows."""
         self._shown: tuple[str, set[object]] | None = None
         """What holds the job up, and the nodes or cuts that it names."""
         self._errors = 0
@@ -136,7 +138,10 @@ class Coordinator:
                 await members.changed.until(members.settled)
                 self._view = view = View(self._cluster, writer, self._blind)
                 await first(self._run_past_blind_machines(view), self._watch(view))
-                return
+                if writer.record.ended:
+                    return
+                reason = None
+                continue  # With the next rank.
             except Stall as stall:
                 reason = await self._stall(stall)
             except Recover as recover:
@@ -145,7 +150,7 @@ class Coordinator:
                 reason = None
                 await self._set_back()
             except Outdone as outdone:
-                reason, self._earned = None, outdone.earned
+                reason, self._earned[writer.record.rank] = None, outdone.earned
                 if outdone.earned is None:
                     await self._set_back()
             except InputError as error:
@@ -207,10 +212,12 @@ class Coordinator:
             await loading.load(view, inputs)
         else:
             restoring.require_files(view, writer.record.layout)
+            if ranks.are_fitted(writer.record):
+                return await ranks.conclude(writer)
             await self._take_turn(view)
             copies.place_blocks(view, writer.record.layout)
         assert writer.record.layout is not None
-        await self._search_and_train(view, writer.record.layout)
+        await self._search_and_train(view, writer.record.layout.at_rank(writer.record.rank))
 
     async def _search_and_train(self, view: View, layout: Layout) -> None:
         """A search needs the blocks, and the owners need what it finds. Otherwise both come back at once."""
@@ -290,10 +297,10 @@ class Coordinator:
     async def _train(self, view: View, layout: Layout, start: Start) -> None:
         record, memory = self._writer.record, start.snapshot.controller
         controller = self._cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
-        if self._earned:
+        if earned := self._earned.get(record.rank):
             controller.finish()
-        steps = Steps(view, layout, controller, start, resumable=not self._earned)
-        versions = Versions(view, layout, steps, self._earned)
+        steps = Steps(view, layout, controller, start, resumable=not earned)
+        versions = Versions(view, layout, steps, earned)
         self._fit = (controller, steps, versions)
 
         async def keep_time() -> None:

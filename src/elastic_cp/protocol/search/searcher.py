@@ -1,10 +1,12 @@
 """A node's side of the search: giving excerpts of its blocks, and running trials on samples."""
 
 import math
+from collections import defaultdict
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.search import samples
+from elastic_cp.model.search import samples, stability
 from elastic_cp.model.search.searcher import Searcher
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.records import Stored
@@ -22,13 +24,18 @@ class _Ready(NamedTuple):
     """By the name of each mode but the slice mode."""
 
 
+@dataclass
+class _Search:
+    ready: _Ready | None = None
+    generation: float = -1
+    """The latest to have begun. A trial of an earlier one is late, and gives up."""
+    rows: dict[int, dict[str, EarlierRows]] = field(default_factory=dict)
+
+
 class Searching:
     def __init__(self, session: Session) -> None:
         self._session = session
-        self._ready: _Ready | None = None
-        self._generation: float = -1
-        """The latest to have begun. A trial of an earlier one is late, and gives up."""
-        self._rows: dict[int, dict[str, EarlierRows]] = {}
+        self._by_rank: dict[int, _Search] = defaultdict(_Search)
 
     async def excerpt(self, request: m.GetExcerpt) -> samples.Excerpt:
         held, problem = self._session.blocks[request.cut.block], request.problem
@@ -38,11 +45,11 @@ class Searching:
         )
 
     async def run_trial(self, request: m.RunTrial) -> float:
-        session, rank = self._session, request.setting.problem.settings.rank
-        self._generation = max(self._generation, request.generation)
+        session, rank, search = self._session, request.rank, self._by_rank[request.rank]
+        search.generation = max(search.generation, request.generation)
 
         def is_late() -> bool:
-            return session.scope.closed or self._generation > request.generation
+            return session.scope.closed or search.generation > request.generation
 
         async def load_parent() -> dict[str, EarlierRows] | None:
             return (
@@ -50,9 +57,10 @@ class Searching:
             )
 
         _, earlier = await both(
-            session.scope.once("searcher", lambda: self._prepare(request.setting)), load_parent()
+            session.scope.once(("searcher", rank), lambda: self._prepare(search, request.setting)),
+            load_parent(),
         )
-        if (ready := self._ready) is None or is_late():
+        if (ready := search.ready) is None or is_late():
             return -math.inf
 
         def run() -> tuple[float, list[Array]]:
@@ -64,18 +72,33 @@ class Searching:
         score, rows = await session.threads.compute(run)
         if request.trial.heat and not is_late():
             pairs = zip(ready.labels.items(), rows, strict=True)
-            self._rows = {
+            search.rows = {
                 request.generation: {name: EarlierRows(labels, each) for (name, labels), each in pairs}
             }
         return score
 
     async def keep_trial(self, request: m.KeepTrial) -> Stored:
-        return await self._session.save(request.file, self._rows[request.generation])
+        return await self._session.save(request.file, self._by_rank[request.rank].rows[request.generation])
 
-    async def end(self, _: m.EndSearch) -> None:
-        self._generation, self._ready, self._rows = math.inf, None, {}
+    async def compare_trials(self, request: m.CompareTrials) -> tuple[float, ...]:
+        session = self._session
 
-    async def _prepare(self, setting: m.SearchSetting) -> None:
+        async def load(file: m.Located) -> list[Array]:
+            return [each.rows for each in (await session.store.load(file, dict[str, EarlierRows])).values()]
+
+        async def likeness(file: m.Located) -> Array:
+            other = await load(file)
+            return (await session.threads.compute(lambda: stability.matched(model, other)))[1]
+
+        model = await load(request.model)
+        # One at a time, since a model may be large.
+        return stability.stability([await likeness(file) for file in request.independent])
+
+    async def end(self, request: m.EndSearch) -> None:
+        search = self._by_rank[request.rank]
+        search.generation, search.ready, search.rows = math.inf, None, {}
+
+    async def _prepare(self, search: _Search, setting: m.SearchSetting) -> None:
         session, problem = self._session, setting.problem
 
         async def sample(cuts: tuple[samples.Cut, ...]) -> Block:
@@ -105,4 +128,4 @@ class Searching:
             )
 
         ready = await session.threads.compute(make)
-        self._ready = ready if self._generation < math.inf else None
+        search.ready = ready if search.generation < math.inf else None

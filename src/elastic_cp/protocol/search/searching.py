@@ -6,69 +6,80 @@ stored as a warm start's rows are, and the owners start from it in the same way.
 
 import asyncio
 import math
-from collections import Counter
 from collections.abc import Awaitable, Sequence
 
 from msgspec.structs import replace
 
 from elastic_cp.model.control.quorum import Quorum
-from elastic_cp.model.search import samples, tournament
+from elastic_cp.model.search import samples, stability, tournament
 from elastic_cp.model.search.tournament import Trial, Winner
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Folder, Found, JobRecord, Layout
-from elastic_cp.protocol.core.tasks import abandon, every, now
+from elastic_cp.protocol.core.tasks import abandon, both, every, now
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.search import teams
 
 
 def is_due(view: View, layout: Layout) -> bool:
     """Also where every copy of what it found is lost, since nobody has seen that yet."""
-    return not (view.writer.record.latest or layout.problem.assigning or _found(view).standings.done)
+    record = view.writer.record
+    return not (record.latest or layout.problem.assigning or _found(view, record.rank).standings.done)
 
 
 def starting_rows(view: View) -> Folder | None:
-    """What the center's shared rows begin as, before the first version."""
-    found, warm = _found(view), view.writer.record.warm_start
+    """What the center's shared rows begin as, before the rank's first version."""
+    found, warm = _found(view, view.writer.record.rank), view.writer.record.warm_start
     return found.models[0] if found.models else warm.rows if warm else None
 
 
 async def search(view: View, layout: Layout) -> None:
-    searchers = _choose_searchers(view)
-    quorum, found = Quorum(len(searchers)), _found(view)
-    while not found.standings.done:
+    """For every rank that is yet to be trained. A team that has ended one search takes the next."""
+    record = view.writer.record
+    due = [rank for rank in record.ranks if rank >= record.rank and not _found(view, rank).standings.done]
+    waiting = iter(due)
+
+    async def work(team: list[int]) -> None:
+        for rank in waiting:
+            await _search(view, layout.at_rank(rank), team)
+
+    await every(map(work, teams.choose(view, len(due))))
+
+
+async def _search(view: View, layout: Layout, searchers: list[int]) -> None:
+    rank, nodes = layout.problem.settings.rank, [view.blocks[block] for block in searchers]
+    quorum, found = Quorum(len(searchers)), _found(view, rank)
+
+    def commit(record: JobRecord) -> JobRecord:
+        # After a failure, a generation shows that the job is not what keeps crashing the nodes.
+        waited_in = record.epoch if record.epoch > layout.epoch else record.waited_in
+        return replace(record, searches=record.searches | {rank: found}, waited_in=waited_in)
+
+    while True:
         found = await _generation(view, layout, searchers, quorum, found)
         limit_s = view.spec.time_limit_s
-        if limit_s is not None and view.writer.seconds() >= limit_s:
-            found = replace(found, standings=replace(found.standings, done=True))
-
-        def commit(record: JobRecord, found: Found = found) -> JobRecord:
-            # After a failure, a generation shows that the job is not what keeps crashing the nodes.
-            waited_in = record.epoch if record.epoch > layout.epoch else record.waited_in
-            return replace(record, found=found, waited_in=waited_in)
-
+        if found.standings.done or (limit_s is not None and view.writer.seconds() >= limit_s):
+            break
         await view.writer.write(commit)
-    await view.each((view.blocks[block] for block in searchers), lambda _: m.EndSearch(view.epoch))
+    steadiness, _ = await both(
+        _stability(view, nodes[0], found), view.each(nodes, lambda _: m.EndSearch(view.epoch, rank))
+    )
+    found = Found(replace(found.standings, done=True), found.models[:1], stability=steadiness)
+    await view.writer.write(commit)
 
 
-def _found(view: View) -> Found:
-    found = view.writer.record.found
+def _found(view: View, rank: int) -> Found:
+    found = view.writer.record.searches.get(rank, Found())
     return Found() if any(map(view.inventory.missing, found.models)) else found
 
 
-def _choose_searchers(view: View) -> list[int]:
-    """Their blocks: one a node and a core, spread over the layers, and the coordinator last."""
-    count, me = len(view.blocks), view.cluster.host.me
-    stride = math.ceil(count / tournament.MOST_SEARCHERS)
-    order = sorted(range(count), key=lambda block: (view.blocks[block] == me, block % stride))
-    chosen: dict[Member, int] = {}
-    busy: Counter[str] = Counter()
-    for block in order:
-        node = view.blocks[block]
-        if node not in chosen and busy[node.host] < view.opened[node].cores:
-            chosen[node] = block
-            busy[node.host] += 1
-    return list(chosen.values())[: tournament.MOST_SEARCHERS]
+async def _stability(view: View, node: Member, found: Found) -> tuple[float, ...]:
+    inventory = view.inventory
+    others = tuple(inventory.locate(each, 0) for each in found.independent if not inventory.missing(each))
+    if len(others) < 2 or not found.models:
+        return ()
+    return await view.call(node, m.CompareTrials(view.epoch, inventory.locate(found.models[0], 0), others))
 
 
 async def _generation(
@@ -93,17 +104,26 @@ async def _generation(
     outcomes = {searcher: (trials[searcher], score) for searcher, score in scores.items()}
     standings, winners = tournament.judge(standings, outcomes, earlier)
 
-    async def keep(place: int, winner: Winner) -> Folder:
+    async def keep(searcher: int) -> Folder:
+        rank, generation = layout.problem.settings.rank, found.standings.generations
+        path = packing.folder_path(view.epoch, packing.LAST_STEP, f"found-{rank}-{generation}-{searcher}")
+        request = m.KeepTrial(view.epoch, rank, generation, f"{path}/0")
+        return view.folder(path, [{0: await view.call(view.blocks[searchers[searcher]], request)}])
+
+    def model(winner: Winner) -> Folder:
         if winner.searcher is None:
             assert winner.earlier is not None
             return found.models[winner.earlier]
-        path = packing.folder_path(view.epoch, packing.LAST_STEP, f"found-{standings.generations}-{place}")
-        request = m.KeepTrial(view.epoch, found.standings.generations, f"{path}/0")
-        return view.folder(path, [{0: await view.call(view.blocks[searchers[winner.searcher]], request)}])
+        return kept[winner.searcher]
 
     if standings.done:
         standings, winners = replace(standings, kept=standings.kept[:1]), winners[:1]
-    return Found(standings, tuple(await every(keep(*each) for each in enumerate(winners))))
+    at_random = [] if warm or found.models else sorted(s for s in scores if math.isfinite(scores[s]))
+    compared = at_random[:: math.ceil(len(at_random) / stability.MOST_COMPARED) or 1]
+    wanted = sorted({*compared, *(each.searcher for each in winners if each.searcher is not None)})
+    kept = dict(zip(wanted, await every(map(keep, wanted)), strict=True))
+    independent = tuple(kept[searcher] for searcher in compared) or found.independent
+    return Found(standings, tuple(map(model, winners)), independent)
 
 
 def _setting(view: View, layout: Layout, block: int) -> m.SearchSetting:

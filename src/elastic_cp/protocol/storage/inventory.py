@@ -149,7 +149,12 @@ def with_holders(record: JobRecord, mended: Mapping[str, Stored]) -> JobRecord:
     return replace(
         record,
         layout=layout,
-        found=replace(record.found, models=tuple(map(fresh, record.found.models))),
+        searches={
+            rank: replace(
+                each, models=tuple(map(fresh, each.models)), independent=tuple(map(fresh, each.independent))
+            )
+            for rank, each in record.searches.items()
+        },
         manifests=tuple(replace(manifest, shards=fresh(manifest.shards)) for manifest in record.manifests),
         warm_start=warm and replace(warm, rows=fresh(warm.rows)),
         uploads=tuple(replace(each, stored=mended.get(each.name, each.stored)) for each in record.uploads),

@@ -3,7 +3,7 @@
 A version is written to two machines and scored from its own rows. Only then is its manifest committed, so a
 version that readers can see always has its fit, and a non-finite center is never saved.
 
-A job never ends on a version whose objective is above an earlier one's:
+A rank's fit never ends on a version whose objective is above an earlier one's:
 - Every version is committed, better or worse, since it holds the fit's progress. The best one is kept.
 - A final center that is worse than the best is not committed. The best is committed again as the latest, and
   the next epoch refits its private rows. If even that is worse, the best as it stands is the final version.
@@ -23,12 +23,12 @@ from elastic_cp.model.prediction import held_out
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import JobRecord, Layout, Manifest, Norms, State, Version
+from elastic_cp.protocol.core.records import JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 
-LONGEST_HISTORY = 2000
 FIRST_SAVE_AFTER_S = 0.5
 FIRST_SAVE_AT_STEP = 3
 """After the latest version. An earlier one would keep little, and put off the next."""
@@ -249,23 +249,9 @@ class Versions:
             final = "stopped"
 
         def change(record: JobRecord) -> JobRecord:
-            line = Version(
-                manifest.version, loss, fit, record.fit_seconds, manifest.exchanges, manifest.bytes_exchanged
-            )
-            history = (*record.history[-LONGEST_HISTORY + 1 :], line)
-            # A repeated version's copies may have been replaced since it was read.
-            shards = next(
-                (each.shards for each in record.manifests if each.version == manifest.repeats), None
-            )
-            saved = replace(manifest, shards=shards or manifest.shards)
-            record = replace(record, manifests=(*record.manifests, saved), history=history)
             if final is None:
-                return record.pruned()
-            assert record.layout is not None
-            record = replace(record, state=final, reason=None, layout=replace(record.layout, blocks=None))
-            return writer.noted(
-                record.pruned(), f"{final} at version {manifest.version}, with a fit of {fit:.5f}"
-            )
+                return record.with_version(manifest).pruned()
+            return ranks.with_final(writer, record, manifest, final)
 
         await writer.write(change)
 

@@ -1,0 +1,41 @@
+"""Matches the components of two models, and says how well each recurs among independent trials.
+
+Likeness is the cosine of two rank-one tensors: the factor match score of Acar, Dunlavy, Kolda and Mørup's
+"Scalable tensor factorizations for incomplete data" (2011), without the weights and the slice mode.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+
+MOST_COMPARED = 8
+"""Independent trials. Each is stored until the search ends."""
+
+
+def matched(model: Sequence[Array], other: Sequence[Array]) -> tuple[Array, Array]:
+    """For each component of `model`, its own one of `other` and their likeness. The most alike pair first."""
+    pairs = zip(map(_of_length_one, model), map(_of_length_one, other), strict=True)
+    likeness = np.abs(np.prod([own.T @ others for own, others in pairs], axis=0))
+    partners, found = np.zeros(len(likeness), np.int64), np.zeros(len(likeness))
+    for _ in partners:
+        component, partner = divmod(int(likeness.argmax()), len(likeness))
+        partners[component], found[component] = partner, likeness[component, partner]
+        likeness[component] = likeness[:, partner] = -1
+    return partners, found
+
+
+def stability(likenesses: Sequence[Array]) -> tuple[float, ...]:
+    """By component, from its likeness in each of two or more trials.
+
+    The model descends from one of the trials, which would vouch for any of its quirks. So the closest is
+    left out.
+    """
+    others = sorted(likenesses, key=np.sum)[:-1]
+    return tuple(np.mean(others, axis=0).round(3).tolist())
+
+
+def _of_length_one(rows: Array) -> Array:
+    rows = np.nan_to_num(rows)
+    return np.asarray(rows / (np.linalg.norm(rows, axis=0) + 1e-30))

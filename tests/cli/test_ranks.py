@@ -1,0 +1,69 @@
+"""Several ranks in one job, and the stability of components."""
+
+import os
+
+import numpy as np
+import pytest
+
+from elastic_cp import InputError, fit, verify
+from tests.cli.running import MODES, TAP_MODES, run, run_json
+from tests.model.planted import events
+
+needs_two_cores = pytest.mark.skipif(
+    len(os.sched_getaffinity(0)) < 2, reason="one node searches on each core"
+)
+
+
+def test_the_planted_rank_is_exported_and_the_others_can_be(cluster, taps_csv, tmp_path):
+    on_cluster = ("--cluster", cluster.config.path)
+    job = run("submit", taps_csv, *MODES, "--rank", "12,2,3,3", *on_cluster).stdout.strip()
+    best = run_json("wait", job, "--out", tmp_path / "best", *on_cluster)
+    assert (best["rank"], best["options"]["rank"], best["converged"]) == (3, 3, True)
+    assert [list(each) for each in best["ranks"]] == [["rank", "fit", "predictive_fit", "stability"]] * 3
+    small, planted, large = best["ranks"]
+    assert (small["rank"], large["rank"]) == (2, 12) and small["fit"] < planted["fit"] < large["fit"]
+    assert (planted["fit"], planted["predictive_fit"]) == (best["fit"], best["predictive_fit"])
+    assert {line["rank"] for line in best["history"]} == {3}
+    assert sum(event["text"].startswith("loaded") for event in best["events"]) == 1
+    run("verify", tmp_path / "best", taps_csv)
+
+    versions = run_json("versions", job, *on_cluster)
+    assert [line["version"] for line in versions] == list(range(1, best["version"] + 1))
+    last = {line["rank"]: line["version"] for line in versions}
+    other = cluster.job(job).export(tmp_path / "other", version=last[12])
+    assert (other.rank, other.fit, other.converged) == (12, large["fit"], True)
+    assert verify(other.location, taps_csv).agrees
+
+
+@needs_two_cores
+def test_planted_components_recur_and_those_fitted_to_noise_do_not(cluster):
+    cells, counts = events((1500, 40, 30), [3000] * 4, 0, spread=0.3)
+    rows = np.repeat(cells, counts.astype(int), axis=0)
+    noise = np.random.default_rng(1).permuted(rows, axis=0)
+    real, shuffled = (
+        fit((each, np.ones(len(each))), rank, cluster=cluster, grid=(3, 1, 1)).summary
+        for each, rank in ((rows, 4), (noise, 16))
+    )
+    assert len(real.stability) == 4 and min(real.stability) > 0.95
+    assert real.ranks[0].stability == pytest.approx(np.mean(real.stability), abs=1e-3)
+    assert shuffled.ranks[0].stability < 0.7
+
+
+def test_without_independent_searches_there_is_no_stability(cluster, taps_csv):
+    alone = fit(taps_csv, np.array([3]), cluster=cluster, modes=TAP_MODES, grid=(1, 1, 1, 1))
+    warm = fit(taps_csv, 3, cluster=cluster, modes=TAP_MODES, warm_start=alone)
+    for result in (alone, warm):
+        assert (result.summary.stability, result.summary.ranks[0].stability) == ([], None)
+        assert "Stability" not in result.report().read_text()
+    with pytest.raises(InputError, match="cannot try several"):
+        cluster.submit(taps_csv, [2, 3], modes=TAP_MODES, warm_start=alone)
+
+
+@pytest.mark.parametrize("ranks", [[], [4, 0], [4, 257], [4, 2.5], "4,8", range(1, 14)])
+def test_bad_ranks_are_refused(taps_csv, ranks):
+    with pytest.raises(InputError, match="--rank"):
+        fit(taps_csv, ranks)
+
+
+def test_the_command_refuses_what_is_no_list_of_numbers(taps_csv, tmp_path):
+    assert "8,16,32" in run("fit", taps_csv, "--rank", "8,", "--out", tmp_path / "out", status=2).stderr
