@@ -29,7 +29,11 @@ def make_world(seed, log=None):
     world.wires.latency_s = draw.choice((0.0002, 0.002, 0.02))
     world.ledger.latency_s = draw.choice((0.001, 0.005, 0.05))
     if draw.random() < 0.3:
-        world.limits += [(mesh, "MOST_IN_ONE_ROW", 1), (shuffler, "SPLIT_ROWS", 1)]
+        world.limits += [
+            (mesh, "MOST_IN_ONE_ROW", 1),
+            (shuffler, "SPLIT_ROWS", 1),
+            (shuffler, "ABSORB_BYTES", 1),
+        ]
     if draw.random() < 0.3:
         for place in world.places:
             place.clock_rate, place.wall_skew_s = draw.uniform(0.8, 1.25), draw.uniform(-3600, 3600)

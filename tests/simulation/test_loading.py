@@ -25,6 +25,7 @@ GRID = (3, 2, 1)
 @pytest.fixture(autouse=True)
 def a_chunk_for_each_batch(monkeypatch):
     monkeypatch.setattr(shuffler, "SPLIT_ROWS", 1)
+    monkeypatch.setattr(shuffler, "ABSORB_BYTES", 400)
 
 
 def requests(world, *kinds):

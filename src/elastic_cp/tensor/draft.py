@@ -11,7 +11,7 @@ from elastic_cp.tensor.shuffle import Chunk
 
 
 class Draft:
-    """`accept` is for the event loop. The rest is for threads, which an epoch's end does not stop."""
+    """`accept` and `waiting_bytes` are for the event loop. The rest is for threads, of any epoch."""
 
     def __init__(self, builder: BlockBuilder, pieces: int) -> None:
         self.receipts = Receipts.none(pieces)
@@ -25,6 +25,9 @@ class Draft:
         """The receipt and the chunk are kept in one step, which nothing can cancel halfway."""
         if self.receipts.enter(stretches) and chunk is not None:
             self.waiting.append(chunk)
+
+    def waiting_bytes(self) -> int:
+        return sum(chunk.nbytes for chunk in self.waiting.copy())
 
     def absorb(self) -> None:
         with self._current():

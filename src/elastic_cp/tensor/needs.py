@@ -17,7 +17,7 @@ CLIENT_BYTES = 150e6
 ROWS_IN_FLIGHT = 4_000_000
 SHARE_FOR_READING = 0.15
 """Of a host's memory. It matters where a host runs many more nodes than it has cores."""
-POISSON_COPIES = (4.25, 18)
+POISSON_COPIES = (4.25, 20)
 """Of a private row: the center's, the replica's, a pinned one, and its files on their way. Of a shared row:
 those, the running averages, and the proposals on their way."""
 GENERAL_COPIES = (13, 26)

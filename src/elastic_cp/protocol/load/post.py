@@ -13,6 +13,9 @@ from elastic_cp.protocol.epochs.session import Session
 
 T = TypeVar("T")
 
+GATHER_S = 0.02
+"""Several senders' items arrive in this time. Passed on singly, each would cost more than its bytes do."""
+
 
 def grouped(items: Iterable[T], address_of: Callable[[T], str]) -> dict[str, list[T]]:
     by_address = defaultdict(list)
@@ -48,8 +51,8 @@ class Post(Generic[T]):
     async def pass_on(self, items: Iterable[T]) -> None:
         """Forwards those that are not this node's own.
 
-        What arrives for a node while a message to it is under way goes together in the next one. Only last
-        hops wait like this, and they wait for no other hop, so the waits form no cycle.
+        What arrives for a node within a moment, or while a message to it is under way, goes together. Only
+        last hops wait like this, and they wait for no other hop, so the waits form no cycle.
         """
         onward = grouped(items, self._destination_of)
         onward.pop(self._session.host.me.address, None)
@@ -64,6 +67,7 @@ class Post(Generic[T]):
             await self._session.scope.outcome(message)
 
     async def _send_gathered(self, address: str) -> None:
+        await asyncio.sleep(GATHER_S)
         async with self._turns[address]:
             await self._call(address, self._gathering.pop(address)[0])
 

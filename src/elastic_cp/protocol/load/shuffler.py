@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Source
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.epochs.session import Session
@@ -23,6 +23,8 @@ from elastic_cp.tensor.source import Batch
 from elastic_cp.tensor.survey import Survey, survey
 
 SPLIT_ROWS = 2_000_000
+ABSORB_BYTES = 1 << 18
+"""Smaller chunks wait for more, since each trip to a thread costs as much as thousands of rows."""
 
 
 class Shuffler:
@@ -85,7 +87,7 @@ class Shuffler:
 
     async def deliver(self, request: m.Deliver) -> None:
         post = self._state()[1]
-        await every([post.pass_on(request.parcels), *map(self._take, post.own(request.parcels))])
+        await both(post.pass_on(request.parcels), self._take(post.own(request.parcels)))
 
     async def count_labels(self, _: m.CountLabels) -> tuple[int, ...]:
         extents = [await self._sort(draft) for draft in list(self._drafts.by_block.values())]
@@ -96,19 +98,19 @@ class Shuffler:
             raise Refused("stale", "the node is not loading in this epoch")
         return self._prepared
 
-    async def _take(self, parcel: m.Parcel) -> None:
-        if (draft := self._drafts.by_block.get(parcel.block)) is None:
-            raise Refused("stale", f"block {parcel.block} is already loaded")
-        was_complete = draft.receipts.are_complete()
-        draft.accept(parcel.stretches, parcel.chunk)
-        is_last = draft.receipts.are_complete() and not was_complete
-        async with self._building:
-            if draft.waiting:
-                await self._session.threads.compute(draft.absorb)
-        if (
-            is_last
-        ):  # It need not wait for the other blocks. A failure is raised again when the block is used.
-            self._session.scope.spawn(self._sort(draft))
+    async def _take(self, parcels: list[m.Parcel]) -> None:
+        for parcel in parcels:
+            if (draft := self._drafts.by_block.get(parcel.block)) is None:
+                raise Refused("stale", f"block {parcel.block} is already loaded")
+            was_complete = draft.receipts.are_complete()
+            draft.accept(parcel.stretches, parcel.chunk)
+            # It need not wait for the other blocks. A failure is raised again when the block is used.
+            if draft.receipts.are_complete() and not was_complete:
+                self._session.scope.spawn(self._sort(draft))
+            elif draft.waiting_bytes() >= ABSORB_BYTES:
+                async with self._building:
+                    if draft.waiting:
+                        await self._session.threads.compute(draft.absorb)
 
     async def _sort(self, draft: Draft) -> Extent:
         def sort() -> Extent:
