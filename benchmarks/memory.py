@@ -21,7 +21,6 @@ CASES = {
     "few-trips": ("few-trips", 10_000_000, 32, "poisson"),
     "few-trips-rank-8": ("few-trips", 10_000_000, 8, "poisson"),
     "few-trips-gaussian": ("few-trips", 3_000_000, 16, "gaussian"),
-    "few-trips-log": ("few-trips", 3_000_000, 16, "poisson-log"),
     "commuters": ("commuters", 30_000_000, 32, "poisson"),
     "small": ("commuters", 300_000, 8, "poisson"),
     "three-large": ("three-large", 3_000_000, 128, "poisson"),

@@ -19,7 +19,8 @@ opened 512 connections, and the shuffle's relays were chosen in a way of their o
 Shuffle, offers and dictionaries now all go along the rows and columns of one mesh, whose connections are greeted every 16 s among 512. Lost nodes leave gaps, so the
 survivors' peers stay the same. Rows are a multiple of three wide, which puts a triple of keepers in one row.
 
-- A relay sends one message at a time to each destination, and gathers what arrives meanwhile or within 20 ms. Without that moment nothing was gathered: on 64 packed nodes each chunk still had a message and a trip to a thread of its own.
+- A relay sends one message at a time to each destination, and gathers what arrives meanwhile or within 20 ms. A block likewise adds chunks only once 256 KB wait.
+  On 64 packed nodes the two cut a node's trips to a thread from 77 to 27, but its messages only from 148 to 137: there the senders take turns on a core, seconds apart.
   Waiting for a known set of senders would batch better, but needs that set on every node and stalls on the slowest.
   Only last hops wait like this: with first hops in the same queues, gaps could close a cycle of waits.
 - A relay fetches each dictionary once for its column.
