@@ -82,7 +82,7 @@ def test_merging_joins_the_halves_of_each_pattern_whatever_their_weights(seed):
 
 def judged(scores, standings=None, earlier=None):
     trials = {searcher: (tournament.Trial(0, None, 0.2), score) for searcher, score in enumerate(scores)}
-    return tournament.judge(standings or tournament.Standings(), trials, earlier)
+    return tournament.judge(8, standings or tournament.Standings(), trials, earlier)
 
 
 def test_trials_that_agree_end_a_search_at_once_and_others_do_not():

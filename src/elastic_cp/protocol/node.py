@@ -59,6 +59,7 @@ class Roles:
         self._repeatable: dict[type, Handler] = {
             m.GetExcerpt: searching.excerpt,
             m.CompareTrials: searching.compare_trials,
+            m.GetPackedExcerpt: searching.packed_excerpt,
             m.EndSearch: searching.end,
             m.Confirm: self._confirm,
             m.SurveyPiece: shuffler.survey_piece,

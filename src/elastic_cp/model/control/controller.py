@@ -37,6 +37,7 @@ from elastic_cp.model.solvers.choice import can_converge
 FORMAT = 2
 REPLICATED_STARTING_STEPS = 8
 """Where blocks share the slice mode's rows, an exchange gives those just one step."""
+GRACE = 0.5
 PLATEAU = 1e-3
 """A round that gains less of what is explained."""
 RISE = {True: 2e-5, False: 0.02}
@@ -82,7 +83,7 @@ class Controller:
     def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
         self._problem, self._settings = problem, problem.settings
         self._memory = _recall(memory)
-        self._quorum = Quorum(problem.blocks)
+        self._quorum = Quorum(problem.blocks, GRACE)
         self._gauges = Stationarity(problem)
         self._mass: Array | None = None
         self._caution = self._most_caution = 0.5**setbacks

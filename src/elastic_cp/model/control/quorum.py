@@ -5,12 +5,12 @@ from collections.abc import Collection, Mapping
 
 QUORUM = 0.75
 """Once this part of the members is ready, with this part of the work, the rest get a grace and no more."""
-GRACE = 0.5
-"""As a part of the time that the quorum took."""
 
 
 class Quorum:
-    def __init__(self, members: int) -> None:
+    def __init__(self, members: int, grace: float) -> None:
+        """`grace` is a part of the time that the quorum took."""
+        self._grace = grace
         self.behind: set[int] = set()
         """Members that missed the latest round, or came to it a round late. Nobody waits for them."""
         self._work = [1.0] * members
@@ -31,7 +31,7 @@ class Quorum:
             self._reached_at = now
         if len(self.behind.union(ready)) == members:
             return now
-        return self._reached_at + GRACE * (self._reached_at - self._began_at)
+        return self._reached_at + self._grace * (self._reached_at - self._began_at)
 
     def begin(self, now: float) -> None:
         self._began_at, self._reached_at = now, None

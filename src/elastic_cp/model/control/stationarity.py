@@ -27,6 +27,8 @@ SHORT_FIT = 5
 LONGEST_WINDOW = 100
 STALE = 0.25
 """Rounds, as a mean over the nonzeros. Blocks that are further behind would pin the center where it is."""
+NEARLY_AT_REST = 3.0
+"""A pace within so many times the limit may be judged by how it is falling."""
 DIVERGENCE = 0.5
 
 
@@ -51,6 +53,8 @@ class Stationarity:
         self._travelled = 0.0
         self._first_loss = self._least_loss = np.inf
         self._count = 0
+        self._paces: list[float] = []
+        self._is_exact = problem.settings.is_poisson
 
     def record(self, reports: Mapping[int, Report], gauged: bool) -> None:
         """Takes in a step. If it was `gauged`, it ends a round, which tells of the center before it."""
@@ -70,6 +74,7 @@ class Stationarity:
             self._first_loss = self._first_loss if self._count else loss
             self._least_loss = min(self._least_loss, loss)
             self._count += 1
+            self._paces = [*self._paces[-2:], self._pace()]
         strides = sum(self._entries[block] * report.stride for block, report in reports.items())
         self._travelled += strides / self._entries.sum()
 
@@ -94,7 +99,7 @@ class Stationarity:
     def restart(self) -> None:
         """Forgets the rounds so far, when those to come will take steps of another size."""
         del self.rounds[:-1]
-        self._count = 1
+        self._count, self._paces = 1, [np.inf]
 
     def diverged(self) -> bool:
         loss = self.rounds[-1].loss
@@ -102,7 +107,17 @@ class Stationarity:
         return lost and loss > max(self._first_loss, self.null) + 0.01 * abs(self.null)
 
     def residual(self) -> float:
-        """At most 1 at rest: what `HORIZON` passes would gain at the window's pace, over what they may."""
+        """At most 1 at rest: what `HORIZON` passes would gain, over what they may."""
+        pace = self._paces[-1]
+        if self._is_exact and self.window == 1 and len(self._paces) > 2 and pace < NEARLY_AT_REST:
+            # The first passes' gains die away geometrically, and only the pace that is left will be kept up.
+            fall, earlier_fall = self._paces[-2] - pace, self._paces[-3] - self._paces[-2]
+            if 0 < fall < earlier_fall < np.inf:
+                return max(0.0, pace - fall**2 / (earlier_fall - fall))  # Aitken's extrapolation
+        return pace
+
+    def _pace(self) -> float:
+        """The residual if the window's pace were kept up."""
         first = len(self.rounds) - 1 - self.window
         while first >= 0 and self._staleness(self.rounds[first].step) > STALE:
             first -= 1

@@ -22,7 +22,7 @@ from elastic_cp.model.training.scoring import poisson_null_losses
 
 INNER = Inner(8, 0.05, floor=0.0)
 MEMORY_PER_ROW, MEMORY_SLICES_PER_COMPONENT = 40, 32
-MOST_MEMORY = 800_000
+LEAST_MEMORY, MOST_MEMORY = 40_000, 800_000
 """The running average's memory is in nonzeros, and a trial's phases are so many memories long:"""
 FROM_RANDOM, SPLIT, MERGED, COOLING = 24, 20, 6, 2
 PRIOR = 0.8
@@ -59,8 +59,11 @@ class AnnealingSearcher:
         # A mode with few rows has many counts for each, and softening it only blurs what it tells apart.
         self._softness = np.sqrt(sizes / sizes.max())
         per_slice = len(training.values) / max(1, len(training.starts) - 1)
-        wanted = max(MEMORY_PER_ROW * sizes.sum(), MEMORY_SLICES_PER_COMPONENT * self._rank * per_slice)
-        self._memory = max(1.0, min(wanted, MOST_MEMORY, len(training.values)))
+        wanted = max(
+            MEMORY_PER_ROW * sizes.sum(),
+            MEMORY_SLICES_PER_COMPONENT * min(self._rank, MOST_SPLITS) * per_slice,
+        )
+        self._memory = max(1.0, min(max(wanted, LEAST_MEMORY), MOST_MEMORY, len(training.values)))
         self._cursor = 0
         own = np.add.reduceat(np.append(validation.values, 0), validation.starts[:-1], dtype=np.float64)
         own[np.diff(validation.starts) == 0] = 0

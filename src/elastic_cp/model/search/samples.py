@@ -56,8 +56,14 @@ def are_alike(block_entries: Sequence[int], hashed: bool) -> bool:
 
 
 def training_cuts(problem: Problem, alike: bool, block: int) -> tuple[Cut, ...]:
-    """From the searcher's own block and those after it, if they can stand for the tensor."""
-    layers, part = problem.grid[problem.slice_mode], _part(problem, *TRAINING)
+    """From the searcher's own block and those after it, if they can stand for the tensor.
+
+    A warm start only looks for large changes, and makes do with less.
+    """
+    layers, part = (
+        problem.grid[problem.slice_mode],
+        _part(problem, *(VALIDATION if problem.warm else TRAINING)),
+    )
     if not alike:
         return _cuts(problem, range(layers), part)
     first, count = _layer(problem, block, problem.slice_mode), math.ceil(part * layers)

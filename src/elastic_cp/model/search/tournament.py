@@ -23,7 +23,8 @@ GAIN = 5e-4
 CONFIRMATIONS = 4
 """The search ends once so many trials in a row have come to the best model's score, or have not passed it."""
 ENOUGH = (6, 96)
-"""It also ends after this many generations and trials."""
+"""It also ends after this many generations and trials. Above the usual rank they cost more, and are fewer."""
+USUAL_RANK = 32
 MOST_GENERATIONS = 24
 
 
@@ -71,7 +72,7 @@ def choose_trials(problem: Problem, standings: Standings, searchers: int) -> lis
 
 
 def judge(
-    standings: Standings, trials: Mapping[int, tuple[Trial, float]], earlier: float | None
+    rank: int, standings: Standings, trials: Mapping[int, tuple[Trial, float]], earlier: float | None
 ) -> tuple[Standings, list[Winner]]:
     """`trials` has each searcher's with its score, and `earlier` the score of a warm start's own rows."""
     scored = {searcher: each for searcher, each in trials.items() if math.isfinite(each[1])}
@@ -93,7 +94,8 @@ def judge(
         confirmations = standings.confirmations + len(trials) / 2
         field = field if standings.kept else []
     generations, count = standings.generations + 1, standings.trials + len(trials)
-    spent = generations >= MOST_GENERATIONS or (generations >= ENOUGH[0] and count >= ENOUGH[1])
+    cost = max(1.0, rank / USUAL_RANK) ** 2
+    spent = generations * cost >= (ENOUGH[0] if count * cost >= ENOUGH[1] else MOST_GENERATIONS)
     done = spent or confirmations >= CONFIRMATIONS
     kept = tuple(each for each, _ in field)
     return Standings(generations, count, confirmations, kept, done), [winner for _, winner in field]

@@ -524,6 +524,8 @@ class SearchSetting(msgspec.Struct, frozen=True, kw_only=True):
     validation: tuple[Cut, ...]
     addresses: dict[int, str]
     """By block."""
+    distant: frozenset[int]
+    """The blocks on other hosts."""
 
 
 class RunTrial(Request[float], frozen=True):
@@ -565,6 +567,14 @@ class EndSearch(Request[None], frozen=True):
 
 
 class GetExcerpt(Request[Excerpt], frozen=True):
+    epoch: Epoch
+    problem: Problem
+    cut: Cut
+
+
+class GetPackedExcerpt(Request[np.ndarray], frozen=True):
+    """The same, compressed. That costs less than it saves in encryption, and is done once for a cut."""
+
     epoch: Epoch
     problem: Problem
     cut: Cut

@@ -9,6 +9,7 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.search import samples, stability
 from elastic_cp.model.search.searcher import Searcher
 from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.core.timeline import span
@@ -37,12 +38,19 @@ class Searching:
         self._session = session
         self._by_rank: dict[int, _Search] = defaultdict(_Search)
 
-    async def excerpt(self, request: m.GetExcerpt) -> samples.Excerpt:
+    async def excerpt(self, request: m.GetExcerpt | m.GetPackedExcerpt) -> samples.Excerpt:
         held, problem = self._session.blocks[request.cut.block], request.problem
         margins = held.margins[problem.slice_mode]
         return await self._session.threads.quick(
             lambda: samples.excerpt(problem, held.block, margins, request.cut.part)
         )
+
+    async def packed_excerpt(self, request: m.GetPackedExcerpt) -> Array:
+        async def pack() -> Array:
+            excerpt = await self.excerpt(request)
+            return await self._session.threads.quick(lambda: packing.pack(excerpt))
+
+        return await self._session.scope.once(request.cut, pack)
 
     async def run_trial(self, request: m.RunTrial) -> float:
         session, rank, search = self._session, request.rank, self._by_rank[request.rank]
@@ -101,13 +109,15 @@ class Searching:
     async def _prepare(self, search: _Search, setting: m.SearchSetting) -> None:
         session, problem = self._session, setting.problem
 
+        async def fetch(cut: samples.Cut) -> samples.Excerpt:
+            address = setting.addresses[cut.block]
+            if cut.block not in setting.distant:
+                return await session.peers.insist(address, m.GetExcerpt(session.epoch, problem, cut))
+            packed = await session.peers.insist(address, m.GetPackedExcerpt(session.epoch, problem, cut))
+            return await session.threads.compute(lambda: packing.unpack(packed, samples.Excerpt))
+
         async def sample(cuts: tuple[samples.Cut, ...]) -> Block:
-            requests = (
-                (setting.addresses[cut.block], m.GetExcerpt(session.epoch, problem, cut)) for cut in cuts
-            )
-            excerpts = list(
-                zip(cuts, await every(session.peers.insist(*each) for each in requests), strict=True)
-            )
+            excerpts = list(zip(cuts, await every(map(fetch, cuts)), strict=True))
             return await session.threads.compute(
                 lambda: samples.assemble(problem, setting.layer_sizes, setting.alike, excerpts)
             )

@@ -21,6 +21,9 @@ from elastic_cp.protocol.core.tasks import abandon, both, every, now
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import teams
 
+GRACE = 0.1
+"""A late trial is only one of many, where a late block holds up a part of the center."""
+
 
 def is_due(view: View, layout: Layout) -> bool:
     """Also where every copy of what it found is lost, since nobody has seen that yet."""
@@ -49,7 +52,7 @@ async def search(view: View, layout: Layout) -> None:
 
 async def _search(view: View, layout: Layout, searchers: list[int]) -> None:
     rank, nodes = layout.problem.settings.rank, [view.blocks[block] for block in searchers]
-    quorum, found = Quorum(len(searchers)), _found(view, rank)
+    quorum, found = Quorum(len(searchers), GRACE), _found(view, rank)
 
     def commit(record: JobRecord) -> JobRecord:
         # After a failure, a generation shows that the job is not what keeps crashing the nodes.
@@ -102,7 +105,7 @@ async def _generation(
     else:
         scores, earlier = await _most_of(running, quorum), None
     outcomes = {searcher: (trials[searcher], score) for searcher, score in scores.items()}
-    standings, winners = tournament.judge(standings, outcomes, earlier)
+    standings, winners = tournament.judge(layout.problem.settings.rank, standings, outcomes, earlier)
 
     async def keep(searcher: int) -> Folder:
         rank, generation = layout.problem.settings.rank, found.standings.generations
@@ -136,6 +139,7 @@ def _setting(view: View, layout: Layout, block: int) -> m.SearchSetting:
     shards = [
         shard for shard in range(sharding.count) if set(sharding.modes_of(shard)) - {problem.slice_mode}
     ]
+    sources = {cut.block: view.blocks[cut.block] for cut in (*training, *validation)}
     return m.SearchSetting(
         problem=problem,
         schema=layout.schema,
@@ -144,7 +148,8 @@ def _setting(view: View, layout: Layout, block: int) -> m.SearchSetting:
         alike=alike,
         training=training,
         validation=validation,
-        addresses={cut.block: view.blocks[cut.block].address for cut in (*training, *validation)},
+        addresses={source: node.address for source, node in sources.items()},
+        distant=frozenset(source for source, node in sources.items() if node.host != view.blocks[block].host),
     )
 
 
