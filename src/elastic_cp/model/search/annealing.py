@@ -22,8 +22,10 @@ from elastic_cp.model.training.scoring import poisson_null_losses
 
 INNER = Inner(8, 0.05, floor=0.0)
 MEMORY_PER_ROW, MEMORY_SLICES_PER_COMPONENT = 40, 32
-LEAST_MEMORY, MOST_MEMORY = 40_000, 800_000
-"""The running average's memory is in nonzeros, and a trial's phases are so many memories long:"""
+LEAST_MEMORY, AMPLE_MEMORY, MOST_MEMORY = 30_000, 400_000, 800_000
+MOST_EFFORT = 4
+"""The running average's memory is in nonzeros. It doubles with each generation, up to `MOST_EFFORT` times
+itself or to an ample one, so that only a hard tensor pays for precision. A trial's phases are in memories:"""
 FROM_RANDOM, SPLIT, MERGED, COOLING = 24, 20, 6, 2
 PRIOR = 0.8
 """Mean values that every row is taken to have had in a memory, evenly among the components."""
@@ -63,7 +65,9 @@ class AnnealingSearcher:
             MEMORY_PER_ROW * sizes.sum(),
             MEMORY_SLICES_PER_COMPONENT * min(self._rank, MOST_SPLITS) * per_slice,
         )
-        self._memory = max(1.0, min(max(wanted, LEAST_MEMORY), MOST_MEMORY, len(training.values)))
+        self._first_memory = self._memory = max(
+            1.0, min(max(wanted, LEAST_MEMORY), MOST_MEMORY, len(training.values))
+        )
         self._cursor = 0
         own = np.add.reduceat(np.append(validation.values, 0), validation.starts[:-1], dtype=np.float64)
         own[np.diff(validation.starts) == 0] = 0
@@ -76,6 +80,12 @@ class AnnealingSearcher:
         self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
     ) -> tuple[float, list[Array]]:
         """The gain over the null model on the common sample, and the rows, whose columns sum to 1."""
+        grown = min(
+            self._first_memory * min(2**trial.generation, MOST_EFFORT),
+            AMPLE_MEMORY,
+            len(self._training.values),
+        )
+        self._memory = max(self._first_memory, grown)
         random, rank = np.random.default_rng(trial.seed), self._rank
         if parent is None:
             noise = [0.05 + random.standard_exponential((len(s), rank), np.float32) for s in self._shares]

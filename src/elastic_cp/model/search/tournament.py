@@ -21,7 +21,9 @@ HEAT_CHANGE = 0.05
 GAIN = 5e-4
 """Of what the best model explains. Models that differ by less are as good as each other."""
 CONFIRMATIONS = 4
-"""The search ends once so many trials in a row have come to the best model's score, or have not passed it."""
+"""The search ends once so many trials from random starts have come to the best score."""
+IDLE_TRIAL = 1 / 4
+"""Or once enough have failed to pass it. Those start near their parents, and so count for less."""
 ENOUGH = (6, 96)
 """It also ends after this many generations and trials. Above the usual rank they cost more, and are fewer."""
 USUAL_RANK = 32
@@ -34,6 +36,7 @@ class Trial(msgspec.Struct, frozen=True, array_like=True):
     """Which kept model it starts from. Without one it starts from the earlier result, or else at random."""
     heat: float
     """How far the model is softened while it trains. Zero only scores the earlier result as it is."""
+    generation: int = 0
 
 
 class Kept(msgspec.Struct, frozen=True, array_like=True):
@@ -67,7 +70,7 @@ def choose_trials(problem: Problem, standings: Standings, searchers: int) -> lis
         parent = searcher % len(standings.kept) if standings.kept else None
         if parent is not None:
             heat = min(max(draws.gauss(standings.kept[parent].heat, HEAT_CHANGE), HEAT[0] / 2), HEAT[1])
-        trials.append(Trial(draws.getrandbits(32), parent, heat))
+        trials.append(Trial(draws.getrandbits(32), parent, heat, standings.generations))
     return trials
 
 
@@ -90,8 +93,9 @@ def judge(
     elif best > before + margin:
         confirmations = 0.0
     else:
-        # Such a trial starts near its parent, so it says less than one that found the same by itself.
-        confirmations = standings.confirmations + len(trials) / 2
+        confirmations = standings.confirmations + len(trials) * (
+            IDLE_TRIAL if standings.kept else 2 * IDLE_TRIAL
+        )
         field = field if standings.kept else []
     generations, count = standings.generations + 1, standings.trials + len(trials)
     cost = max(1.0, rank / USUAL_RANK) ** 2
