@@ -74,7 +74,9 @@ def main():
     margins = [np.bincount(column, whole.values) for column in whole.indices.T]
     totals = Totals(len(whole.values), total, total, 0.0, 0.0)
     grid = (1,) * len(whole.sizes)
-    problem = Problem(settings=Settings(rank=args.rank), shape=whole.sizes, grid=grid, slice_mode=0, totals=totals)
+    problem = Problem(
+        settings=Settings(rank=args.rank), shape=whole.sizes, grid=grid, slice_mode=0, totals=totals
+    )
     sample = run_of_slices(whole, 0, min(slices, 80_000))
     _, first = make_searcher(problem, whole, sample, margins).run(Trial(0, None, 0.33), None, lambda: False)
     own = np.add.reduceat(whole.values, whole.starts[:-1], dtype=np.float64)

@@ -29,6 +29,7 @@ STALE = 0.25
 """Rounds, as a mean over the nonzeros. Blocks that are further behind would pin the center where it is."""
 NEARLY_AT_REST = 3.0
 """A pace within so many times the limit may be judged by how it is falling."""
+DYING_AWAY = 0.6
 DIVERGENCE = 0.5
 
 
@@ -112,7 +113,7 @@ class Stationarity:
         if self._is_exact and self.window == 1 and len(self._paces) > 2 and pace < NEARLY_AT_REST:
             # The first passes' gains die away geometrically, and only the pace that is left will be kept up.
             fall, earlier_fall = self._paces[-2] - pace, self._paces[-3] - self._paces[-2]
-            if 0 < fall < earlier_fall < np.inf:
+            if 0 < fall < DYING_AWAY * earlier_fall < np.inf:
                 return max(0.0, pace - fall**2 / (earlier_fall - fall))  # Aitken's extrapolation
         return pace
 
