@@ -14,7 +14,7 @@ from elastic_cp.tensor import needs
 from elastic_cp.tensor.draft import Draft
 from elastic_cp.tensor.receipts import Receipts
 from tests.simulation import inputs, users
-from tests.simulation.scenarios import finished, followers, play, request, written
+from tests.simulation.scenarios import finished, followers, play, request, training, written
 from tests.simulation.test_checkers import assert_caught
 from tests.simulation.world import World
 
@@ -247,3 +247,18 @@ def test_a_job_that_says_loaded_before_its_third_copies(plant):
         return dict(files), True
 
     assert_caught("loading: the job is loaded, and", loaded_from_own_disks, BLOCKS)
+
+
+@pytest.mark.parametrize("flaw", ["damaged", "unreadable"])
+def test_a_block_whose_copies_are_all_spoilt_is_rebuilt_from_the_input(flaw):
+    async def story(world):
+        job = await training(world, exchanges=40, grid=(4, 1, 1))
+        await users.until(world, lambda: world.records[job].layout.loaded)
+        for place in world.places:
+            for name, file in place.platter.files.items():
+                if "-blocks/" in name:
+                    setattr(file, flaw, True)
+        followers(world)[0].kill()
+        await finished(world, job)
+
+    play(story, World(0))

@@ -27,6 +27,9 @@ def folder_files(folder):
 def kept_files(record):
     """By name, every file that the record promises to keep."""
     folders = [manifest.shards for manifest in record.manifests]
+    for rank, found in record.searches.items():
+        if rank not in {manifest.rank for manifest in record.manifests}:
+            folders += (*found.models, *found.independent)
     if record.layout:
         folders += filter(None, (record.layout.dictionaries, record.layout.blocks))
     if record.warm_start:
@@ -70,6 +73,10 @@ class RecordChecker:
             self._check_new_copies(old.layout.blocks, record.layout.blocks)
         if record.layout and old.layout and record.layout.loaded > old.layout.loaded:
             self._check_loaded(record)
+        known = {model.path for found in old.searches.values() for model in found.models}
+        for model in (model for found in record.searches.values() for model in found.models):
+            if model.path not in known:
+                self._check_durable(model, "a model of the search")
         if record.version != old.version:
             self._check_version(record, record.manifests[-1])
             self._check_ranks(record, record.manifests[-1])

@@ -4,7 +4,7 @@ from collections import Counter
 
 from tests.simulation.checkers.records import FINISHED, folder_files, is_sound, kept_files
 
-IDLE_TASKS = {"follower": 8, "leader": 17}
+IDLE_TASKS = {"follower": 8, "leader": 16}
 
 
 def running(world):

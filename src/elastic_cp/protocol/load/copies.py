@@ -46,6 +46,13 @@ async def bring_back(view: View, layout: Layout) -> None:
     """Has each placed block in its node's memory: from a copy, or else from the input."""
     wanted: dict[Member, dict[int, m.Located | None]] = {node: {} for node in view.members}
     lost, on_disk = [], _holders(view)
+    if (folder := layout.blocks) and view.inventory.unreadable:
+        sources = (await fixed_inputs(view)).sources
+        # Any other input may be gone for good, and then an unreadable copy is the last hope.
+        if all(source.machines is None and source.upload is None for source in sources):
+            on_disk = {
+                block: each for block, each in on_disk.items() if view.inventory.can_read(folder, block)
+            }
     for block, node in enumerate(view.blocks):
         if block in view.opened[node].blocks:
             wanted[node][block] = None

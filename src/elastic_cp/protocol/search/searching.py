@@ -74,12 +74,12 @@ async def _search(view: View, layout: Layout, searchers: list[int]) -> None:
 
 def _found(view: View, rank: int) -> Found:
     found = view.writer.record.searches.get(rank, Found())
-    return Found() if any(map(view.inventory.missing, found.models)) else found
+    return found if all(map(view.inventory.can_read, found.models)) else Found()
 
 
 async def _stability(view: View, node: Member, found: Found) -> tuple[float, ...]:
     inventory = view.inventory
-    others = tuple(inventory.locate(each, 0) for each in found.independent if not inventory.missing(each))
+    others = tuple(inventory.locate(each, 0) for each in found.independent if inventory.can_read(each))
     if len(others) < 2 or not found.models:
         return ()
     return await view.call(node, m.CompareTrials(view.epoch, inventory.locate(found.models[0], 0), others))

@@ -26,6 +26,8 @@ COPY_TIMEOUT_S = 300.0
 class Inventory:
     holders: dict[str, list[Member]]
     """By file name."""
+    unreadable: frozenset[str] = frozenset()
+    """Files of which every copy failed at its last reading."""
 
     @classmethod
     async def take(
@@ -60,7 +62,8 @@ class Inventory:
         """A copy whose last reading failed counts only where there is no other."""
         readable = await cls.take(caller, members, folders_of(names), timeout_s, readable_only=True)
         wanting = folders_of(name for name in names if not readable.of(name))
-        return cls((await cls.take(caller, members, wanting, timeout_s)).holders | readable.holders)
+        others = (await cls.take(caller, members, wanting, timeout_s)).holders
+        return cls(others | readable.holders, frozenset(others.keys() - readable.holders.keys()))
 
     def of(self, name: str) -> list[Member]:
         return self.holders.get(name, [])
@@ -74,6 +77,10 @@ class Inventory:
 
     def missing(self, folder: Folder) -> list[int]:
         return [index for index in range(len(folder.files)) if not self.of(folder.name(index))]
+
+    def can_read(self, folder: Folder, index: int = 0) -> bool:
+        """What can be made again is not worth waiting for a disk that may never read it."""
+        return bool(self.of(name := folder.name(index))) and name not in self.unreadable
 
 
 async def repair(
