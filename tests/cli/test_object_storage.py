@@ -1,23 +1,20 @@
 """Input and results in S3, on a server of the tests' own on loopback."""
 
 import gzip
-import os
 import random
-import socket
 import subprocess
 import sys
 import threading
 
-import boto3
 import pyarrow as pa
 import pyarrow.csv
-import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import Cluster, ElasticError, InputError, Result, fit, inspect, objects, verify
 from elastic_cp.client.results import remote
 from elastic_cp.protocol.access import rendering
 from elastic_cp.tensor.input.files import list_files, whole_content
+from tests.cli.buckets import loopback_bucket
 from tests.cli.running import MODES, TAP_MODES, run, run_json, taps
 from tests.cli.sites import three_machines
 from tests.cluster.waiting import eventually
@@ -26,53 +23,10 @@ from tests.tensor.reading_support import read
 TABLE = b"a,b\nx,y\np,q\n"
 
 
-class Bucket:
-    """Seen through another client library than the product's."""
-
-    def __init__(self):
-        self._client = boto3.client("s3")
-        self._client.create_bucket(Bucket="lake")
-
-    def put(self, key, content):
-        if isinstance(content, pa.Table):
-            pq.write_table(content, sink := pa.BufferOutputStream(), row_group_size=4000)
-            content = bytes(sink.getvalue())
-        self._client.put_object(Bucket="lake", Key=key, Body=content)
-        return f"s3://lake/{key}"
-
-    def keys(self, prefix):
-        found = self._client.list_objects_v2(Bucket="lake", Prefix=f"{prefix}/").get("Contents", [])
-        return [each["Key"][len(prefix) + 1 :] for each in found if not each["Key"].endswith("/")]
-
-
 @pytest.fixture(scope="module")
 def bucket(tmp_path_factory):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-    folder = tmp_path_factory.mktemp("s3")
-    settings = {
-        "AWS_ENDPOINT_URL": f"http://127.0.0.1:{port}",
-        "AWS_REGION": "us-east-1",
-        "AWS_DEFAULT_REGION": "us-east-1",
-        "AWS_ACCESS_KEY_ID": "test",
-        "AWS_SECRET_ACCESS_KEY": "test",
-        "AWS_EC2_METADATA_DISABLED": "true",
-        "AWS_CONFIG_FILE": os.devnull,
-        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
-    }
-    with pytest.MonkeyPatch.context() as patch, (folder / "log").open("w") as log:
-        for name in [name for name in os.environ if name.startswith("AWS_")]:
-            patch.delenv(name)
-        for name, value in settings.items():
-            patch.setenv(name, value)
-        command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(port)]
-        server = subprocess.Popen(command, stdout=log, stderr=log)
-        try:
-            eventually(lambda: "Running on" in (folder / "log").read_text())
-            yield Bucket()
-        finally:
-            server.kill()
-            server.wait()
+    with loopback_bucket(tmp_path_factory.mktemp("s3")) as served:
+        yield served
 
 
 @pytest.fixture(scope="module")

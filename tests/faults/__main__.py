@@ -22,7 +22,7 @@ from tests.faults.clients import Clients
 from tests.faults.local_testbed import LocalTestbed
 from tests.faults.record import Record, Recorder
 from tests.faults.scenario import audit
-from tests.faults.testbed import LONG_FORM, Testbed, until
+from tests.faults.testbed import IN_ROWS, LONG_FORM, Testbed, until
 from tests.faults.workload import Workload
 
 EXPORTERS = 3
@@ -38,6 +38,7 @@ def parse():
     add("--nodes", type=int, default=16)
     add("--machines", type=int, default=8, help="over which the nodes are spread, three with etcd members")
     add("--local", action="store_true", help="a local cluster with SQLite, in place of etcd and TLS")
+    add("--rows", action="store_true", help="relays and heads, however few the nodes")
     add("--seconds", type=float, default=300, help="the least; the run goes on until it has met every case")
     add("--most-seconds", type=float, default=1800, help="after which it stops waiting for cases")
     add("--seed", type=int, default=0)
@@ -87,7 +88,8 @@ def main():
     elif not options.check:
         kind = LocalTestbed if options.local else Testbed
         nodes = options.nodes // options.machines
-        with kind(options.out, options.machines, nodes=nodes, environment=LONG_FORM) as bed:
+        environment = LONG_FORM | (IN_ROWS if options.rows else {})
+        with kind(options.out, options.machines, nodes=nodes, environment=environment) as bed:
             with loaded(options, bed.path, bed.recorder, bed.data, options.nodes) as (clients, is_over):
                 Chaos(bed, clients, options.seed, options.gap).run(is_over)
             audit(bed, thorough=True)

@@ -10,6 +10,9 @@ from tests.faults.local_testbed import LocalTestbed
 from tests.faults.testbed import LEDGER_HOSTS, until
 
 LOADING_POINTS = ("Shuffle", "Deliver", "Offers", "SaveDictionaries", "Build")
+SEARCHING_POINTS = ("GetExcerpt", "RunTrial", "KeepTrial")
+RECOVERING_POINTS = ("Open", "Serve", "Work", "Recall")
+ROW_POINTS = ("Collect", "Announce")
 FITTING_POINTS = (
     "Stage",
     "Apply",
@@ -39,6 +42,8 @@ class Chaos:
         if isinstance(bed, LocalTestbed):
             self._faults = [fault for fault in self._faults if "etcd" not in fault.__name__]
             self._faults.remove(self.do_cut_link)
+        if not bed.has_rows():
+            self._faults.remove(self.do_kill_relay_or_head)
 
     def run(self, is_over):
         """Goes through all the faults in a shuffled order, and then again until `is_over()`."""
@@ -47,7 +52,7 @@ class Chaos:
                 time.sleep(self._gap_s * self._random.uniform(0.5, 1.5))
                 until(self._is_training, CALM_PATIENCE_S)
                 if turn and is_over():
-                    for point in LOADING_POINTS:
+                    for point in LOADING_POINTS + SEARCHING_POINTS:
                         self._bed.switches.off(f"trap-{point}-kill")
                     self._bed.mend()
                     return
@@ -76,6 +81,18 @@ class Chaos:
         """Stays set during the next faults, since the next load may be far off."""
         self._bed.set_trap(self._random.choice(LOADING_POINTS), "kill")
 
+    def do_kill_while_searching(self):
+        """Stays set too."""
+        self._bed.set_trap(self._random.choice(SEARCHING_POINTS), "kill")
+
+    def do_kill_while_recovering(self):
+        self._bed.set_trap(point := self._random.choice(RECOVERING_POINTS), "kill")
+        self.do_kill_workers()
+        self._bed.trapped(point, "kill", TRAP_PATIENCE_S)
+
+    def do_kill_relay_or_head(self):
+        self._trap(self._random.choice(ROW_POINTS), "kill")
+
     def do_kill_between_parts(self):
         self._trap("Stage", "kill")
 
@@ -98,6 +115,13 @@ class Chaos:
         backup = self._bed.snapshot(machine := self._machine_to_damage())
         time.sleep(FAULT_S)
         self._hold(self._bed.restored(machine, backup), 0)
+
+    def do_old_etcd_disk_in_a_power_cut(self):
+        self._machine_to_damage()
+        backup = self._bed.snapshot(host := self._random.choice(self._bed.machines[:LEDGER_HOSTS]))
+        time.sleep(FAULT_S)
+        with self._bed.down([machine for machine in self._bed.machines if machine is not host], "all down"):
+            self._hold(self._bed.restored(host, backup), 0)
 
     def do_corrupt_files(self):
         """The damage stays for the scrub to find. The restart spares a wait of two minutes for the repair."""

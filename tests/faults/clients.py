@@ -19,6 +19,7 @@ from tests.faults import tensors
 from tests.faults.recorded_export import TracedCluster
 
 RANK = 2 * tensors.PLANTED_RANK
+RANKS = (RANK - 2, RANK)
 READERS = 2
 POLL_S = 0.1
 EXPORT_EVERY_S = 0.7
@@ -69,16 +70,20 @@ class Clients:
             self._own.jobs = {}
         return self._own.cluster
 
-    def submit(self, *, loss="poisson", week=0, upload=False, warm_start=None, **options):
+    def submit(
+        self, *, loss="poisson", week=0, upload=False, warm_start=None, ranks=False, move=None, **options
+    ):
+        """`move` is given the input's folder, and returns where the job is to read it."""
         name = self._input(tensors.KIND_FOR_LOSS[loss], week)
+        source = move(self._data / name) if move else self._data / name
 
         def submit():
             return self.cluster.submit(
-                self._data / name, RANK, loss=loss, upload=upload, warm_start=warm_start, **options
+                source, RANKS if ranks else RANK, loss=loss, upload=upload, warm_start=warm_start, **options
             ).id
 
         origin = warm_start and _origin(json.loads((warm_start / "result.json").read_text()))
-        options_sent = options | {"loss": loss, "upload": upload, "warm": origin}
+        options_sent = options | {"loss": loss, "upload": upload, "warm": origin, "ranks": ranks}
         if job := self._call("submit", None, submit, input=name, options=options_sent):
             self.submitted.append(job)
             self.live.append(job)
@@ -116,19 +121,25 @@ class Clients:
     def nodes(self):
         return self._call("nodes", None, lambda: msgspec.to_builtins(self.cluster.nodes()))
 
-    def export(self, job, version=None, *, keep=False, patience_s=EXPORT_PATIENCE_S):
-        """Returns the result's folder, which is gone unless `keep` is set."""
+    def export(self, job, version=None, *, keep=False, patience_s=EXPORT_PATIENCE_S, by_way_of=None):
+        """Returns the result's folder, which is gone unless `keep` is set.
+
+        `by_way_of` is a URL to export to, and a function that fetches it into a folder.
+        """
+        target, fetch = by_way_of or (None, None)
         folder = self._work / f"result-{next(self._exports)}"
         trace = {"revisions": [], "swaps": [], "reads": {}}
 
         def export():
             try:
                 with self.cluster.tracing(trace):
-                    self._job(job).export(folder, version=version, stall_timeout=patience_s)
+                    self._job(job).export(target or folder, version=version, stall_timeout=patience_s)
             except ElasticError as error:
                 if folder.exists():
                     raise AssertionError(f"a failed export left {folder}") from error
                 raise
+            if fetch:
+                fetch(target, folder)
             return _read_result(folder)
 
         exported = self._call("export", job, export, version=version, trace=trace)

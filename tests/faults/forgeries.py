@@ -62,6 +62,13 @@ class Story:
     def in_first_epoch(self, kind):
         return self.where(kind, job=self.job, epoch=self.first["latest"]["epoch"])
 
+    def in_last_epoch(self, kind):
+        return self.where(kind, job=self.job, epoch=self.last["latest"]["epoch"])
+
+    def leave_out_a_block(self, step):
+        for event in self.where("step", job=self.job, step=step):
+            event["exchanges"] = [exchange for exchange in event["exchanges"] if exchange[0] != 1]
+
     def silence_owners(self, began, until):
         silent = [event["node"] for event in self.in_first_epoch("start")]
         self["fault"].append({"what": "pause", "t": began, "until": until, "silent": silent})
@@ -136,6 +143,16 @@ def convergence_with_a_silent_block(story):
 def a_recovery_from_other_rows(story):
     start = story.where("start", job=story.job, epoch=story.last["latest"]["epoch"], shard=0)[-1]
     start["rows"] = doubled(start["rows"])
+
+
+@breaks("P2 lost private rows are refitted")
+def a_resumption_with_other_private_rows(story):
+    """The ledger is made to forget its version, so that the epoch counts as resumed from memory."""
+    epoch = story.last["latest"]["epoch"]
+    next(event for event in story.history if event["epoch"] == epoch)["latest"] = None
+    start = max(story.in_last_epoch("start"), key=lambda event: event["shard"])
+    start["rows"] = doubled(start["rows"])
+    story["refitted"].clear()
 
 
 @breaks("P2 every owner gets the same weights")
@@ -310,10 +327,118 @@ def fits_that_are_slightly_off(story):
         result["fit"] += 1e-4
 
 
-@breaks("P5 a converged fit is good")
+@breaks("P5 a converged fit is good", "further passes gain little")
 def a_converged_fit_without_its_first_component(story):
     for result in story.results():
         result["weights"][0] = 0.0
+
+
+@breaks("a job ends on, and goes back to, only its best version")
+def an_end_below_the_first_version(story):
+    story.last["latest"]["objective"] = story.first["latest"]["objective"] + 1
+
+
+@breaks("a job ends as its ranks did, on the one that predicts best")
+def a_rank_that_predicts_better(story):
+    story.first["latest"].update(rank=1, outcome="converged", predictive_fit=1.0)
+
+
+@breaks("a job ends as its ranks did, on the one that predicts best")
+def convergence_although_a_rank_was_stopped(story):
+    story.first["latest"].update(rank=1, outcome="stopped", predictive_fit=-1.0)
+
+
+@breaks("a job ends as its ranks did, on the one that predicts best")
+def convergence_without_an_outcome(story):
+    story.last["latest"]["outcome"] = None
+
+
+@breaks("a failure in the search costs one generation at most")
+def a_search_that_begins_again_after_a_version(story):
+    story.repeat(story.where("trial", job=story.job)[0], epoch=story.last["epoch"])
+
+
+@breaks("a failure in the search costs one generation at most")
+def a_generation_that_follows_an_unwritten_one(story):
+    story.repeat(story.where("trial", job=story.job)[-1], generation=1000)
+
+
+@breaks("a generation's models are on two machines")
+def a_model_with_one_copy(story):
+    for stored in story["stored"]:
+        if "found-" in stored["name"]:
+            stored["machine"] = "one"
+
+
+@breaks("training starts from the search's winner")
+def a_start_from_another_model(story):
+    for serve in story.in_first_epoch("serve"):
+        serve["first_rows"] = "another"
+
+
+@breaks("training starts from the search's winner")
+def a_start_from_nothing(story):
+    for serve in story.where("serve", job=story.job):
+        serve["first_rows"] = None
+
+
+@breaks("training starts from the search's winner")
+def a_start_before_the_search_has_ended(story):
+    for revision in story.history:
+        for search in revision["searches"].values():
+            search["done"] = False
+
+
+@breaks("an epoch begins with every block, from a standstill")
+def momentum_that_outlives_its_epoch(story):
+    for work in story.in_last_epoch("work"):
+        work["plan"]["momentum"] = 0.75
+
+
+@breaks("a step behind a barrier waits for every block")
+def a_first_step_without_the_second_block(story):
+    story.leave_out_a_block(1)
+
+
+@breaks("the last step refits every block")
+def a_refit_without_the_second_block(story):
+    story.leave_out_a_block(story.last["latest"]["step"])
+
+
+@breaks("the last step refits every block")
+def a_refit_to_shared_rows_that_are_not_final(story):
+    story.leave_out_a_block(story.last["latest"]["step"] - 1)
+    for work in story.in_last_epoch("work"):
+        work["step"] = min(work["step"], story.last["latest"]["step"] - 2)
+
+
+@breaks("the last step refits every block")
+def a_last_step_that_moves_shared_rows(story):
+    story.repeat(story.in_last_epoch("staged")[-1], shard=1000, part={1: None})
+
+
+@breaks("the last step refits every block", "a fit converges only at rest")
+def an_end_among_the_first_steps(story):
+    story.last["latest"].update(epoch=story.first["latest"]["epoch"], step=1)
+
+
+@breaks("a fit converges only at rest")
+def convergence_while_the_loss_still_falls(story):
+    for event in story.where("announced", job=story.job):
+        if gauge := event["report"]["gauge"]:
+            gauge["loss"] -= 0.01 * abs(gauge["null"] - gauge["loss"]) * event["sequence"]
+
+
+@breaks("a fit converges only at rest")
+def convergence_by_noisy_steps(story):
+    for event in story.where("announced", job=story.job):
+        event["report"]["precise"] = False
+
+
+@breaks("a fit converges only at rest")
+def convergence_without_a_gauge(story):
+    for plan in (event["plan"] for event in story["sealed"] + story["work"] if event["plan"]):
+        plan["gauge"] = False
 
 
 @breaks("jobs start in order")
@@ -356,7 +481,9 @@ def a_sweep_during_an_export_that_then_fails(story):
 
 @breaks("cleanup spares a version that is being exported")
 def a_sweep_during_the_export_of_a_final_version(story):
-    folder, t = story.file.rpartition("/")[0], story.answer("export")["t"]
+    """The job's last export to end may be an earlier one, which held its version and has let it go."""
+    exports = story.where("export", job=story.job, error=None)
+    folder, t = story.file.rpartition("/")[0], next(e["t"] for e in exports if not e["trace"]["swaps"])
     story["deleted"].append({"node": "any", "name": folder, "t": t - 1e-6})
 
 

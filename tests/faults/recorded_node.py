@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster import parent
 from elastic_cp.errors import ElasticError
+from elastic_cp.model.exchange import Plan
 from elastic_cp.protocol.core import mesh, packing
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import registry as registry
@@ -36,6 +37,7 @@ ENTRY = (__file__,)
 OTHER_PARTS_S = 0.3
 """A node that is trapped at a request waits this long, so that the other nodes get theirs."""
 SLOW_EXPORTS = 0.25
+CRAWL_S = 2.0
 """Longer than the least wait between saves."""
 
 
@@ -162,15 +164,12 @@ def summary_of(job):
     def files(folder):
         return {folder.name(index): stored.checksum for index, stored in enumerate(folder.files)}
 
-    latest = job.latest and {
-        "version": job.latest.version,
-        "epoch": job.latest.epoch,
-        "step": job.latest.step,
-        "sequences": job.latest.sequences,
-        "repeats": job.latest.repeats,
-        "loss": job.latest.score.loss,
-        "files": files(job.latest.shards),
-    }
+    latest = None
+    for manifest in job.manifests[-1:]:
+        fields = ("version", "epoch", "step", "sequences", "repeats", "objective")
+        fields += ("rank", "outcome", "predictive_fit")
+        latest = {field: getattr(manifest, field) for field in fields}
+        latest |= {"loss": manifest.score.loss, "files": files(manifest.shards)}
     labels = files(job.layout.dictionaries) if job.layout else {}
     return retention_of(job) | {
         "job": job.id,
@@ -179,6 +178,14 @@ def summary_of(job):
         "latest": latest,
         "outdone": any("came to rest below" in event.text for event in job.events),
         "labels": labels,
+        "searches": {
+            rank: {
+                "generations": found.standings.generations,
+                "done": found.standings.done,
+                "models": {name: each for model in found.models for name, each in files(model).items()},
+            }
+            for rank, found in job.searches.items()
+        },
     }
 
 
@@ -204,6 +211,8 @@ class RecordedNode(Node):
         self._unread = set()
         self._opened = set()
         self._shardings = {}
+        self._plan = Plan()
+        """The latest that this node has handed out as a coordinator."""
         host = dataclasses.replace(
             host,
             me=replace(host.me, host=host.me.machine) if os.environ.get("FAULTS_OWN_HOSTS") else host.me,
@@ -221,6 +230,10 @@ class RecordedNode(Node):
         if isinstance(request, m.Render):
             await self._delay_some(request)
         self._record_request(request)
+        if isinstance(request, m.RunTrial):
+            await self._wait_while(f"generation-{request.generation}")
+        if isinstance(request, m.Serve):
+            await self._wait_while(f"rank-{request.problem.settings.rank}")
         try:
             reply = await super().handle(request)
         except ElasticError:
@@ -230,6 +243,9 @@ class RecordedNode(Node):
             raise
         if isinstance(request, m.Read):
             self._record_read(request, reply)
+        if isinstance(request, m.Ready):
+            self._plan = reply.plan or Plan()
+            self._tap.write("sealed", **_epoch(request.epoch), step=reply.step, plan=reply.plan)
         return reply
 
     def _is_shared(self, request):
@@ -238,9 +254,19 @@ class RecordedNode(Node):
 
     async def _hold_back(self, request):
         await asyncio.sleep(self._pace_s * self._random.uniform(0.75, 1.25))
-        while (
-            max(each.sequence for each in request.exchanges) > BRAKE_AFTER and "brake" in self._tap.switches
-        ):
+        if self._plan.momentum and "crawl" in self._tap.switches:
+            await asyncio.sleep(CRAWL_S)
+        if self._plan.momentum:
+            await self._wait_while("momentum")
+        if self._plan.final:
+            await self._wait_while("final-refit")
+        if max(each.sequence for each in request.exchanges) > BRAKE_AFTER:
+            await self._wait_while("brake")
+
+    async def _wait_while(self, switch):
+        if switch in self._tap.switches:
+            self._tap.write("held", by=switch)
+        while switch in self._tap.switches:
             await asyncio.sleep(0.05)
 
     async def _delay_some(self, render):
@@ -262,7 +288,9 @@ class RecordedNode(Node):
                 self._shardings[epoch] = sharding
                 self._unread |= {(epoch, shard) for shard in request.shards}
                 shared = [shard for shard in request.shards if not sharding.is_private(shard)]
-                write("serve", **_epoch(epoch), problem=request.problem, shared=shared)
+                first_rows = request.warm_start and request.warm_start.name
+                fields = {"problem": request.problem, "rank": request.problem.settings.rank}
+                write("serve", **_epoch(epoch), **fields, shared=shared, first_rows=first_rows)
             case m.Work(epoch=epoch, block=block, sequence=sequence):
                 write(
                     "work",
@@ -271,11 +299,19 @@ class RecordedNode(Node):
                     sequence=sequence,
                     shards=list(request.owners),
                     step=request.step,
+                    plan=request.plan,
                 )
             case m.Refitted(epoch=epoch, shard=shard, rows=rows):
                 write("refitted", **_epoch(epoch), shard=shard, rows=rows)
             case m.Open(epoch=epoch):
                 self._opened.add(epoch)
+                write("opened", **_epoch(epoch))
+            case m.RunTrial(epoch=epoch, generation=generation):
+                write("trial", **_epoch(epoch), rank=request.rank, generation=generation)
+            case m.Ready(epoch=epoch, exchanges=exchanges):
+                for each in exchanges:
+                    name = {"block": each.block, "sequence": each.sequence}
+                    write("announced", **_epoch(epoch), **name, report=each.report)
             case m.Collect(epoch=epoch, exchanges=exchanges):
                 write("collected", **_epoch(epoch), exchanges=exchanges)
             case m.Stage(epoch=epoch) if epoch in self._opened:  # A restarted node refuses a retry.

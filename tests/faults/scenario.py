@@ -3,7 +3,7 @@
 import contextlib
 
 from tests.faults.checker import Ledger, check
-from tests.faults.checker.files import surplus_versions
+from tests.faults.checker.files import lasting_files, surplus_versions
 from tests.faults.checker.findings import Findings
 from tests.faults.clients import Clients
 from tests.faults.record import Record
@@ -72,12 +72,9 @@ def audit(bed, *, thorough=False):
     """
     record = Record(bed.record)
     deleted = {event["job"] for event in record["delete"]}
-    ends = [
-        history[-1] for job, history in Ledger(record, Findings()).histories.items() if job not in deleted
-    ]
-    wanted = [
-        file for end in ends if end["latest"] for file in (end["latest"]["files"] | end["labels"]).items()
-    ]
+    ledger = Ledger(record, Findings())
+    ends = [history[-1] for job, history in ledger.histories.items() if job not in deleted]
+    wanted = [file for end in ends if end["latest"] for file in lasting_files(end, ledger).items()]
 
     def is_settled():
         disks = bed.files().values()
@@ -85,7 +82,7 @@ def audit(bed, *, thorough=False):
             return False
         if bed.scrubs and any(files.get(name, sound) != sound for name, sound in wanted for files in disks):
             return False
-        if thorough and any(surplus_versions(end, disks) for end in ends):
+        if thorough and any(surplus_versions(end, ledger, disks) for end in ends):
             return False
         copies = 3 if thorough and not bed.is_one_host else 2
         return all(sum(files.get(name) == sound for files in disks) >= copies for name, sound in wanted)

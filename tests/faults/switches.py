@@ -3,6 +3,11 @@
 full-MACHINE        writes fail as on a full disk
 cut-MACHINE-HOST    the machine's calls to that host get no answer
 brake               workers wait after BRAKE_AFTER exchanges, so that the job cannot end
+crawl               steps with momentum are slow, so that versions are saved among them
+momentum            no step with momentum is sealed
+final-refit         the last step is not sealed
+generation-N        that generation's trials wait
+rank-N              training at that rank cannot begin
 withhold-NODE       the node keeps exports waiting for their files
 linger              an export that has let go of its version waits before it returns
 trap-POINT-ACTION   the first node to come to the point is killed or paused there

@@ -8,6 +8,7 @@ import pytest
 from tests.faults.local_testbed import LocalTestbed
 from tests.faults.record import Record
 from tests.faults.scenario import scenario
+from tests.faults.testbed import IN_ROWS
 
 RESUMED = "P1 recovery resumes from the latest saved version or a later step"
 
@@ -61,7 +62,7 @@ def test_an_owner_is_killed_between_the_parts_of_an_exchange_and_of_a_step(tmp_p
 
 
 def test_relays_and_heads_of_rows_are_killed(tmp_path):
-    with scenario(tmp_path, 6, environment={"FAULTS_MOST_IN_ONE_ROW": "1"}) as s:
+    with scenario(tmp_path, 6, environment=IN_ROWS) as s:
         job = s.held_job(grid=(6, 1, 1, 1))
         for point in ("Collect", "Announce"):
             s.bed.set_trap(point, "kill")
@@ -76,12 +77,14 @@ def test_relays_and_heads_of_rows_are_killed(tmp_path):
     [
         ("Describe", "Shuffle", "Offers"),
         ("Deliver", "SaveDictionaries", "Build"),
+        ("GetExcerpt", "RunTrial", "KeepTrial"),
+        ("EndSearch", "Serve", "CrossValidate"),
         ("SaveShards", "ScoreBlock", "Confirm"),
         ("commit", "committed", "Render"),
     ],
     ids="-".join,
 )
-def test_nodes_are_killed_while_loading_saving_scoring_and_exporting(tmp_path, points):
+def test_nodes_are_killed_while_loading_searching_saving_scoring_and_exporting(tmp_path, points):
     with scenario(tmp_path) as s:
         for point in points:
             s.bed.set_trap(point, "kill")

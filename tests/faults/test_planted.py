@@ -5,7 +5,7 @@ import pytest
 from tests.faults import planted_node
 from tests.faults.scenario import scenario
 from tests.faults.switches import BRAKE_AFTER
-from tests.faults.testbed import until
+from tests.faults.testbed import IN_ROWS, until
 
 
 @pytest.mark.parametrize(
@@ -26,7 +26,7 @@ def test_a_planted_bug_is_caught(tmp_path, bug, rules):
 
 
 def test_a_planted_bug_in_the_relays_is_caught(tmp_path):
-    environment = {"FAULTS_PLANT": "IncompleteSum", "FAULTS_MOST_IN_ONE_ROW": "1"}
+    environment = IN_ROWS | {"FAULTS_PLANT": "IncompleteSum"}
     with scenario(tmp_path, 6, planted=True, entry=planted_node.ENTRY, environment=environment) as played:
         played.finish(played.held_job())
     assert "P2 rows that are read hold each exchange once" in played.findings.broken

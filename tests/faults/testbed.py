@@ -10,6 +10,7 @@ from pathlib import Path
 import psutil
 import xxhash
 
+from elastic_cp.protocol.core import mesh
 from tests.cluster.machines import Machines
 from tests.faults import recorded_node
 from tests.faults.record import Recorder
@@ -19,6 +20,8 @@ LEDGER_HOSTS = 3
 PACE_S = 0.15
 SCRUBBING = {"FAULTS_SCRUB_S": "4"}
 """The environment of a cluster that must find damage by itself."""
+IN_ROWS = {"FAULTS_MOST_IN_ONE_ROW": "1"}
+"""That of a small cluster with the relays and heads of a large one."""
 LONG_FORM = SCRUBBING | {"FAULTS_SLOW_EXPORT_S": "8"}
 
 
@@ -50,7 +53,9 @@ class Testbed:
     is_one_host = False
     """Whether the nodes know that they share a host, where they keep two copies and not three."""
 
-    def __init__(self, folder, count, *, nodes=1, entry=recorded_node.ENTRY, environment=None):
+    def __init__(self, folder, count, *, nodes=1, entry=recorded_node.ENTRY, environment=None, prefixes=()):
+        """`prefixes` in object storage are data folders too."""
+        self._prefixes = prefixes
         self.folder, self.record, self.data = folder, folder / "record", folder / "data"
         self.data.mkdir(parents=True)
         self.recorder = Recorder(self.record)
@@ -66,7 +71,7 @@ class Testbed:
             self.folder,
             count,
             nodes=nodes,
-            data_folders=[self.data],
+            data_folders=[self.data, *self._prefixes],
             entry=entry,
             environment=self._environment,
         )
@@ -83,6 +88,12 @@ class Testbed:
     def mend(self):
         """Returns when every node and ledger member runs."""
         self.machines.wait_ready()
+
+    def has_rows(self):
+        """Whether exchanges go through relays and heads."""
+        return len(self.members()) > int(
+            self._environment.get("FAULTS_MOST_IN_ONE_ROW", mesh.MOST_IN_ONE_ROW)
+        )
 
     def machine(self, name):
         return next(machine for machine in self.machines if machine.name == name)

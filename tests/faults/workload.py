@@ -29,6 +29,7 @@ class Trial(NamedTuple):
     """After the recovery: `cancel`, `delete`, or `wait` for the job's own end."""
     warm: bool = False
     upload: bool = False
+    ranks: bool = False
 
 
 class Workload:
@@ -40,6 +41,7 @@ class Workload:
         for n, loss in enumerate(others):
             self._trials.append(Trial(loss, METHODS[n % 4], ("cancel", "delete")[n % 2], upload=n % 3 == 0))
         self._trials.append(Trial("poisson", "elastic", "wait", warm=True))
+        self._trials.insert(1, Trial("poisson", "elastic", "wait", ranks=True))
         self.owed = set(self._trials)
         """The trials that have not yet recovered from a fault."""
         # Then every third job is the main one, Poisson by the default method.
@@ -78,7 +80,11 @@ class Workload:
 
     def _run_trial(self, trial, choices):
         clients, warm_start = self._clients, self._earlier if trial.warm else None
-        if not (job := self._submit(trial.loss, trial.method, warm_start, trial.upload, None, choices)):
+        if not (
+            job := self._submit(
+                trial.loss, trial.method, warm_start, trial.upload, None, choices, trial.ranks
+            )
+        ):
             return
         if recovered := self._await_recovery(job) and trial.warm == (warm_start is not None):
             self.owed.discard(trial)
@@ -90,7 +96,7 @@ class Workload:
                 self._insist(job, lambda: self._delete(job))
                 return
             self._insist(job, lambda: clients.cancel(job) or self._has_result(job))
-        self._collect(job, trial.loss == "poisson")
+        self._collect(job, trial.loss == "poisson" and not trial.ranks)
 
     def _await_recovery(self, job):
         """Whether the job stalled with a version, and then saved another in a new epoch."""
@@ -119,7 +125,7 @@ class Workload:
         if job := self._submit(loss, method, warm_start, choices.random() < 0.3, time_limit_s, choices):
             self._follow(job, loss == "poisson", choices)
 
-    def _submit(self, loss, method, warm_start, upload, time_limit_s, choices):
+    def _submit(self, loss, method, warm_start, upload, time_limit_s, choices, ranks=False):
         splits = 2 if self._blocks % 2 == 0 and choices.random() < 0.3 else 1
         job = self._clients.submit(
             loss=loss,
@@ -127,6 +133,7 @@ class Workload:
             week=int(warm_start is not None),
             warm_start=warm_start,
             upload=upload,
+            ranks=ranks,
             grid=(self._blocks // splits, splits, 1, 1),
             owners=choices.choice([2, 3]),
             seed=choices.randrange(1000),

@@ -4,7 +4,18 @@ The only product code that it runs is the arithmetic of one step, `merge`. Which
 which shard, and every loss, it works out for itself.
 """
 
-from tests.faults.checker import answers, center, coverage, files, holds, readers, service, stalls
+from tests.faults.checker import (
+    answers,
+    center,
+    coverage,
+    files,
+    holds,
+    readers,
+    route,
+    search,
+    service,
+    stalls,
+)
 from tests.faults.checker.findings import Findings
 from tests.faults.checker.ledger import Ledger
 
@@ -17,6 +28,8 @@ def check(record, *, clock_error_s=0.0, stall_limit_s=None, is_long=False):
     files.check(record, ledger, findings, clock_error_s)
     readers.check(record, ledger, findings)
     answers.check(record, centers, findings)
+    search.check(record, ledger, findings)
+    route.check(record, ledger, findings)
     stalls.check(record, ledger, findings, clock_error_s, stall_limit_s)
     service.check(record, ledger, findings)
     holds.check(record, ledger, findings, clock_error_s)

@@ -1,6 +1,7 @@
 """P3 and P4 on exports: each is recomputed in float64, over every cell, from the recorded input."""
 
 import functools
+import math
 
 import numpy as np
 
@@ -21,6 +22,11 @@ SIGNED_FACTORS = ("gaussian", "huber", "poisson-log", "bernoulli-logit")
 TOLERANCE = 1e-6
 LEAST_SHARE_OF_PLANTED_FIT = 0.9
 """A converged Poisson fit has twice the planted rank, so it should do about as well as the planted model."""
+FURTHER_PASSES = 30
+MOST_FURTHER_GAIN = 0.01
+"""Of the gain on the null model."""
+_further_losses = {}
+"""By a result's recomputed loss, since the forgeries have one record checked many times."""
 
 
 def check(record, centers, findings):
@@ -70,6 +76,20 @@ class Tensor:
         null = self.loss("poisson", [margin[:, None] for margin in margins])
         return null, LOSSES["poisson"](self.cells, self.cells).sum()
 
+    def after_poisson_passes(self, factors):
+        """Multiplicative updates, one mode after another."""
+        factors, indices = list(factors), self.cells.nonzero()
+        values = self.cells[indices]
+        terms = [rows[index] for rows, index in zip(factors, indices, strict=True)]
+        for mode in FURTHER_PASSES * list(range(len(factors))):
+            shares = math.prod(terms)
+            shares *= (values / (shares.sum(axis=1) + 1e-300))[:, None]
+            counts = [np.bincount(indices[mode], column, len(factors[mode])) for column in shares.T]
+            mass = math.prod(rows.sum(axis=0) for other, rows in enumerate(factors) if other != mode)
+            factors[mode] = np.column_stack(counts) / (mass + 1e-300)
+            terms[mode] = factors[mode][indices[mode]]
+        return factors
+
     def fit(self, name, loss):
         """None where the promise gives no exact figure."""
         if name == "gaussian":
@@ -83,7 +103,8 @@ class Tensor:
 def _check_fit(name, result, tensor, options, findings):
     pairs = zip(result["factors"], result["labels"], strict=True)
     factors = [rows.astype(np.float64)[np.argsort(labels)] for rows, labels in pairs]
-    loss = tensor.loss(options["loss"], [factors[0] * result["weights"], *factors[1:]])
+    factors[0] = factors[0] * result["weights"]
+    loss = tensor.loss(options["loss"], factors)
     # These tensors are small enough to be summed exactly under every loss.
     allowed = TOLERANCE * abs(loss)
     findings.require(
@@ -108,6 +129,11 @@ def _check_fit(name, result, tensor, options, findings):
         findings.require(
             share >= LEAST_SHARE_OF_PLANTED_FIT, "P5 a converged fit is good", f"{name}: {share}"
         )
+        if loss not in _further_losses:
+            _further_losses[loss] = tensor.loss("poisson", tensor.after_poisson_passes(factors))
+        gain = (loss - _further_losses[loss]) / abs(tensor.poisson_null_and_saturated[0] - loss)
+        findings.measured["gain of further passes over a converged fit"].append(gain)
+        findings.require(gain <= MOST_FURTHER_GAIN, "further passes gain little", f"{name}: {gain}")
 
 
 def _is_center(result, center):

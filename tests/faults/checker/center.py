@@ -17,6 +17,7 @@ from elastic_cp.model.training.center import merge
 from tests.faults.record import has_sketch, sketch
 
 KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected", "refitted")
+REFITTED = "P2 lost private rows are refitted"
 
 
 def check(record, ledger, findings):
@@ -25,13 +26,16 @@ def check(record, ledger, findings):
     for kind in KINDS:
         for event in record[kind]:
             epochs[event["job"], event["epoch"]][kind].append(event)
-    manifests, repeats = defaultdict(dict), defaultdict(list)
-    for (job, _), commit in ledger.commits.items():
+    manifests, origins = defaultdict(dict), {}  # A version's origin is the first with its rows.
+    for (job, version), commit in ledger.commits.items():
         manifest = commit["latest"]
         if manifest["repeats"] is None:
             manifests[job, manifest["epoch"]][manifest["step"]] = manifest
         else:
-            repeats[job, manifest["epoch"]].append(manifest)
+            earlier = ledger.commits[job, manifest["repeats"]]["latest"]
+            same = all(manifest[field] == earlier[field] for field in ("files", "sequences", "loss"))
+            findings.require(same, "P2 a version is the center as of one step", f"job {job}: {manifest}")
+        origins[job, version] = origins.get((job, manifest["repeats"]), (job, version))
     stored = {(event["name"], event["checksum"]): event for event in record["stored"]}
 
     centers, replays = {}, defaultdict(dict)
@@ -39,27 +43,26 @@ def check(record, ledger, findings):
         if not events["start"]:
             continue
         replay = Replay(f"job {job}, epoch {epoch}", events, findings)
-        latest = ledger.opening(job, epoch)["latest"]
+        opening = ledger.opening(job, epoch)
+        latest, rank = opening["latest"], events["serve"][0]["rank"]
+        fit = (job, opening["run"], rank)
+        if latest and latest["outcome"] and latest["rank"] < rank:
+            latest = None
         if replay.first_step > (latest["step"] if latest else 0):
             since = latest["epoch"] if latest else 0
-            replay.check_resumed([each for number, each in replays[job].items() if number >= since])
+            replay.check_resumed([each for number, each in replays[fit].items() if number >= since])
         elif latest:
-            replay.check_start(latest, centers.get((job, latest["version"])))
-        replays[job][epoch] = replay
+            replay.check_start(latest, centers.get(origins[job, latest["version"]]))
+        replays[fit][epoch] = replay
         for step in replay.steps():
             if manifest := manifests[job, epoch].pop(step, None):
                 replay.check_saved(manifest, stored)
                 centers[job, manifest["version"]] = dict(replay.rows)
         replay.check_nothing_left()
-        for manifest in repeats[job, epoch]:
-            earlier = ledger.commits[job, manifest["repeats"]]["latest"]
-            same = all(manifest[field] == earlier[field] for field in ("files", "sequences", "loss"))
-            findings.require(same, "P2 a version is the center as of one step", f"job {job}: {manifest}")
-            centers[job, manifest["version"]] = centers.get((job, earlier["version"]))
     for (job, _), left in manifests.items():
         for manifest in left.values():
             findings.require(False, "P2 a version is the center as of one step", f"job {job}: {manifest}")
-    return centers
+    return {version: centers.get(origin) for version, origin in origins.items()}
 
 
 class Replay:
@@ -109,6 +112,7 @@ class Replay:
         found = [shards for shards in alike if not shards & shared]
         rule = "P1 recovery resumes from the latest saved version or a later step"
         self._require(found, rule, f"no earlier epoch had these shared rows at step {self.first_step}")
+        self._findings.seen["epochs resumed from memory"] += 1
         self._unfitted = min(found, key=len, default=set())
 
     def steps(self):
@@ -141,6 +145,7 @@ class Replay:
             same = found and rows is not None and has_sketch(rows, found["sketch"])
             same = same and found["sequences"].items() <= self._sequences.items()
             self._require(same, rule, f"{version}, shard {shard}")
+        self._require(not self._unfitted, REFITTED, f"{version} has shards {self._unfitted} as they came")
 
     def check_nothing_left(self):
         for block, sequence in self._reads:
@@ -176,7 +181,7 @@ class Replay:
                 parts[shard].append(self._parts.get((block, sequence, shard)))
         for shard, found in parts.items():
             if shard in self._unfitted:
-                self._require(False, "P2 lost private rows are refitted", f"shard {shard}")
+                self._require(False, REFITTED, f"shard {shard}")
             if None in found or self.rows.get(shard) is None:
                 # The epoch ended before the part came. Nothing more may be seen of this shard.
                 self.rows[shard] = None

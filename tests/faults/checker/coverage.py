@@ -15,12 +15,17 @@ def check(record, ledger, findings):
         job, options = submit["reply"], submit["options"]
         if any((job, version) in recomputed for version in _after_recovery(ledger.histories.get(job, ()))):
             cases = [options["loss"], options.get("method", "elastic")]
-            cases += [key for key in ("upload", "warm") if options[key]]
+            cases += [key for key in ("upload", "warm", "ranks") if options[key]]
             met.update(cases)
             findings.seen.update(f"{case}, recovered" for case in cases)
-    for case in (*KIND_FOR_LOSS, *METHODS, "upload", "warm"):
+    for case in (*KIND_FOR_LOSS, *METHODS, "upload", "warm", "ranks"):
         findings.require(case in met, RULE, f"no {case} job was exported after a recovery")
-    for case in ("queued", "exports during cleanup", "jobs last seen converged"):
+    for case in (
+        "queued",
+        "exports during cleanup",
+        "jobs last seen converged",
+        "epochs resumed from memory",
+    ):
         findings.require(findings.seen[case], RULE, f"no {case}")
     findings.require(findings.checked["a deleted job leaves no file"], RULE, "no audit followed a delete")
 

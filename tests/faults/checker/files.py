@@ -3,6 +3,8 @@
 import math
 from collections import defaultdict
 
+from tests.faults.checker.ledger import finals_among
+
 
 def check(record, ledger, findings, clock_error_s):
     copies = _copies(record)
@@ -18,18 +20,46 @@ def check(record, ledger, findings, clock_error_s):
                     copy for copy in copies[name, checksum] if copy["gone"] > needed_until - clock_error_s
                 ]
                 findings.require(_machines(kept) >= 2, "P1 the latest version is not cleaned up", detail)
+    for job, history in ledger.histories.items():
+        for name, checksum, t in _found_models(history):
+            made = [copy for copy in copies[name, checksum] if copy["t"] <= t + clock_error_s]
+            findings.require(_machines(made) >= 2, "a generation's models are on two machines", (job, name))
     if audits := {event["machine"]: event["files"] for event in record["audit"]}:
         _check_audits(record, ledger, audits, findings)
 
 
-def surplus_versions(last, disks):
-    """An ended job's version folders, if there are more than it may keep. An export's hold excuses them."""
-    kept = {"converged": 1, "stopped": 1, "cancelled": 3, "failed": 3}.get(last["state"])
+def surplus_versions(last, ledger, disks):
+    """An ended job's version folders beyond those that it may keep. An export's hold excuses them."""
+    saved = ledger.saved_by(last)
+    if last["holds"] or last["state"] not in ("converged", "stopped", "cancelled", "failed"):
+        return []
+    kept = list(finals_among(saved).values())
+    if saved and last["state"] in ("cancelled", "failed"):
+        rivals = [each for each in reversed(saved) if each["rank"] == saved[-1]["rank"]]
+        kept += [*saved[-2:], min(rivals, key=lambda each: each["objective"])]
     names = (
         name for files in disks for name in files if name.startswith(last["job"]) and "-version/" in name
     )
-    folders = sorted({name.rpartition("/")[0] for name in names})
-    return folders if kept and len(folders) > kept and not last["holds"] else []
+    return sorted(_folders(names) - _folders(name for each in kept for name in each["files"]))
+
+
+def lasting_files(last, ledger):
+    """Those of the latest version, of each rank's final one, and the labels."""
+    manifests = [last["latest"], *finals_among(ledger.saved_by(last)).values()]
+    return {name: each for manifest in manifests for name, each in manifest["files"].items()} | last["labels"]
+
+
+def _folders(names):
+    return {name.rpartition("/")[0] for name in names}
+
+
+def _found_models(history):
+    """Each file that the search committed, with its checksum and when that was first known."""
+    first_seen = {}
+    for event in history:
+        for file in (file for search in event["searches"].values() for file in search["models"].items()):
+            first_seen.setdefault(file, event["t"])
+    return [(*file, t) for file, t in first_seen.items()]
 
 
 def _copies(record):
@@ -68,9 +98,9 @@ def _check_audits(record, ledger, audits, findings):
         if job in asked or not last or not last["latest"]:
             continue
         if is_settled := record["audit"][0].get("is_settled"):
-            surplus = surplus_versions(last, audits.values())
+            surplus = surplus_versions(last, ledger, audits.values())
             findings.require(not surplus, "cleanup leaves only the kept versions", f"job {job}: {surplus}")
-        for name, checksum in (last["latest"]["files"] | last["labels"]).items():
+        for name, checksum in lasting_files(last, ledger).items():
             holders = [machine for machine, files in audits.items() if files.get(name) == checksum]
             findings.require(len(holders) >= 2, "P1 lost copies are replaced", f"{name} is on {holders}")
             if is_settled and not record["audit"][0].get("is_one_host"):

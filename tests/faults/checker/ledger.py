@@ -22,6 +22,17 @@ class Ledger:
                 if event["latest"]:
                     self.commits.setdefault((job, event["latest"]["version"]), event)
             _check_order(history, findings)
+        for commit in self.commits.values():
+            _check_against_best(commit, self.saved_by(commit), findings)
+
+    def saved_by(self, revision):
+        """The manifests of its run, up to its latest."""
+        return [
+            commit["latest"]
+            for (job, _), commit in self.commits.items()
+            if (job, commit["run"]) == (revision["job"], revision["run"])
+            and commit["revision"] <= revision["revision"]
+        ]
 
     def opening(self, job, epoch):
         """The first revision of an epoch. A node has seen it, since the coordinator reads what it wrote."""
@@ -50,12 +61,34 @@ def _check_order(history, findings):
             findings.require(
                 new["epoch"] >= before["epoch"], "P5 an ended epoch saves nothing", _named(after)
             )
-            if after["state"] == "converged" and new["repeats"] is None:
+            if new["outcome"] == "converged" and new["repeats"] is None and new["rank"] == old["rank"]:
                 findings.require(
                     all(now > then for now, then in zip(new["sequences"], old["sequences"], strict=True)),
                     "P4 every block exchanges afresh before convergence",
                     _named(after),
                 )
+
+
+def finals_among(saved):
+    """By rank, the version on which its fit ended."""
+    return {each["rank"]: each for each in reversed(saved) if each["outcome"]}
+
+
+def _check_against_best(commit, saved, findings):
+    latest, finals = commit["latest"], finals_among(saved).values()
+    if latest["outcome"] or latest["repeats"] is not None:
+        least = min(each["objective"] for each in saved if each["rank"] == latest["rank"])
+        rule = "a job ends on, and goes back to, only its best version"
+        findings.require(latest["objective"] <= least, rule, _named(commit))
+    if commit["state"] in ("converged", "stopped"):
+        has_converged = all(each["outcome"] == "converged" for each in finals)
+        findings.require(
+            {each["rank"] for each in finals} == {each["rank"] for each in saved}
+            and all(each["predictive_fit"] <= latest["predictive_fit"] for each in finals)
+            and has_converged == (commit["state"] == "converged"),
+            "a job ends as its ranks did, on the one that predicts best",
+            _named(commit),
+        )
 
 
 def _named(event):

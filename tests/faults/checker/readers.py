@@ -18,12 +18,12 @@ def check(record, ledger, findings):
         told = [event for event in answered if event["kind"] != "delete"]
         _check_order(job, told, findings)
         _check_losses(job, told, ledger, findings)
-        _check_ending(job, events, findings)
+        _check_ending(job, events, ledger, findings)
     for submit in record["submit"]:
         if submit["reply"]:
             options = submit["options"]
             findings.seen.update([options["loss"], options.get("method", "elastic")])
-            findings.seen.update(name for name in ("upload", "warm") if options[name])
+            findings.seen.update(name for name in ("upload", "warm", "ranks") if options[name])
     for event in record["gave up"]:
         findings.require(
             False, "P5 every job ends once the faults stop", f"job {event['job']}: {event['last']}"
@@ -71,7 +71,7 @@ def _check_losses(job, told, ledger, findings):
             findings.require(first[line["version"]] == said, "P3 a version has one fit", detail)
 
 
-def _check_ending(job, events, findings):
+def _check_ending(job, events, ledger, findings):
     deletes = [event for event in events if event["kind"] == "delete"]
     delete_began = min((event["began"] for event in deletes), default=math.inf)
     deleted_at = min((event["t"] for event in deletes if event["reply"]), default=math.inf)
@@ -93,8 +93,10 @@ def _check_ending(job, events, findings):
             findings.require(same, "P3 a result is final", detail)
         if event["kind"] == "export" and event["reply"] and event["reply"]["converged"] and success:
             final = (success["reply"]["state"], success["reply"]["version"])
+            commit = ledger.commits.get((job, event["reply"]["version"]))
+            ends_a_rank = commit and commit["latest"]["outcome"] == "converged"
             findings.require(
-                final == ("converged", event["reply"]["version"]),
+                ends_a_rank or final == ("converged", event["reply"]["version"]),
                 "P4 only the last version converged",
                 detail,
             )

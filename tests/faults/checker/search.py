@@ -1,0 +1,59 @@
+"""The search goes on from the ledger's last generation, and training starts from what it found."""
+
+from collections import defaultdict
+
+NOT_BEGUN = {"generations": 0, "done": False, "models": {}}
+
+
+def check(record, ledger, findings):
+    _check_generations(record, ledger, findings)
+    _check_starts(record, ledger, findings)
+
+
+def _check_generations(record, ledger, findings):
+    """A search may begin again only if no node of its epoch ever stored one of its models."""
+    generations, opened, holders = defaultdict(set), defaultdict(set), defaultdict(set)
+    for event in record["trial"]:
+        generations[event["job"], event["epoch"], event["rank"]].add(event["generation"])
+    for event in record["opened"]:
+        opened[event["job"], event["epoch"]].add(event["node"])
+    for event in record["stored"]:
+        holders[event["name"]].add(event["node"])
+
+    for (job, epoch, rank), begun in generations.items():
+        opening = ledger.opening(job, epoch)
+        search = opening["searches"].get(rank, NOT_BEGUN)
+        is_lost = any(not holders[name] & opened[job, epoch] for name in search["models"])
+        goes_on = min(begun) >= search["generations"] and not search["done"]
+        has_version = opening["latest"] and opening["latest"]["rank"] >= rank
+        written = {each["generations"] for each in _searches(ledger, job, epoch, rank)}
+        findings.require(
+            (goes_on or is_lost) and not has_version and begun - {0} <= written,
+            "a failure in the search costs one generation at most",
+            f"job {job}, epoch {epoch} ran generations {sorted(begun)} after {search}, and wrote {written}",
+        )
+        findings.seen["searches that went on after a failure"] += bool(goes_on and search["generations"])
+
+
+def _check_starts(record, ledger, findings):
+    """After a fit's first epoch, an owner that is given no rows has them from a worker's memory."""
+    from_the_start = {(event["job"], event["epoch"]) for event in record["work"] if not event["step"]}
+    given = set()
+    for serve in record["serve"]:
+        job, epoch, rank, rows = (serve[field] for field in ("job", "epoch", "rank", "first_rows"))
+        if not serve["shared"] or (job, epoch) not in from_the_start:
+            continue
+        done = [search for search in _searches(ledger, job, epoch, rank) if search["done"]]
+        winners = [name for search in done for name in search["models"]]
+        if rows:
+            given.add((job, rank))
+        is_winner = rows in winners if winners else serve["problem"]["warm"]
+        findings.require(
+            done and (is_winner if rows else (job, rank) in given),
+            "training starts from the search's winner",
+            f"job {job}, epoch {epoch}: {rows} after {done[-1:]}",
+        )
+
+
+def _searches(ledger, job, epoch, rank):
+    return [each["searches"].get(rank, NOT_BEGUN) for each in ledger.histories[job] if each["epoch"] == epoch]
