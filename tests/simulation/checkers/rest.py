@@ -74,7 +74,9 @@ def wanting_copies(world):
 
 def leaked_tasks(world):
     for place in running(world):
-        if len(place.process.tasks) > IDLE_TASKS["leader" if place is world.leader else "follower"]:
+        allowed = IDLE_TASKS["leader" if place is world.leader else "follower"]
+        tells_witnesses = place is world.leader and world.ledger.position() is not None
+        if len(place.process.tasks) > allowed + tells_witnesses:
             names = Counter(task.get_coro().__qualname__ for task in place.process.tasks)
             return f"leak: {place} is idle, and runs {dict(names)}"
     return None
