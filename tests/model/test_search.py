@@ -1,5 +1,7 @@
 """Samples, merges and the tournament."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -9,6 +11,8 @@ from elastic_cp.model.search.agglomeration import merged_down
 from elastic_cp.model.search.samples import Cut
 from tests.model.counts import draw_counts, draw_factors
 from tests.model.inprocess import Partitioned, sample
+
+SEEDS = itertools.count()
 
 
 def slices_of(block, orders):
@@ -80,20 +84,22 @@ def test_merging_joins_the_halves_of_each_pattern_whatever_their_weights(seed):
         np.testing.assert_allclose(merged, rows * mass, rtol=1e-4, atol=1e-6)
 
 
-def judged(scores, standings=None, earlier=None):
-    trials = {searcher: (tournament.Trial(0, None, 0.2), score) for searcher, score in enumerate(scores)}
+def judged(scores, standings=None, earlier=None, parent=None):
+    trials = {
+        searcher: (tournament.Trial(next(SEEDS), parent, 0.2), score) for searcher, score in enumerate(scores)
+    }
     return tournament.judge(8, standings or tournament.Standings(), trials, earlier)
 
 
 def test_trials_that_agree_end_a_search_at_once_and_others_do_not():
     assert judged([1.0, 1.0, 1.0, 1.0, 0.5])[0].done
     standings, winners = judged([0.9, 1.0, np.nan, 0.8, 0.7])
-    assert not standings.done and [winner.searcher for winner in winners] == [1, 0, 3]
+    assert not standings.done and [winner.searcher for winner in winners] == [1, 0, 3, 4]
 
 
 def test_a_search_goes_on_while_it_gains_and_never_loses_its_best():
     standings, winners = judged([1.1] + [0.1] * 7, judged([1.0, 0.9])[0])
-    assert not standings.done and winners == [(0, None), (None, 0), (None, 1)]
+    assert not standings.done and winners == [(0, None), (None, 0), (None, 1), (1, None)]
     standings, winners = judged([1.0] * 16, standings)
     assert standings.done and winners[0] == (None, 0)
 
@@ -102,3 +108,11 @@ def test_a_search_goes_on_while_it_gains_and_never_loses_its_best():
 def test_an_earlier_result_stands_unless_it_is_clearly_beaten(score, kept):
     standings, winners = judged([score] * 8, earlier=1.0)
     assert bool(winners) == kept == (not standings.done)
+
+
+def test_the_children_of_one_model_take_one_place_at_first_and_later_all():
+    standings, counts = judged([1.0, 0.9, 0.8, 0.7])[0], []
+    for generation in range(1, 4):
+        standings, winners = judged([1.0 + generation] * 8, standings, parent=0)
+        counts.append(sum(winner.searcher is not None for winner in winners))
+    assert counts == [1, 1, 4]

@@ -13,8 +13,10 @@ import msgspec
 from elastic_cp.model.problem import Problem
 
 MOST_SEARCHERS = 32
-KEPT = 3
-"""Models. With one, a search more often stays with a poor one."""
+KEPT = 4
+RIVAL_GENERATIONS = 3
+"""In so many, the kept models descend from different first trials. Siblings would crowd out the rest, and
+the best of the first trials is often not the best in the end."""
 HEAT = (0.1, 0.42)
 HEAT_CHANGE = 0.05
 """A trial has its parent's heat, give or take this much."""
@@ -42,6 +44,8 @@ class Trial(msgspec.Struct, frozen=True, array_like=True):
 class Kept(msgspec.Struct, frozen=True, array_like=True):
     score: float
     heat: float
+    lineage: int = 0
+    """The seed of the first trial that it descends from."""
 
 
 class Standings(msgspec.Struct, frozen=True):
@@ -80,10 +84,14 @@ def judge(
     """`trials` has each searcher's with its score, and `earlier` the score of a warm start's own rows."""
     scored = {searcher: each for searcher, each in trials.items() if math.isfinite(each[1])}
     field = [(kept, Winner(None, place)) for place, kept in enumerate(standings.kept)]
-    field += [
-        (Kept(score, trial.heat), Winner(searcher, None)) for searcher, (trial, score) in scored.items()
-    ]
-    field = sorted(field, key=lambda each: -each[0].score)[:KEPT]
+    for searcher, (trial, score) in scored.items():
+        lineage = trial.seed if trial.parent is None else standings.kept[trial.parent].lineage
+        field.append((Kept(score, trial.heat, lineage), Winner(searcher, None)))
+    field.sort(key=lambda each: -each[0].score)
+    if standings.generations < RIVAL_GENERATIONS:
+        best_of_lineage = {each[0].lineage: each for each in reversed(field)}
+        field = [each for each in field if each is best_of_lineage[each[0].lineage]]
+    field = field[:KEPT]
     best = field[0][0].score if field else -math.inf
     before = standings.kept[0].score if standings.kept else earlier
     margin = GAIN * abs(best)
