@@ -1,8 +1,8 @@
 """Times every loss but Poisson on data that suits it, and audits the job's claim to have converged.
 
-    python -m benchmarks.every_loss DATA [LOSS ...] [--seeds N] [--audit] [-- OPTIONS OF FIT]
+    python benchmarks/every_loss.py DATA [LOSS ...] [--kind KIND] [--seeds N] [--audit] [-- OPTIONS OF FIT]
 
-DATA holds the folders `KIND-3m`, from `python benchmarks/tensors.py KIND DATA/KIND-3m --rows 3000000`.
+DATA holds the folders `KIND`, from `python benchmarks/tensors.py KIND DATA/KIND --rows 1000000`.
 The audit takes 200 passes of `sync` from all of the exported rows, and sums both models over every cell.
 It runs on one core, for up to ten minutes a fit.
 """
@@ -11,25 +11,22 @@ import argparse
 import json
 import math
 import subprocess
-import sys
 import tempfile
 import time
 from functools import reduce
 from pathlib import Path
-from unittest import mock
 
 import numpy as np
-
-from elastic_cp.model.control.stationarity import Progress
-from elastic_cp.model.losses import Loss, loss_named
-from elastic_cp.model.problem import Settings
-from elastic_cp.model.scoring.zeros import ZERO
-from tests.model.inprocess import Job, Partitioned
-
-sys.path.insert(0, str(Path(__file__).parent))
 from audit import gains_by_group
 from job import COMMAND, parse_arguments
 from peer_scoring import Model, Problem
+
+from elastic_cp.model import problem as product
+from elastic_cp.model.block import Block
+from elastic_cp.model.exchange import Plan
+from elastic_cp.model.losses import Loss, loss_named
+from elastic_cp.model.scoring.zeros import ZERO
+from elastic_cp.model.training.general import LEAST_STEP, GeneralReplica
 
 KINDS = {
     "gaussian": "signed",
@@ -44,7 +41,7 @@ KINDS = {
 }
 RANK = 32
 FURTHER_PASSES = 200
-AUDIT_BLOCKS = 2
+MOMENTUM = 0.9
 CELLS_AT_ONCE = 1 << 16
 
 
@@ -65,19 +62,25 @@ def slice_losses(problem: Problem, loss: Loss, model: Model, link=lambda m: m) -
 
 
 def continued(problem: Problem, model: Model) -> Model:
-    """In this process, since a warm start of the product would fit the long mode afresh."""
-    tensor = Partitioned(
-        problem.coords, problem.values, problem.shape, [AUDIT_BLOCKS] + [1] * (len(problem.shape) - 1)
+    """On one block in this process, where no rule stops the passes and the long mode keeps its rows."""
+    sizes, rank = np.abs(problem.values), len(model.weights)
+    margins = [np.bincount(indices, sizes) for indices in problem.coords.T]
+    starts = np.concatenate([[0], np.cumsum(np.bincount(problem.coords[:, 0]))])
+    block = Block(problem.shape, 0, starts, problem.coords[:, 1:].astype(np.uint32), problem.values)
+    fitted = product.Problem(
+        settings=product.Settings(rank=rank, loss=problem.loss_name, method="sync"),
+        shape=problem.shape,
+        grid=(1,) * len(margins),
+        slice_mode=0,
+        totals=product.Totals(len(sizes), problem.values.sum(), sizes.sum(), sizes @ sizes, sizes.max()),
     )
+    replica = GeneralReplica(fitted, 0, block, margins)
     factors = [rows.astype(np.float32) for rows in (model.factors[0] * model.weights, *model.factors[1:])]
-    rank = len(model.weights)
-    job = Job(tensor, Settings(rank=rank, loss=problem.loss_name, method="sync"), factors)
-    center = [[rows[layer] for layer in layers] for rows, layers in zip(factors, tensor.rows, strict=True)]
-    job.saved = (center, None)
-    job.restore()
-    with mock.patch.object(Progress, "settled", return_value=False):
-        job.run(FURTHER_PASSES)
-    return Model(np.ones(rank), [rows.astype(np.float64) for rows in job.factors()])
+    passes = [Plan(step=LEAST_STEP, momentum=MOMENTUM, gauge=False)] * FURTHER_PASSES
+    for plan in (*passes, Plan(step=LEAST_STEP, refit=True, gauge=False)):
+        proposals, _ = replica.train(plan, factors, lambda: False)
+        factors = [rows if new is None else new.rows for rows, new in zip(factors, proposals, strict=True)]
+    return Model(np.ones(rank), [rows.astype(np.float64) for rows in factors])
 
 
 def audit(problem: Problem, model: Model) -> dict[str, float]:
@@ -113,11 +116,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("data", type=Path)
     parser.add_argument("losses", nargs="*", help=f"of {', '.join(KINDS)}")
+    parser.add_argument("--kind", help="in place of the one that suits the loss")
     parser.add_argument("--seeds", type=int, default=1)
     parser.add_argument("--audit", action="store_true")
     args, options = parse_arguments(parser)
     for loss in args.losses or KINDS:
-        data = args.data / f"{KINDS[loss.partition(':')[0]]}-3m"
+        data = args.data / (args.kind or KINDS[loss.partition(":")[0]])
         for seed in range(args.seeds):
             line = measure(data, loss, ["--seed", str(seed), *options], args.audit)
             print(json.dumps({"loss": loss, "seed": seed, **line}), flush=True)

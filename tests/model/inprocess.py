@@ -140,7 +140,7 @@ class Job:
         tensor = self.tensor
         self.problem = tensor.problem(self.settings, warm=self.earlier is not None)
         self.found, self.standings = self.earlier, None
-        if self.searchers:
+        if self.searchers and samples.is_searched(self.problem):
             self.found, self.standings = search(tensor, self.problem, self.earlier, self.searchers, self._map)
         self.center = [
             [self._initial(mode, rows) for rows in layers] for mode, layers in enumerate(tensor.rows)

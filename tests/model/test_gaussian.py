@@ -29,7 +29,7 @@ def test_one_of_three_components_on_two_patterns_is_spare():
     (a, d, g), (b, e, h), (c, _, i) = (rows.T for rows in patterns)
     # No two of the first three can merge, and each is larger than the fourth.
     tangle = [np.column_stack(each) for each in ([a, d, a + d, g], [b, e, b - e, h], [c, c, c, i])]
-    prices, members, mixtures = sparing.cheapest(grams_of(tangle), 2)
+    prices, members, mixtures = sparing.cheapest(grams_of(tangle), 4)
     assert members[0, 0] < 3 and members[1, 0] == 3
     change = np.square(full(handed_over(tangle, members[0], mixtures[:, 0])) - full(tangle)).sum()
     assert prices[0] == pytest.approx(change, abs=1e-6)
@@ -83,7 +83,7 @@ def test_no_slice_has_much_left_to_gain(grid, method):
 def test_only_a_fit_that_is_at_rest_is_called_converged(ending, monkeypatch):
     if ending == "too many passes":
         monkeypatch.setattr(controller, "MOST_PASSES", 2)
-    job = Job(partitioned(among_strays(), (3, 1, 1)), Settings(rank=4, loss="gaussian"), entry_s=1e-5)
+    job = Job(partitioned(among_strays(), (3, 1, 1)), Settings(rank=4, loss="gaussian"), searchers=0)
     job.step()
     job.step()
     if ending == "restart":
@@ -93,24 +93,28 @@ def test_only_a_fit_that_is_at_rest_is_called_converged(ending, monkeypatch):
     assert job.run().verdict is (Verdict.CONVERGED if ending == "restart" else Verdict.STOPPED)
 
 
+def after_passes(job, passes):
+    for _ in range(passes):
+        plan = Plan(gauge=False)
+        proposals = {n: each.train(plan, job.read(n), bool)[0] for n, each in enumerate(job.replicas)}
+        job.center = job._merged(Rule(), proposals)
+    return job
+
+
 @pytest.mark.parametrize(("ridge", "damping"), [(0.0, 1e-5), (0.1, 1e-5), (0.0, 0.1)])
 @pytest.mark.parametrize("grid", [(2, 3, 2), (8, 1, 1)])
 def test_passes_of_sync_on_several_blocks_leave_an_optimum_where_it_is(grid, ridge, damping, monkeypatch):
     """A large damping stands for components so alike that a small one decides their steps."""
     data = planted("gaussian", (16, 10, 10), 4)[1] + 2
     settings = {"rank": 3, "loss": "gaussian", "ridge": ridge, "method": "sync"}
-    optimum = fitted(data, (1, 1, 1), **settings).factors()
+    optimum = after_passes(fitted(data, (1, 1, 1), **settings), 300).factors()
     monkeypatch.setattr(ExactGaussianSteps, "damping", damping)
     tensor = partitioned(data, grid)
     job = Job(tensor, Settings(**settings), entry_s=1e-5)
     job.center = [
         [rows[layer] for layer in layers] for rows, layers in zip(optimum, tensor.rows, strict=True)
     ]
-    for _ in range(30):
-        plan = Plan()
-        proposals = {n: each.train(plan, job.read(n), bool)[0] for n, each in enumerate(job.replicas)}
-        job.center = job._merged(Rule(), proposals)
-    assert full(job.factors()) == pytest.approx(full(optimum), abs=1e-3)
+    assert full(after_passes(job, 30).factors()) == pytest.approx(full(optimum), abs=1e-3)
 
 
 def test_huber_fits_find_the_strongest_patterns():

@@ -4,11 +4,13 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Settings
 from elastic_cp.model.solvers import steps
 from elastic_cp.model.solvers.absent import Sampler
 from elastic_cp.model.solvers.linear import conjugate_gradients
 from elastic_cp.model.solvers.pool import Pool
 from elastic_cp.model.solvers.pooled import PooledLogLinkSteps
+from tests.model.inprocess import Job
 from tests.model.planted import fitted, full, partitioned, planted
 
 LOG_LINKS = ["poisson-log", "bernoulli-logit"]
@@ -81,3 +83,16 @@ def test_a_jolted_slice_is_not_carried_on():
     rows[0] = 10
     ahead = begun_steps().extrapolate_slices(rows, np.zeros_like(rows), 0.5)
     assert ahead[:, 0].tolist() == [10, 1.5, 1.5, 1.5, 1.5]
+
+
+@pytest.mark.parametrize("name", LOG_LINKS)
+@pytest.mark.parametrize("grid", [(1, 3, 2), (1, 1, 24)], ids=["unlike blocks", "empty blocks"])
+def test_blocks_that_share_sparse_slices_stay_at_the_optimum_of_one_block(name, grid, monkeypatch):
+    _, data = planted("poisson", (150, 40, 20), 3, mean=0.15)
+    data = np.minimum(data, 1) if loss_named(name).binary else data
+    monkeypatch.setattr(steps, "LISTED_CELLS_PER_ENTRY", 0)
+    monkeypatch.setattr(steps, "LISTED_TENSOR_CELLS", 0)
+    whole = Job(partitioned(data, (1, 1, 1)), Settings(rank=4, loss=name), searchers=0).run(40)
+    earlier = [rows / np.linalg.norm(rows, axis=0) for rows in whole.factors()]
+    split = Job(partitioned(data, grid), whole.settings, earlier, searchers=0).run(40)
+    assert split.setbacks == 0 and split.fit() > 0.98 * whole.fit()

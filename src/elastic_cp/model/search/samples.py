@@ -17,8 +17,8 @@ from elastic_cp.model.search.tournament import MOST_SEARCHERS
 TRAINING = (40, 2_000_000, 16_000_000)
 VALIDATION = (15, 1_000_000, 6_000_000)
 """A sample's nonzeros: for each entry of the shared rows, at least, and at most."""
-SLOWER_SOLVERS = 4
-"""Losses that are not searched with the Poisson kernel get samples so many times smaller."""
+FEWER_FOR_OTHERS = 4
+"""Losses that are not searched with the Poisson kernel train on samples so many times smaller."""
 ALIKE = 1.25
 """Hashed blocks are fair samples, unless one has this many times the mean block's nonzeros."""
 HEAVY_TIMES_MEAN = 16
@@ -41,6 +41,11 @@ class Excerpt(msgspec.Struct, frozen=True, eq=False):
     """Where each slice belongs in the sample, from 0 to 1."""
 
 
+def is_searched(problem: Problem) -> bool:
+    """Not under gamma and Rayleigh, where every search that was tried led to a worse fit than none."""
+    return not (problem.assigning or loss_of(problem).positive)
+
+
 def searches_as_poisson(problem: Problem) -> bool:
     """The losses for sparse, non-negative data weigh cells differently, and have much the same components."""
     loss = loss_of(problem)
@@ -60,10 +65,8 @@ def training_cuts(problem: Problem, alike: bool, block: int) -> tuple[Cut, ...]:
 
     A warm start only looks for large changes, and makes do with less.
     """
-    layers, part = (
-        problem.grid[problem.slice_mode],
-        _part(problem, *(VALIDATION if problem.warm else TRAINING)),
-    )
+    layers, fewer = problem.grid[problem.slice_mode], 1 if searches_as_poisson(problem) else FEWER_FOR_OTHERS
+    part = _part(problem, *(VALIDATION if problem.warm else TRAINING), fewer=fewer)
     if not alike:
         return _cuts(problem, range(layers), part)
     first, count = _layer(problem, block, problem.slice_mode), math.ceil(part * layers)
@@ -151,10 +154,10 @@ def wanted_entries(shared_rows: int, rank: int, per_parameter: int, least: int, 
     return min(max(per_parameter * shared_rows * min(rank, 32), least), most)
 
 
-def _part(problem: Problem, *sizes: int) -> float:
+def _part(problem: Problem, *sizes: int, fewer: int = 1) -> float:
     shared_rows = sum(problem.shape) - problem.shape[problem.slice_mode]
     entries = wanted_entries(shared_rows, problem.settings.rank, *sizes)
-    return min(1.0, entries / problem.totals.nnz / (1 if searches_as_poisson(problem) else SLOWER_SOLVERS))
+    return min(1.0, entries / problem.totals.nnz / fewer)
 
 
 def _layer(problem: Problem, block: int, mode: int) -> int:

@@ -33,14 +33,25 @@ class Handovers(NamedTuple):
     """(modes, components, heirs + 1, heirs): the heirs' new columns in terms of the members' old ones."""
 
 
+def mixtures_down_to(grams: Sequence[Array], rank: int) -> list[Array]:
+    """For each mode, the columns of a model of that rank in terms of the old ones."""
+    mixed = np.array([np.eye(len(gram)) for gram in grams])
+    while (excess := mixed.shape[2] - rank) > 0:
+        _, members, mixtures = cheapest(list(_turned(mixed) @ np.array(grams) @ mixed), excess)
+        for place, (spared, *heirs) in enumerate(members.tolist()):
+            mixed[:, :, heirs] = mixed[:, :, (spared, *heirs)] @ mixtures[:, place]
+        mixed = np.delete(mixed, members[:, 0], axis=2)
+    return list(mixed)
+
+
 def cheapest(grams: Sequence[Array], count: int) -> Handovers:
-    """Up to `count` components that can be spared together, the cheapest first."""
+    """Those of the `count` cheapest components that can be spared together, the cheapest first."""
     likeness = _likeness(grams)
     prices, members, mixtures = _hand_over(grams, likeness)
     chosen: list[int] = []
-    for component in np.argsort(prices):
+    for component in np.argsort(prices)[:count]:
         # Of two alike components, each may be cheap only because the other stays.
-        if len(chosen) < count and (likeness[component, chosen] < ALIKE).all():
+        if (likeness[component, chosen] < ALIKE).all():
             chosen.append(component)
     return Handovers(prices[chosen], members[chosen], mixtures[:, chosen])
 

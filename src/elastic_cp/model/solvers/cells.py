@@ -11,6 +11,7 @@ from elastic_cp import libraries
 from elastic_cp.model.block import Array, Block
 
 LANES = 8
+MOST_RANK = 256
 
 
 class _Task(enum.IntEnum):

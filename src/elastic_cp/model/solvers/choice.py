@@ -1,5 +1,7 @@
 """Chooses the kind of local step that suits a loss and a block. docs/losses.md has the table."""
 
+import math
+
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
@@ -8,7 +10,7 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.log_link import LogLinkSteps, SampledLogLinkSteps
 from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
 from elastic_cp.model.solvers.newton import NewtonSteps
-from elastic_cp.model.solvers.pooled import PooledLogLinkSteps
+from elastic_cp.model.solvers.pooled import PooledLogLinkSteps, TiltedLogLinkSteps
 from elastic_cp.model.solvers.squares import ExactGaussianSteps, GaussianSteps, SparseHuberSteps
 from elastic_cp.model.solvers.steps import Steps, are_listed, lists_its_cells
 from elastic_cp.model.solvers.units import ridge_in_units, unit_of
@@ -18,9 +20,13 @@ JOINT_PACE = 1.2
 
 
 def can_converge(problem: Problem) -> bool:
-    """Not where a log link takes short steps on sampled zeros, whose noise holds it short of any optimum."""
-    short_steps = loss_named(problem.settings.loss).log_link and not problem.has_private_slices
-    return not short_steps or are_listed(problem.shape, problem.totals.nnz)
+    """Not where a log link needs tilts (`training/consensus.py`), under the one method that has none."""
+    return not (problem.settings.method == "tied" and _shares_sparse_slices(problem))
+
+
+def _shares_sparse_slices(problem: Problem) -> bool:
+    sparse = not are_listed(problem.shape, problem.totals.nnz)
+    return loss_named(problem.settings.loss).log_link and sparse and not problem.has_private_slices
 
 
 def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) -> Steps:
@@ -44,7 +50,15 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
     listed = lists_its_cells(block, problem.blocks)
     if loss.robust:
         return NewtonSteps(loss, *common) if listed else SparseHuberSteps(loss, *common)
-    if listed:
+    if listed and not _shares_sparse_slices(problem):
         return LogLinkSteps(loss, *common)
-    kind = PooledLogLinkSteps if private else SampledLogLinkSteps
-    return kind(loss, *common, [each for mode, each in enumerate(margins) if mode != block.slice_mode])
+    modes = sorted(range(len(margins)), key=lambda mode: mode != block.slice_mode)
+    others = [margins[mode] for mode in modes[1:]]
+    if private:
+        return PooledLogLinkSteps(loss, *common, others)
+    if not (can_converge(problem) and _shares_sparse_slices(problem)):
+        return SampledLogLinkSteps(loss, *common, others)
+    tilted = TiltedLogLinkSteps(loss, *common, others)
+    cells, mean = math.prod(problem.shape), problem.totals.total / problem.totals.nnz
+    tilted.mean_cells = [(margins[mode] + mean) * (problem.shape[mode] / cells) for mode in modes]
+    return tilted

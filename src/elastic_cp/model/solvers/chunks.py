@@ -20,6 +20,8 @@ class Chunk(msgspec.Struct, frozen=True, eq=False):
 
     nonzeros: Cells
     x: Array
+    first: int
+    """The first slice's number in the block."""
 
 
 class Chunker:
@@ -40,7 +42,7 @@ class Chunker:
             last = min(last, first + self._most_slices, first + count, end)
             values = block.values[block.starts[first] : block.starts[last]]
             x = values.astype(np.float32) if self._unit == 1 else scaled(values, 1 / self._unit)
-            yield slice(first, last), Chunk(Cells.of_slices(block, first, last), x)
+            yield slice(first, last), Chunk(Cells.of_slices(block, first, last), x, first)
             entries -= len(x)
             count -= last - first
             first = last % end

@@ -82,7 +82,7 @@ class LogLinkSteps(NewtonSteps):
 class SampledLogLinkSteps(LogLinkSteps):
     """For a sparse block. A sampled curvature is too noisy to divide by, so the data's counts stand in.
 
-    These short steps serve where blocks share their slices. `pooled.py` has longer ones for the rest.
+    These short steps serve `tied` where blocks share their slices. `pooled.py` has longer ones for the rest.
     """
 
     pace = 0.3

@@ -43,6 +43,8 @@ LEAST_RISE = 0.2
 
 class MultiplicativeSteps(Steps):
     pace = 1.0
+    fine_step = 1 / 4
+    momentum = 0.95
 
     def __init__(
         self,
@@ -65,6 +67,8 @@ class MultiplicativeSteps(Steps):
         """Whether only the rise's ratio to a closed form is sampled."""
         if self._power != 1:
             self.pace = min(1.0, MODES_AT_ONCE / len(block.sizes))
+        if self._power > 1:
+            self.momentum = Steps.momentum  # Its sampled rise is too noisy for more.
         self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0
         self._draws_per_entry = 0.5 if self._discounted else 1.0
         self._mean_rises: list[Array | None] = [None] * (len(block.sizes) - 1)

@@ -159,6 +159,9 @@ class NewtonSteps(Steps):
         absent = stands_for * loss.derivative(NO_VALUE, m), stands_for * loss.curvature(NO_VALUE, m)
         return [Term(chunk.nonzeros, *beyond_absent), Term(cells, *absent)]
 
+    def _guide(self, rows: Array) -> Array:
+        return np.asarray(np.square(rows))
+
     def _terms_for_others(self, chunk: Chunk, rows: Array) -> list[Term]:
         return self._terms(chunk, rows)
 

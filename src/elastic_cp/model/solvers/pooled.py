@@ -1,4 +1,4 @@
-"""Local steps for a log link on a sparse block that has its slices to itself.
+"""Local steps for a log link on a sparse block.
 
 A slice's rates gather on a few cells, which its own few draws would seldom meet, and its Hessian is unlike
 any other's. So a run of slices shares one large pool of cells, where the model is a matrix product. And the
@@ -27,7 +27,7 @@ LEAST_POOL_DRAWS = 256
 MOST_POOL_NUMBERS = 1 << 21
 """Bounds draws times rank."""
 SLICE_ITERATIONS, OTHERS_ITERATIONS = 3, 3
-SLICE_PRIOR, OTHERS_PRIOR = 0.1, 1.0
+OTHERS_PRIOR = 1.0
 """The weight of the Hessian that all rows share, which covers the directions that the nonzeros do not."""
 SHORTER_STEPS = (0.3, 0.09, 0.0)
 LEAST_SLICE_STEP = 1 / 8
@@ -75,7 +75,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         tiles = [
             (pool, tile) for pool, run in zip(self._pools, runs, strict=True) for tile in pool.tiles(run)
         ]
-        counts = chunk.nonzeros.per_slice(chunk.x) + np.float32(self._mean_value)
+        counts = self._counts(chunk, chunk.x)
 
         costs, gradient = np.empty_like(counts), np.empty_like(rows)
         for pool, hot in tiles:
@@ -90,10 +90,15 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         # The loss's other terms, from the nonzeros and the ridge, need no pool.
         penalty = self._slice_hessian.penalty
         rest = penalty * rows - chunk.nonzeros.sum_into_slices(chunk.x, self.others)
+        if self.tilts:
+            rest += self.tilts[0][chunk.first : chunk.first + len(rows)]
         move = max(step, LEAST_SLICE_STEP) * self._slice_move(chunk, rows, gradient + rest)
         # The nonzeros understate the curvature of a slice whose rates are too high.
         move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
         return self._backtracked(tiles, rows, move, costs, row_dots(rest - penalty * move / 2, move))
+
+    def _counts(self, chunk: Chunk, weights: Array) -> Array:
+        return np.asarray(chunk.nonzeros.per_slice(weights) + np.float32(self._mean_value))
 
     def _draw_pool(self, chunk: Chunk, rows: Array, run: range, scale: int) -> Pool:
         sampler = self._current_sampler(int(np.ptp(chunk.nonzeros.starts[[run.start, run.stop]])))
@@ -106,11 +111,11 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         nonzeros, hessian, weights = chunk.nonzeros, self._slice_hessian, chunk.x
         if self._loss.binary:
             weights = 1 - self._loss.derivative(NO_VALUE, nonzeros.predict(rows, self.others))
-        curvatures = nonzeros.per_slice(weights) + np.float32(self._mean_value)
+        curvatures = self._counts(chunk, weights)
 
         def times_hessian(move: Array) -> Array:
             own = nonzeros.sum_into_slices(weights * nonzeros.predict(move, self.others), self.others)
-            return np.asarray(own + hessian.times(move, SLICE_PRIOR * curvatures))
+            return np.asarray(own + hessian.times(move, self.slice_prior * curvatures))
 
         return conjugate_gradients(
             times_hessian, lambda rest: hessian.solve(rest, curvatures), gradient, SLICE_ITERATIONS, row_dots
@@ -168,8 +173,32 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
             return np.vstack([system.hessian.solve(rest, system.curvatures) for system, rest in pairs])
 
         descent = np.vstack([system.descent for system in systems])
+        if self.tilts:
+            descent -= np.vstack(self.tilts[1:])
         move = conjugate_gradients(times_hessian, precondition, descent, OTHERS_ITERATIONS, _whole_dot)
         return np.split(move, cuts)
+
+
+class TiltedLogLinkSteps(PooledLogLinkSteps):
+    """Where blocks share their slices: one step a pass, on gradients that `training/consensus.py` tilts."""
+
+    momentum = 0.8
+    replicated_pace = 1.0
+    slice_prior = 10.0
+    """One block in many may know of a slice's steepest direction. A firm prior lets its tilt grow as fast."""
+    exact = True
+
+    def _counts(self, chunk: Chunk, weights: Array) -> Array:
+        """At least the block's share of the whole slice's, since it may hold none of a slice's nonzeros."""
+        own = chunk.nonzeros.per_slice(weights)
+        share = self.mean_cells[0][chunk.first : chunk.first + len(own)] * math.prod(map(len, self.others))
+        return np.asarray(np.maximum(own, share), np.float32)
+
+    def _row_curvatures(self, mode: int, fraction: float, rate: float) -> Array:
+        """Likewise. A quiet block's own would let its tilt throw it further than the tilt had grown for."""
+        cells = len(self.mean_cells[0]) * math.prod(map(len, self.others)) / len(self.others[mode])
+        own = super()._row_curvatures(mode, fraction, rate)
+        return np.asarray(np.maximum(own, self.mean_cells[mode + 1] * cells), np.float32)
 
 
 def _whole_dot(first: Array, second: Array) -> Array:

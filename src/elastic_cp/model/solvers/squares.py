@@ -7,6 +7,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.solvers.arithmetic import all_but_each, moment, row_dots
+from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.linear import Hessian
 from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
@@ -32,6 +33,11 @@ class GaussianSteps(NewtonSteps):
         grams = all_but_each([len(each) * moment(each, None) for each in (rows, *others)])
         hessians = [Hessian(gram, np.diag(gram), self._ridge, self.damping) for gram in grams]
         return [hessian.times(np.eye(rows.shape[1]), np.array([2.0])) for hessian in hessians]
+
+    def absent_cells(
+        self, chunk: Chunk, rows: Array, draws_per_entry: float = 1.0
+    ) -> tuple[Cells, Array] | None:
+        return None if self._loss.quadratic else super().absent_cells(chunk, rows, draws_per_entry)
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
         return [Term(chunk.nonzeros, -2 * chunk.x, NO_VALUE)]
@@ -88,8 +94,10 @@ class SparseHuberSteps(GaussianSteps):
     """An absent cell costs its square, less a sampled amount where the model is beyond the threshold."""
 
     full_refits = 8
-    pace = 0.3
-    momentum = 0.0
+    pace = 0.6
+    momentum = 0.7
+    fine_step = 1 / 4
+    draws_per_entry = 0.5
     damping = 1e-2
     noisy = True
     curvatures = NewtonSteps.curvatures
@@ -99,16 +107,15 @@ class SparseHuberSteps(GaussianSteps):
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
         loss, m = self._loss, chunk.nonzeros.predict(rows, self.others)
-        entries = Term(chunk.nonzeros, loss.derivative(chunk.x, m) - loss.derivative(NO_VALUE, m), NO_VALUE)
-
-        cells, stands_for = self._all_cells(chunk, rows, self.draws_per_entry)
-        m = cells.predict(rows, self.others)
+        present = loss.derivative(chunk.x, m) - 2 * m
+        absent = self.absent_cells(chunk, rows, self.draws_per_entry)
+        assert absent
+        cells, stands_for = absent
         gram = (math.prod(map(len, self.others)) * self._slice_hessian.moments).astype(np.float32)
-        squares = row_dots(rows @ gram, rows)
+        squares = np.maximum(row_dots(rows @ gram, rows) - chunk.nonzeros.per_slice(m * m), 0)
+        m = cells.predict(rows, self.others)
         # A slice whose sample overstates its squares would otherwise seem to gain by growing without end.
         correction = np.minimum(squares / (cells.per_slice(stands_for * m * m) + 1e-30), 2)
         stands_for *= np.repeat(correction, np.diff(cells.starts))
-        return [entries, Term(cells, stands_for * (loss.derivative(NO_VALUE, m) - 2 * m), NO_VALUE)]
-
-    def _guide(self, rows: Array) -> Array:
-        return np.asarray(np.square(rows))
+        beyond = stands_for * (loss.derivative(NO_VALUE, m) - 2 * m)
+        return [Term(chunk.nonzeros, present, NO_VALUE), Term(cells, beyond, NO_VALUE)]

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.solvers.absent import EveryCell, Sampler
+from elastic_cp.model.solvers.absent import EveryCell, Sampler, drop_nonzeros
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk, other_sizes
 
@@ -29,13 +29,19 @@ class Steps:
     noisy = False
     """Whether sampled zeros make even a whole pass's gradient so noisy that steps must keep shrinking."""
     exact = False
-    """Whether it takes whole passes that have no noise and no bias, so that its step need never shrink."""
+    """Whether it takes whole passes with no bias and little noise, so that its step need never shrink."""
     momentum = 0.8
     """The largest part of the center's last move by which a period starts ahead of it."""
     fine_step = 0.0
     """From this step down, mini-batches are large. Private rows, which a visit takes only so far, then
     start ahead too."""
 
+    slice_prior = 0.1
+    """Where each slice has its own Hessian: the weight of the one that all share."""
+    mean_cells: Sequence[Array] = ()
+    """Only for steps that need `tilts`: each row's mean value over the whole tensor, the slice mode first."""
+    tilts: Sequence[Array] = ()
+    """What to add to each mode's gradient. See `training/consensus.py`."""
     slice_weights: Array
     """For non-negative factors: what the last refit divided each entry's gradient by."""
     other_weights: Sequence[Array | None] = ()
@@ -114,6 +120,17 @@ class Steps:
     def _slice_guide(self, rows: Array, mass: Array) -> Array:
         """How each slice's draws are shared among the guide's components, whose totals are `mass`."""
         return np.asarray(self._guide(rows) * mass)
+
+    def absent_cells(
+        self, chunk: Chunk, rows: Array, draws_per_entry: float = 1.0
+    ) -> tuple[Cells, Array] | None:
+        """Cells that stand for the chunk's absent ones, and how many each stands for. None if none matter."""
+        if self.dense:
+            return None
+        cells, stands_for = self._all_cells(chunk, rows, draws_per_entry)
+        stands_for = np.broadcast_to(stands_for, len(cells.indices)).astype(np.float32)
+        drop_nonzeros(cells, stands_for, chunk.nonzeros)
+        return cells, stands_for
 
     def _all_cells(self, chunk: Chunk, rows: Array, draws_per_entry: float) -> tuple[Cells, Array]:
         """Cells that stand for all those of the chunk, and how many each stands for."""

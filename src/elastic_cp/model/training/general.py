@@ -19,6 +19,8 @@ from elastic_cp.model.solvers.chunks import Chunker, other_sizes
 from elastic_cp.model.solvers.units import scaled, unit_of
 from elastic_cp.model.training import scoring
 from elastic_cp.model.training.budget import Budget
+from elastic_cp.model.training.consensus import Consensus
+from elastic_cp.model.training.gauging import Gauger
 from elastic_cp.model.training.merging import pack_share
 from elastic_cp.model.training.momentum import Momentum
 
@@ -66,6 +68,8 @@ class GeneralReplica:
             max(len(block.values) / (ENTRIES_PER_ROW * other_rows + 1), 1), MOST_STEPS_PER_PASS
         )
 
+        steps = self._steps
+        self._consensus = Consensus(steps.mean_cells, steps.slice_prior) if steps.mean_cells else None
         self._next_slice = 0
         self._tied: list[Array] = []
         self._momentum = Momentum()
@@ -76,11 +80,6 @@ class GeneralReplica:
     def score(self, factors: list[Array]) -> Score:
         with _TURNS:
             return scoring.score(self._loss, self._block, self._all_cells, factors)
-
-    def gauge(self, factors: list[Array]) -> Gauge:
-        """Of rows that need no refit."""
-        with _TURNS, np.errstate(all="ignore"):
-            return self._gauger.gauge(factors)
 
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
@@ -104,8 +103,10 @@ class GeneralReplica:
             with np.errstate(all="ignore"):
                 try:
                     center = self._working_copy(factors)
+                    if self._consensus:
+                        self._steps.tilts = self._consensus.tilts(center)
                     if plan.gauge:
-                        gauge = self._gauger.gauge(self._gauged(factors, center))
+                        gauge = self._gauger.gauge(center, plan.step)
                     moved = (
                         self._refit(center, budget, stopped)
                         if plan.refit
@@ -114,6 +115,13 @@ class GeneralReplica:
                     proposals = self._proposals(moved, center)
                 except (np.linalg.LinAlgError, FloatingPointError):
                     finite = False
+        elif self._consensus:
+            # With no weight, but the owners shorten a step by the part of the blocks that are missing.
+            none = np.zeros((self._problem.settings.rank,) * 2)
+            parts = [layers / self._problem.blocks for layers in self._problem.grid]
+            proposals = [
+                Proposal(rows, pack_share(part, none)) for rows, part in zip(factors, parts, strict=True)
+            ]
         finite &= all(
             np.isfinite(p.rows).all() and np.isfinite(p.share).all()
             for p in proposals
@@ -159,6 +167,8 @@ class GeneralReplica:
     def _proposals(self, moved: list[Array], center: list[Array]) -> list[Proposal | None]:
         proposals: list[Proposal | None] = [None] * len(center)
         curvatures = self._steps.curvatures(moved[0] if self._private else center[0], center[1:])
+        if self._consensus:
+            self._consensus.propose(moved, curvatures)
         power = (self._loss.degree or 1) if self._loss.nonnegative else 2
         weights = self._slice_weights, *self._steps.other_weights
         for place, (mode, rows) in enumerate(zip(self._modes, moved, strict=False)):
@@ -172,18 +182,6 @@ class GeneralReplica:
                 rows = np.hstack([rows, np.clip(held, 1e-30, 1e30)])
             proposals[mode] = Proposal(rows, share)
         return proposals
-
-    def _gauged(self, factors: list[Array], center: list[Array]) -> list[Array]:
-        """Private rows were fitted to this replica's own rows, and that would hide the center's progress."""
-        if not self._private:
-            return factors
-        rows = center[0][: self._gauger.slices].copy()
-        self._steps.begin(center[1:])
-        for run, chunk in self._chunker.chunks(len(rows)):
-            rows[run] = self._steps.refit(chunk, rows[run], self._last_step)
-        factors = list(factors)
-        factors[self._block.slice_mode] = scaled(rows, self._scales[0])
-        return factors
 
     def _refit(self, center: list[Array], budget: Budget, stopped: Callable[[], bool]) -> list[Array]:
         """Moves the slice mode's rows alone."""
@@ -264,12 +262,12 @@ class GeneralReplica:
                 moved = steps.refit(chunk, start[run], plan.step)
                 rows[run] = start[run] + steps.replicated_pace * plan.caution * (moved - start[run])
                 self._keep_weights(run)
-                steps.add(chunk, start[run])
+                steps.add(chunk, moved if self._consensus else start[run])
             budget.spend(len(chunk.x))
             visited += run.stop - run.start
         self._next_slice = (self._next_slice + visited) % len(rows)
         return visited / len(rows)
 
     @functools.cached_property
-    def _gauger(self) -> scoring.Gauger:
-        return scoring.Gauger(self._problem, self._index, self._block, self._margins)
+    def _gauger(self) -> Gauger:
+        return Gauger(self._problem, self._index, self._block, self._margins, self._steps, self._chunker)

@@ -14,18 +14,18 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 
 GAUGED_PART = 1 / 16
-LEAST_GAUGED = {True: 1 << 20, False: 1 << 22}
-"""Nonzeros over all blocks, by whether the loss is Poisson. Otherwise one slice may sway a group."""
+LEAST_GAUGED = {False: 1 << 20, True: 1 << 22}
+"""Nonzeros over all blocks, by whether the loss is signed, where one slice may sway a group."""
 GROUPS = (32, 512)
 """The least and the most."""
 REPORTED_GROUPS = 1 << 14
 """By all blocks together, so that a large cluster's reports stay small."""
-LEAST_NOISY_SLICES = 64
+LEAST_NOISY_SLICES = 256
 """In a group. Where steps sample their zeros, fewer would never seem to be at rest."""
 
 
 def gauged_part(problem: Problem) -> float:
-    return min(1.0, max(GAUGED_PART, LEAST_GAUGED[problem.settings.is_poisson] / problem.totals.nnz))
+    return min(1.0, max(GAUGED_PART, LEAST_GAUGED[loss_of(problem).signed] / problem.totals.nnz))
 
 
 class Groups:

@@ -1,35 +1,24 @@
 """A block's loss under any model, in float64."""
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from elastic_cp.model.block import Array, Block, run_of_slices
-from elastic_cp.model.exchange import Gauge, Score
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.exchange import Score
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.losses import Loss, loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.scoring.baseline import null_loss
-from elastic_cp.model.scoring.zeros import LEAST_BLOCK_SAMPLE, AllCells, beyond_absent
+from elastic_cp.model.scoring.zeros import AllCells, beyond_absent
 from elastic_cp.model.solvers.cells import Cells, padded
 from elastic_cp.model.solvers.chunks import slices_holding
-from elastic_cp.model.training.groups import Groups
 
 CHUNK_ENTRIES = 1 << 15
-GAUGE_DRAWS = (1 << 20, 1 << 11)
-"""The least: over all the blocks together, and in each."""
 LEAST_KERNEL_EPSILON = 1e-30
 
 
-def score(
-    loss: Loss,
-    block: Block,
-    all_cells: AllCells,
-    factors: Sequence[Array],
-    note: Callable[[slice, Cells, Array, Array], None] | None = None,
-) -> Score:
-    """`note` is shown each of the `predictions`."""
+def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array]) -> Score:
     factors = [padded(rows) for rows in factors]
     rows = factors[block.slice_mode]
     others = [other for mode, other in enumerate(factors) if mode != block.slice_mode]
@@ -44,10 +33,8 @@ def score(
 
     absent = Score(0.0) if dense else all_cells.cost(loss, factors, np.ones(rows.shape[1]), model)
     total = absent.loss
-    for run, cells, x, m in predictions(block, factors):
+    for _, _, x, m in predictions(block, factors):
         total += beyond_absent(loss, x, m, dense)
-        if note:
-            note(run, cells, x, m)
     return Score(total, absent.variance)
 
 
@@ -90,39 +77,3 @@ def poisson_null_losses(
     kernel.set_inner(Inner(0))
     kernel.start(shared, [np.full(1, total)] * len(shared))
     return kernel.gauge(slices)
-
-
-class Gauger:
-    """Scores the block's leading slices under any loss, which is enough to follow the fit's progress."""
-
-    def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
-        self._groups = Groups(problem, index, block, margins)
-        self.slices = self._groups.slices
-        self._block = run_of_slices(block, 0, self.slices)
-        margins = [m[: self.slices] if n == block.slice_mode else m for n, m in enumerate(margins)]
-        draws = min(LEAST_BLOCK_SAMPLE, max(GAUGE_DRAWS[0] // problem.blocks, GAUGE_DRAWS[1]))
-        # Sharing the draws among more blocks than there are makes this sample smaller than the score's.
-        self._all_cells = AllCells(problem.settings.seed, index, 8 * problem.blocks, margins, draws)
-        self._loss = loss = loss_of(problem)
-        self._ridge, total = problem.settings.ridge, problem.totals.absolute
-        self._null = null_loss(loss, self._block, self._all_cells, margins, total)
-        self._null_by_slice = np.zeros(self.slices)
-        shares = [padded((margin / total)[:, None]) for margin in margins]
-        for run, cells, x, m in predictions(self._block, shares):
-            self._null_by_slice[run] = cells.per_slice(
-                loss.value(x, 0 * m if loss.signed else loss.model_for(total * m))
-            )
-
-    def gauge(self, factors: Sequence[Array]) -> Gauge:
-        """A group's gain is that at its nonzeros, since it has too few draws to tell of its zeros."""
-        mode, gains = self._block.slice_mode, self._null_by_slice.copy()
-        factors = [rows[: self.slices] if n == mode else rows for n, rows in enumerate(factors)]
-
-        def note(run: slice, cells: Cells, x: Array, m: Array) -> None:
-            gains[run] -= cells.per_slice(self._loss.value(x, m))
-
-        value = score(self._loss, self._block, self._all_cells, factors, note).loss
-        if self._ridge:
-            squares = [np.square(rows, dtype=np.float64).sum(axis=0) for rows in factors]
-            value += self._ridge * float(np.prod(squares, axis=0).sum())
-        return Gauge(value, self._null, self._groups.sums(gains, factors[mode]))

@@ -28,7 +28,9 @@ GRACE = 0.1
 def is_due(view: View, layout: Layout) -> bool:
     """Also where every copy of what it found is lost, since nobody has seen that yet."""
     record = view.writer.record
-    return not (record.latest or layout.problem.assigning or _found(view, record.rank).standings.done)
+    return samples.is_searched(layout.problem) and not (
+        record.latest or _found(view, record.rank).standings.done
+    )
 
 
 def starting_rows(view: View) -> Folder | None:

@@ -1,0 +1,105 @@
+"""A trial for the signed losses: fit twice the rank by alternating least squares, and prune it back.
+
+Least squares leads a random component to a strong pattern in what the others leave unexplained. Pruning
+(`sparing.py`) then keeps the strongest patterns, and frees the components that only share one.
+"""
+
+import math
+from collections.abc import Callable
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.losses import loss_of
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.search import sparing
+from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.solvers.cells import MOST_RANK, Cells, aligned
+from elastic_cp.model.solvers.chunks import other_sizes
+from elastic_cp.model.solvers.linear import Hessian
+from elastic_cp.model.solvers.units import unit_of
+
+LEAST_FRESH = 8
+"""Components. At the highest ranks, old ones make room for so many."""
+GROWN_SWEEPS, PRUNED_SWEEPS = 5, 2
+ROUNDS = 2
+DAMPING = 1e-4
+
+
+class OvergrowingSearcher:
+    def __init__(self, problem: Problem, training: Block, validation: Block, margins: list[Array]) -> None:
+        """`margins` are those of the modes other than the slice mode, over the whole tensor."""
+        self._training, self._validation = _Sample(problem, training), _Sample(problem, validation)
+        self._rank = problem.settings.rank
+        self._sizes = [np.sqrt(margin / margin.sum()).astype(np.float32)[:, None] for margin in margins]
+
+    def run(
+        self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
+    ) -> tuple[float, list[Array]]:
+        """The gain over the null model on the common sample, and the rows, as a result would hold them."""
+        sample, random = self._training, np.random.default_rng(trial.seed)
+        shared = [np.nan_to_num(rows) for rows in parent] if parent else self._fresh(0, random)
+        width = min(self._rank + max(self._rank, LEAST_FRESH), MOST_RANK)
+        for _ in range(ROUNDS if trial.heat else 0):
+            if shared[0].shape[1] > width - LEAST_FRESH:
+                shared = self._validation.pruned(shared, width - LEAST_FRESH)
+            fresh = self._fresh(width - shared[0].shape[1], random)
+            shared = sample.swept(
+                list(map(np.hstack, zip(shared, fresh, strict=True))), GROWN_SWEEPS, stopped
+            )
+            shared = self._validation.pruned(shared, self._rank)
+        shared = sample.swept(shared, PRUNED_SWEEPS if trial.heat else 0, stopped)
+        return self._validation.gain(shared), shared
+
+    def _fresh(self, count: int, random: np.random.Generator) -> list[Array]:
+        return [size * random.standard_normal((len(size), count), np.float32) for size in self._sizes]
+
+
+class _Sample:
+    """Each value is the signed root of what it costs the null model, which tames Huber's outliers."""
+
+    def __init__(self, problem: Problem, block: Block) -> None:
+        x, unit = block.values.astype(np.float64), unit_of(problem)
+        roots = np.sqrt(loss_of(problem).in_units(unit).value(x / unit, np.zeros(1)))
+        self._block, self._ridge = block, problem.settings.ridge
+        self._by_mode = [
+            (Cells.of_slices(block, 0, len(block.starts) - 1), np.copysign(roots, x).astype(np.float32))
+        ]
+
+    def swept(self, shared: list[Array], sweeps: int, stopped: Callable[[], bool]) -> list[Array]:
+        factors = [shared[0], *map(aligned, shared)]
+        for _ in range(sweeps):
+            for mode in range(0 if stopped() else len(factors)):
+                rows, _ = self._solved(mode, factors[:mode] + factors[mode + 1 :])
+                factors[mode] = aligned(rows / (np.linalg.norm(rows, axis=0) + np.float32(1e-20)))
+        return factors[1:]
+
+    def pruned(self, shared: list[Array], rank: int) -> list[Array]:
+        grams = [(rows.T @ rows).astype(np.float64) for rows in (self._solved(0, shared)[0], *shared)]
+        pairs = zip(shared, sparing.mixtures_down_to(grams, rank)[1:], strict=True)
+        return [rows @ mixture.astype(np.float32) for rows, mixture in pairs]
+
+    def gain(self, shared: list[Array]) -> float:
+        rows, target = self._solved(0, shared)
+        return float(np.sum(rows * target, dtype=np.float64))
+
+    def _solved(self, mode: int, others: list[Array]) -> tuple[Array, Array]:
+        """A mode's best rows, and the right side of their equations. The slice mode is mode 0."""
+        while len(self._by_mode) <= mode:
+            self._by_mode.append(self._sorted_by(len(self._by_mode)))
+        cells, x = self._by_mode[mode]
+        target = cells.sum_into_slices(x, others)
+        gram = math.prod((rows.T @ rows).astype(np.float64) for rows in others)
+        hessian = Hessian(gram, np.diag(gram), self._ridge / 2, DAMPING)
+        return hessian.solve(target, np.ones(1, np.float32)), target
+
+    def _sorted_by(self, mode: int) -> tuple[Cells, Array]:
+        """The same nonzeros with that mode's rows as their slices, since sums into slices are the fastest."""
+        block, (cells, x) = self._block, self._by_mode[0]
+        keys = block.indices[:, mode - 1]
+        slices = np.repeat(np.arange(len(cells.starts) - 1, dtype=np.uint32), np.diff(cells.starts))
+        order = np.argsort(keys, kind="stable")
+        columns = [slices, *(column for n, column in enumerate(cells.indices.T) if n != mode - 1)]
+        counts = np.bincount(keys, minlength=other_sizes(block)[mode - 1])
+        indices = np.column_stack([column[order] for column in columns])
+        return Cells(np.concatenate([[0], np.cumsum(counts)]), indices), x[order]

@@ -1,0 +1,76 @@
+"""A trial for the log links: a short fit from a start of its own.
+
+Their components cannot be split or pruned one by one. But at a low rank some starts lead to a poor optimum,
+which a few passes over a few slices show. All trials train on the same slices, so their losses compare.
+"""
+
+import math
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.model.block import Array, Block, run_of_slices
+from elastic_cp.model.exchange import Plan
+from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.model.search.samples import wanted_entries
+from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
+from elastic_cp.model.training.center import initial_rows
+from elastic_cp.model.training.general import GeneralReplica
+
+ENTRIES = (15, 50_000, 1_000_000)
+"""As in `samples.py`."""
+SLICES_PER_COMPONENT = 16
+STEPS = (1, 1, 1, 1, 1, 1 / 2, 1 / 4, 1 / 8)
+MOMENTUM = 0.5
+GENERATIONS = 2
+"""Later ones would have nothing to learn from the earlier, so their trials pass."""
+
+
+class RestartingSearcher:
+    def __init__(self, problem: Problem, training: Block, validation: Block, margins: list[Array]) -> None:
+        """`margins` are those of the modes other than the slice mode, over the whole tensor."""
+        entries = wanted_entries(sum(other_sizes(validation)), problem.settings.rank, *ENTRIES)
+        count = max(slices_holding(validation, 0, entries), SLICES_PER_COMPONENT * problem.settings.rank)
+        self._block = block = run_of_slices(validation, 0, min(count, len(validation.starts) - 1))
+        values, lengths = block.values.astype(np.float64), np.diff(block.starts)
+        total = float(values.sum())
+        self._problem = replace(
+            problem,
+            settings=replace(problem.settings, method="elastic", period=None, batch=None, pull=None),
+            shape=block.sizes,
+            grid=(1,) * len(block.sizes),
+            totals=Totals(len(values), total, total, float(values @ values), float(values.max(initial=0))),
+        )
+        self._margins: list[Array] = [margin * (total / problem.totals.absolute) for margin in margins]
+        slices = np.repeat(np.arange(len(lengths)), lengths)
+        self._margins.insert(block.slice_mode, np.bincount(slices, values, len(lengths)))
+
+    def run(
+        self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
+    ) -> tuple[float, list[Array]]:
+        """The gain over the null model, and the rows. Only a trial without heat starts from its parent."""
+        if parent and trial.generation >= GENERATIONS:
+            return -math.inf, parent
+        factors = self._first_rows(None if trial.heat else parent, np.random.default_rng(trial.seed))
+        replica, gain = GeneralReplica(self._problem, 0, self._block, self._margins), -math.inf
+        for count, step in enumerate(STEPS, 1):
+            plan = Plan(step=step, momentum=MOMENTUM * (count > 2), gauge=count == len(STEPS))
+            proposals, report = replica.train(plan, factors, stopped)
+            if stopped() or not report.finite:
+                break
+            factors = [
+                rows if new is None else new.rows for rows, new in zip(factors, proposals, strict=True)
+            ]
+            gain = report.gauge.null - report.gauge.loss if report.gauge else gain
+        del factors[self._block.slice_mode]
+        return gain, [rows / (np.linalg.norm(rows, axis=0) + np.float32(1e-30)) for rows in factors]
+
+    def _first_rows(self, shared: list[Array] | None, random: np.random.Generator) -> list[Array]:
+        problem, earlier, factors = replace(self._problem, warm=shared is not None), iter(shared or ()), []
+        for mode, margins in enumerate(self._margins):
+            given = None if mode == problem.slice_mode else next(earlier, None)
+            hashes = random.integers(0, 2**64, len(margins), np.uint64)
+            factors.append(initial_rows(problem, mode, margins, hashes, given))
+        return factors

@@ -1,0 +1,90 @@
+"""Follows the progress of a fit under any loss but Poisson, slice by slice, on the block's leading slices.
+
+Only changes matter here, and they are a few parts in 100,000. So the absent cells are drawn once, and where
+the model is large. The score's sample may not follow the model, and is several times as noisy.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.exchange import Gauge
+from elastic_cp.model.losses import NearZero, loss_of
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.scoring.zeros import ZERO
+from elastic_cp.model.solvers.arithmetic import column_sums, row_dots
+from elastic_cp.model.solvers.cells import Cells, padded
+from elastic_cp.model.solvers.chunks import Chunk, Chunker
+from elastic_cp.model.solvers.steps import Steps
+from elastic_cp.model.solvers.units import ridge_in_units, unit_of
+from elastic_cp.model.training.groups import Groups
+
+
+class Gauger:
+    """Works in the steps' units."""
+
+    def __init__(
+        self, problem: Problem, index: int, block: Block, margins: list[Array], steps: Steps, chunker: Chunker
+    ) -> None:
+        self._groups = Groups(problem, index, block, margins)
+        self._steps, self._chunker, self._private = steps, chunker, problem.has_private_slices
+        unit, mode = unit_of(problem), block.slice_mode
+        self._loss, self._ridge = loss_of(problem).in_units(unit), ridge_in_units(problem)
+        shares = [margin[:, None] / problem.totals.absolute for margin in margins]
+        level = 0.0 if self._loss.signed else problem.totals.absolute / unit
+        self._means = [level * shares.pop(mode), *shares]
+        self._null = np.zeros(self._groups.slices)
+        self._absent: dict[int, tuple[Cells, Array] | None] = {}
+        """By a chunk's first slice."""
+
+    def gauge(self, center: Sequence[Array], step: float) -> Gauge:
+        """`center` begins with the slice mode's rows."""
+        rows, others, loss = center[0][: self._groups.slices].copy(), center[1:], self._loss
+        losses = np.zeros(len(rows))
+        self._steps.begin(others)
+        of_model = self._slice_losses(others, loss.near_zero, np.asarray)
+        for run, chunk in self._chunker.chunks(len(rows)):
+            if self._private:
+                # They were fitted to this replica's own rows, and that would hide the center's progress.
+                rows[run] = self._steps.refit(chunk, rows[run], step)
+            if run.start not in self._absent:
+                absent = self._steps.absent_cells(chunk, rows[run])
+                of_null = self._slice_losses(self._means[1:], loss.null_near_zero, loss.model_for)
+                self._absent[run.start], self._null[run] = absent, of_null(chunk, self._means[0][run], absent)
+            losses[run] = of_model(chunk, rows[run], self._absent[run.start])
+        total = float(losses.sum())
+        if self._ridge:
+            total += self._ridge * float(np.prod([column_sums(x * x) for x in (rows, *others)], axis=0).sum())
+        return Gauge(total, float(self._null.sum()), self._groups.sums(self._null - losses, rows))
+
+    def _slice_losses(
+        self, others: Sequence[Array], near_zero: NearZero | None, link: Callable[[Array], Array]
+    ) -> Callable[[Chunk, Array, tuple[Cells, Array] | None], Array]:
+        loss, others = self._loss, [padded(other) for other in others]
+        wide = [other.astype(np.float64) for other in others]
+        squared = near_zero is not None and near_zero.power == 2
+        sums = np.asarray(math.prod(x.T @ x if squared else x.sum(axis=0) for x in wide))
+
+        def of_chunk(chunk: Chunk, rows: Array, absent: tuple[Cells, Array] | None) -> Array:
+            rows = padded(rows)
+            m = chunk.nonzeros.predict(rows, others, exactly=True)
+            losses = chunk.nonzeros.per_slice(loss.value(chunk.x.astype(np.float64), link(m)))
+            if self._steps.dense:
+                return losses
+            cost = guess = np.zeros(len(rows))
+            if absent:
+                cells, stands_for = absent
+                drawn = cells.predict(rows, others, exactly=True)
+                cost = cells.per_slice(stands_for * loss.value(ZERO, link(drawn)))
+            if near_zero is None or (absent and self._steps.listed):
+                return np.asarray(losses + cost)
+            # The sample tells only how the absent cells' cost compares with a closed form.
+            if absent:
+                guess = near_zero.coefficient * cells.per_slice(stands_for * drawn**near_zero.power)
+            whole = row_dots(rows @ sums, rows) if squared else rows @ sums
+            closed = near_zero.coefficient * (whole - chunk.nonzeros.per_slice(m**near_zero.power))
+            return np.asarray(losses + closed * np.divide(cost, guess, np.ones(len(rows)), where=guess > 0))
+
+        return of_chunk
