@@ -4,7 +4,6 @@ Least squares leads a random component to a strong pattern in what the others le
 (`sparing.py`) then keeps the strongest patterns, and frees the components that only share one.
 """
 
-import math
 from collections.abc import Callable
 
 import numpy as np
@@ -89,7 +88,7 @@ class _Sample:
             self._by_mode.append(self._sorted_by(len(self._by_mode)))
         cells, x = self._by_mode[mode]
         target = cells.sum_into_slices(x, others)
-        gram = math.prod((rows.T @ rows).astype(np.float64) for rows in others)
+        gram = np.prod([rows.T @ rows for rows in others], axis=0, dtype=np.float64)
         hessian = Hessian(gram, np.diag(gram), self._ridge / 2, DAMPING)
         return hessian.solve(target, np.ones(1, np.float32)), target
 

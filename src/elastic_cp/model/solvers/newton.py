@@ -57,7 +57,7 @@ class NewtonSteps(Steps):
 
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
-        self._moments = [moment(other, self._row_weights(mode)) for mode, other in enumerate(others)]
+        self._moments = [self._moment(mode, other) for mode, other in enumerate(others)]
         self._squares = [column_sums(other * other) for other in others]
         self._slice_hessian = Hessian(
             np.prod(self._moments, axis=0), np.prod(self._squares, axis=0), self._ridge, self.damping
@@ -139,7 +139,7 @@ class NewtonSteps(Steps):
         return np.asarray(move / np.maximum(1, rate * growth / self.largest_growth)[:, None])
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
-        grams = [len(other) * moment(other, self._row_weights(mode)) for mode, other in enumerate(others)]
+        grams = [len(other) * self._moment(mode, other) for mode, other in enumerate(others)]
         hessians = all_but_each([len(rows) * moment(rows, None), *grams])
         # A step that the damping decided must be weighed by it too.
         return [hessian + self.damping * np.diag(np.diag(hessian)) for hessian in hessians]
@@ -196,6 +196,9 @@ class NewtonSteps(Steps):
         curvatures = np.maximum(self._curvatures[mode], 0) / fraction
         mean = self._mean_curvatures[mode] = blend(self._mean_curvatures[mode], curvatures, rate)
         return np.asarray(mean + 1e-3 * mean.mean())
+
+    def _moment(self, mode: int, rows: Array) -> Array:
+        return moment(rows, self._row_weights(mode))
 
     def _row_weights(self, mode: int) -> Array | None:
         """How much each row counts in its mode's moments."""

@@ -39,6 +39,8 @@ HOT = 10.0
 """A slice that costs this many times its count is moved toward a level row, by `COOLING` at a time."""
 COOLING = 0.15
 MOST_COOLINGS = 20
+UNSEEN_ROWS = 0.05
+"""Of a typical size in every component, which a layer is taken to have beside its own."""
 LARGEST_ODDS_COST = 4.0
 """For each 1 in a slice: a cell that is nearly sure to be 1 would cost much if it were absent."""
 
@@ -187,6 +189,11 @@ class TiltedLogLinkSteps(PooledLogLinkSteps):
     slice_prior = 10.0
     """One block in many may know of a slice's steepest direction. A firm prior lets its tilt grow as fast."""
     exact = True
+
+    def _moment(self, mode: int, rows: Array) -> Array:
+        """A thin layer may hardly see a component, and would let it run away."""
+        own = super()._moment(mode, rows)
+        return np.asarray(own + np.eye(len(own)) * (UNSEEN_ROWS * np.diag(own).mean() / len(rows)))
 
     def _counts(self, chunk: Chunk, weights: Array) -> Array:
         """At least the block's share of the whole slice's, since it may hold none of a slice's nonzeros."""
