@@ -42,6 +42,22 @@ def resident_bytes(root: psutil.Process) -> int:
     return total
 
 
+def watched(command: list, sample_s: float) -> tuple[float, int]:
+    """A command's seconds and peak bytes. Status 3 is that of a fit which was stopped."""
+    with tempfile.TemporaryFile("w+") as log:
+        sampled = began = time.perf_counter()
+        process, peak_bytes = psutil.Popen(list(map(str, command)), stdout=log, stderr=log), 0
+        while process.poll() is None:
+            time.sleep(0.01)
+            if time.perf_counter() - sampled > sample_s:
+                peak_bytes, sampled = max(peak_bytes, resident_bytes(process)), time.perf_counter()
+        seconds = time.perf_counter() - began
+        if process.returncode not in (0, 3):
+            log.seek(0)
+            raise SystemExit(f"{command[0]} ended with status {process.returncode}:\n{log.read()[-2000:]}")
+    return seconds, peak_bytes
+
+
 def timed_fit(
     data: Path,
     options: list[str],
@@ -52,21 +68,11 @@ def timed_fit(
     sample_s=0.2,
     on_end=lambda: None,
 ) -> dict:
-    with tempfile.TemporaryDirectory(dir=scratch) as folder, tempfile.TemporaryFile("w+") as log:
+    with tempfile.TemporaryDirectory(dir=scratch) as folder:
         out = Path(folder, "result")
         rank = [] if "--rank" in options else ["--rank", "32"]
-        began, peak_bytes = time.perf_counter(), 0
-        fit = psutil.Popen([*command, "fit", data, "--out", out, *rank, *options], stdout=log, stderr=log)
-        sampled = began
-        while fit.poll() is None:
-            time.sleep(0.01)
-            if time.perf_counter() - sampled > sample_s:
-                peak_bytes, sampled = max(peak_bytes, resident_bytes(fit)), time.perf_counter()
-        seconds = time.perf_counter() - began
+        seconds, peak_bytes = watched([*command, "fit", data, "--out", out, *rank, *options], sample_s)
         on_end()
-        if fit.returncode not in (0, 3):
-            log.seek(0)
-            raise SystemExit(f"the fit ended with status {fit.returncode}:\n{log.read()[-2000:]}")
         result = json.loads((out / "result.json").read_text())
         if verify:
             subprocess.run([*command, "verify", out, data], check=True, capture_output=True)

@@ -51,7 +51,7 @@ def our_pass(block: Block, rank: int, lanes: int, inner: Inner) -> Callable[[], 
     kernel.set_inner(inner)
     kernel.start(shared, [np.ones(rank)] * len(shared))
     batch = poisson.BATCH_ENTRIES_PER_ROW * sum(block.sizes[1:])
-    kernel.set_steps(batch=batch, memory=MEMORY, span=0.5, pull=0.1, anchor=1.0)
+    kernel.set_steps(batch=batch, memory=MEMORY, anchor=1.0)
     return lambda: kernel.advance(len(block.values))
 
 

@@ -62,9 +62,9 @@ def check_kernels(block, slice_values):
     kernel.set_slices(counts, np.ones(RANK), counts)
     kernel.set_inner(Inner(1))
     kernel.start(shared, [exact.sum(axis=0)])
-    kernel.set_steps(batch=len(block.values), memory=1e-3, span=1e-3, pull=0.0, anchor=0.0)
+    kernel.set_steps(batch=len(block.values), memory=1e-3)
     assert kernel.advance(len(block.values)) == len(block.values)
-    (proposal,), _ = kernel.finish()
+    (proposal,) = kernel.finish().counts
     np.testing.assert_allclose(counts, exact, rtol=1e-3)
     np.testing.assert_allclose(proposal.sum(axis=1), slice_values.sum(), rtol=1e-3)
 

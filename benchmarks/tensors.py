@@ -5,6 +5,8 @@
 commuters    far from low rank: every rider shuttles between two stations of their own
 few-trips    riders with three or four entries each, so that the factors outweigh the tensor
 three-large  three large modes and no small one
+wide-three   the same with 25 entries a user, so that the factors outweigh the tensor
+wide-two     two such modes, and the hour of the day
 long-last    a stand-in whose long mode is the last
 heavy-label  a stand-in in which rider 0 holds a tenth of the entries
 signed       real values of both signs, for the Gaussian loss
@@ -14,7 +16,7 @@ positive     no absent cell, and gamma noise, for the gamma and Rayleigh losses
 taps         one row a tap, in time order, with text cards, station names and timestamps
 next-week    the week after `elastic-cp generate` with the same sizes and seed: a tenth of the riders are new
 
-`--rows` is approximate. The first nine kinds are built in memory, at about 100 bytes a row.
+`--rows` is approximate. The first eleven kinds are built in memory, at about 100 bytes a row.
 """
 
 import argparse
@@ -112,13 +114,25 @@ def few_trips(rows: int, seed: int, components: int = 10) -> Tensor:
     return summed(modes)
 
 
-def three_large(rows: int, seed: int, topics: int = 48) -> Tensor:
+def three_large(rows: int, seed: int) -> Tensor:
+    return tagging(rows, seed, {"user": rows // 150, "item": rows // 200, "tag": rows // 300})
+
+
+def wide_three(rows: int, seed: int) -> Tensor:
+    return tagging(rows, seed, {"user": rows // 25, "item": rows * 3 // 100, "tag": rows // 50})
+
+
+def wide_two(rows: int, seed: int) -> Tensor:
+    return tagging(rows, seed, {"user": rows // 30, "item": rows // 50, "hour": HOURS_A_DAY})
+
+
+def tagging(rows: int, seed: int, sizes: dict[str, int], topics: int = 48) -> Tensor:
     """Users tag items. Each label has its own popularity and leans toward a few topics."""
     rng = np.random.default_rng(seed)
     topic = rng.choice(topics, rows, p=rng.dirichlet(np.full(topics, 3.0))).astype(np.int32)
     modes = {}
-    for name, rows_a_label in (("user", 150), ("item", 200), ("tag", 300)):
-        size = max(2, rows // rows_a_label)
+    for name, wanted in sizes.items():
+        size = max(2, wanted)
         weights = (rng.dirichlet(np.full(topics, 0.05), size).T + 0.002) * rng.lognormal(0, 1.2, size)
         modes[name] = np.empty(rows, np.int32)
         for number in range(topics):
@@ -193,6 +207,8 @@ IN_MEMORY = {
     "commuters": commuters,
     "few-trips": few_trips,
     "three-large": three_large,
+    "wide-three": wide_three,
+    "wide-two": wide_two,
     "long-last": long_last,
     "heavy-label": heavy_label,
     "signed": signed,
@@ -257,7 +273,7 @@ def main() -> None:
     if not 1000 <= args.rows <= 100_000_000:
         parser.error("--rows must be from 1,000 to 100,000,000")
     if (args.csv and args.kind != "taps") or (args.npz and args.kind not in IN_MEMORY):
-        parser.error("--csv is for taps, and --npz for the first nine kinds")
+        parser.error("--csv is for taps, and --npz for the first eleven kinds")
     args.folder.mkdir(parents=True, exist_ok=True)
     if any(args.folder.iterdir()):
         parser.error(f"{args.folder} is not empty")

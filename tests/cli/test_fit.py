@@ -5,6 +5,7 @@ import signal
 
 import numpy as np
 import psutil
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -30,6 +31,20 @@ def test_demo_writes_the_documented_result(tmp_path):
         np.testing.assert_allclose([column.to_numpy().sum() for column in table.columns[1:]], 1, rtol=1e-5)
     assert "Weekday mornings" in (out / "report.html").read_text()
     assert "--overwrite" in run("demo", cwd=tmp_path, status=2).stderr
+
+
+def test_nodes_share_one_block_where_the_modes_are_all_large(tmp_path):
+    random = np.random.default_rng(0)
+    group = random.integers(4, size=150_000)
+    modes = {name: 4 * random.integers(6000, size=len(group)) + group for name in ("user", "item", "tag")}
+    data, out = tmp_path / "tags.parquet", tmp_path / "out"
+    pq.write_table(pa.table(modes), data)
+    run("fit", data, "--modes", "user,item,tag", "--rank", 16, "--out", out, "--nodes", 3)
+    summary = json.loads((out / "result.json").read_text())
+    assert summary["grid"] == [1, 1, 1] and summary["converged"]
+    # The four groups alone would gain log(16) for each count.
+    assert summary["null_loss"] - summary["loss"] > len(group) * np.log(16)
+    run("verify", out, data)
 
 
 def test_generated_parts_fit_on_a_split_grid_and_verify(tmp_path):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.block import Block
-from elastic_cp.model.kernel import Inner, Kernel, column_sums, entropies, most_lanes
+from elastic_cp.model.kernel import Inner, Kernel, column_sums, entropies, mixed, most_lanes
 
 every_isa = pytest.mark.parametrize("lanes", [lanes for lanes in (4, 8, 16) if lanes <= most_lanes()])
 
@@ -36,9 +36,9 @@ def expected_counts(block, own, shared):
     return counts
 
 
-def started(block, own, shared, lanes, inner, batch, ridge=0.0):
+def started(block, own, shared, lanes, inner, batch, ridge=0.0, threads=1):
     rank = own.shape[1]
-    kernel, counts = Kernel(block, rank, lanes=lanes), np.full_like(own, np.nan)
+    kernel, counts = Kernel(block, rank, lanes=lanes, threads=threads), np.full_like(own, np.nan)
     kernel.set_slices(own, np.ones(rank), counts)
     kernel.set_inner(inner, ridge)
     kernel.start(shared, [100 / column_sums(rows) for rows in shared])
@@ -152,6 +152,45 @@ def test_log_likelihood(lanes, rank):
     assert Kernel(block, rank, lanes=lanes).log_likelihood(own, shared, 1e-10) == pytest.approx(
         expected, 1e-7
     )
+
+
+@every_isa
+@pytest.mark.parametrize("sizes", [(30_000, 3), (20_000, 40_000), (50, 9000, 2)])
+def test_threads_lose_no_count_and_change_no_result(lanes, sizes):
+    block, own, shared = random_case(sizes, [0, 40, 3000, 7] * 100, rank=24)
+    block.indices[::3] = 1  # Every thread wants the same row.
+    found = []
+    for threads in (1, 5):
+        kernel, counts = started(block, own, shared, lanes, Inner(3), batch=100_000, threads=threads)
+        assert kernel.advance(len(block.values)) == len(block.values)
+        ending, losses = kernel.finish(), kernel.gauge(400)
+        likelihood = kernel.log_likelihood(own, shared, 1e-10)
+        found.append([counts, *ending.counts, *ending.averages, losses, likelihood])
+    for alone, together in zip(*found, strict=True):
+        np.testing.assert_allclose(together, alone, rtol=1e-3)
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_counting_is_one_step_of_em_whatever_came_before(threads):
+    block, own, shared = random_case((9000, 5), [1000] * 500, rank=20)
+    kernel, _ = started(block, own, shared, most_lanes(), Inner(1), batch=70_000, threads=threads)
+    kernel.advance(len(block.values))
+    for _ in range(2):
+        kernel.set_shared(shared)
+        counts = kernel.count(lambda: kernel.advance(len(block.values)))
+        for got, expected in zip(counts, expected_counts(block, own, shared)[1:], strict=True):
+            np.testing.assert_allclose(got, expected, rtol=1e-3)
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_mixing_and_summing_rows_of_any_layout(threads):
+    random = np.random.default_rng(0)
+    padded = random.normal(size=(50_000, 32)).astype(np.float32)[:, :21]
+    wide, scales = random.normal(size=(21, 50_000)).T, random.normal(size=21)
+    padded[3, 4] = np.nan
+    got = mixed((padded, scales), (wide, 2.0), least=0, threads=threads)
+    np.testing.assert_allclose(got, np.maximum(padded * scales + 2 * wide, 0), atol=1e-5)
+    np.testing.assert_allclose(column_sums(padded, threads), padded.sum(axis=0, dtype=np.float64))
 
 
 def test_slices_without_entries_are_no_work():

@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.grid import Grid, choose_grid, plan_shards
+from elastic_cp.model.problem import Settings
+from elastic_cp.tensor.grid import Grid, choose_grid, plan_shards, threads_for
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.survey import estimate_sizes, merge_surveys, survey
 from tests.tensor.samples import batch_of, schema_of
@@ -109,3 +110,20 @@ def test_sharding_agrees_with_the_grid(counts):
         for mode, count in enumerate(counts):
             of_mode = [shard for shard in shards if mode in sharding.modes_of(shard)]
             assert len(of_mode) == (3 if count == 1 else math.prod(counts) // count)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "rows", "nodes_by_host", "loss", "threads"),
+    [
+        ((40_000_000, 12_000, 168, 9), 3 * 10**9, [32], "poisson", 1),
+        ((4_000, 12_000, 168, 9), 300_000, [32], "poisson", 1),
+        ((120_000, 90_000, 60_000), 3_000_000, [8], "poisson", 8),
+        ((120_000, 90_000, 60_000), 3_000_000, [8], "gaussian", 1),
+        ((120_000, 90_000, 60_000), 3_000_000, [1] * 64, "poisson", 1),
+        ((120_000, 90_000, 60_000), 3_000_000, [16, 4], "poisson", 4),
+        ((20_000, 15_000, 10_000), 3_000_000, [8], "poisson", 4),
+        ((20_000, 15_000, 10_000), 300_000_000, [8], "poisson", 1),
+    ],
+)
+def test_nodes_share_a_block_only_where_replicas_would_outweigh_it(sizes, rows, nodes_by_host, loss, threads):
+    assert threads_for(sizes, rows, nodes_by_host, Settings(rank=32, loss=loss)) == threads

@@ -3,8 +3,8 @@
 import ctypes
 import functools
 import math
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -14,8 +14,18 @@ from elastic_cp.model.block import Array, Block
 _VALUE_TYPES = ("uint8", "uint16", "float32", "float64")
 _BUFFER_FLOATS = 1 << 16
 """A slice's products stay in the level-2 cache. A longer slice is taken in pieces."""
+_CACHED_FLOATS = 1 << 17
+"""A mode with more outgrows the level-2 cache."""
+_QUEUED_ROWS = 64 * 16
+"""STRIPES * QUEUED of poisson.h."""
+_SPILL_ENTRIES = 1 << 18
+"""With many more in one sum, float32 would stop adding small terms."""
 ROW_FLOOR = 1e-5
 """A replica's entries are at least this part of their column's mean."""
+
+
+Term: TypeAlias = tuple[Array, Array | float]
+"""Rows, and what to multiply each column by."""
 
 
 class Inner(NamedTuple):
@@ -33,7 +43,7 @@ class Ending(NamedTuple):
     """What a period leaves, by mode and in mean values."""
 
     counts: list[Array]
-    """Of all its mini-batches."""
+    """Of all its mini-batches. Annealing keeps none."""
     averages: list[Array]
     """Their running average, scaled to a pass."""
     weight: float
@@ -51,13 +61,17 @@ class _State(ctypes.Structure):
         *_fields(ctypes.c_void_p, "starts indices values"),
         *_fields(ctypes.c_int64, "wide_indices value_type modes rank width lanes"),
         ("first_row", ctypes.c_int64 * 8),
+        ("large", ctypes.c_int64 * 7),
         ("unit", ctypes.c_double),
-        ("buffered", ctypes.c_int64),
-        *_fields(ctypes.c_void_p, "products amounts ratios slice_rows exposure slice_counts"),
+        *_fields(ctypes.c_int64, "threads buffered"),
+        *_fields(ctypes.c_void_p, "products amounts ratios"),
+        ("small_rows", ctypes.c_int64),
+        *_fields(ctypes.c_void_p, "tally_floats tally slice_rows exposure slice_counts"),
         ("most_inner", ctypes.c_int64),
         *_fields(ctypes.c_double, "tolerance slice_floor ridge"),
         *_fields(ctypes.c_int64, "drop_negligible"),
         *_fields(ctypes.c_void_p, "rows counts spilled average proposal prior"),
+        ("spill_entries", ctypes.c_int64),
         *_fields(ctypes.c_double, "weight memory anchor row_floor row_scale"),
         ("annealing", ctypes.c_int64),
         ("powers", ctypes.c_double * 7),
@@ -73,10 +87,12 @@ def _library() -> ctypes.CDLL:
     library.poisson_most_lanes.restype = library.poisson_advance.restype = integer
     library.poisson_likelihood.restype = ctypes.c_double
     library.poisson_advance.argtypes = [state, integer]
-    library.poisson_end_batch.argtypes = [state]
+    library.poisson_end_batch.argtypes = library.poisson_unspill.argtypes = [state]
     library.poisson_likelihood.argtypes = [state, ctypes.c_double]
     library.poisson_gauge.argtypes = [state, integer, pointer]
-    library.poisson_column_sums.argtypes = [pointer, integer, integer, pointer]
+    library.poisson_column_sums.argtypes = [pointer, *(integer,) * 4, pointer]
+    term = (pointer, integer, pointer)
+    library.poisson_mix.argtypes = [pointer, integer, *term, *term, ctypes.c_float, *(integer,) * 3]
     return library
 
 
@@ -85,12 +101,43 @@ def most_lanes() -> int:
     return int(_library().poisson_most_lanes())
 
 
-def column_sums(rows: Array) -> Array:
+def column_sums(rows: Array, threads: int = 1) -> Array:
     """In float64."""
-    rows = np.ascontiguousarray(rows, dtype=np.float32)
-    sums = np.zeros(rows.shape[1])
-    _library().poisson_column_sums(rows.ctypes.data, *rows.shape, sums.ctypes.data)
+    rows, sums = _readable(rows), np.zeros(rows.shape[1])
+    _library().poisson_column_sums(*_place(rows), *rows.shape, threads, sums.ctypes.data)
     return sums
+
+
+def mixed(
+    first: Term,
+    second: Term | None = None,
+    *,
+    least: float = -math.inf,
+    out: Array | None = None,
+    threads: int = 1,
+) -> Array:
+    """The sum of one or two terms, raised to `least`, in one sweep. `out` must not overlap them."""
+    if out is None:
+        out = np.empty_like(first[0], np.float32, order="C")
+    terms = [
+        (_readable(rows), np.full(out.shape[1], scales, np.float32))
+        for rows, scales in (first, second or (first[0], 0))
+    ]
+    assert all(rows.shape == out.shape for rows, _ in terms)
+    arguments = [each for rows, scales in terms for each in (*_place(rows), scales.ctypes.data)]
+    _library().poisson_mix(*_place(out), *arguments, least, *out.shape, threads)
+    return out
+
+
+def _readable(rows: Array) -> Array:
+    """Rows may be padded."""
+    if rows.dtype == np.float32 and rows.flags.aligned and rows.strides[1] == 4:
+        return rows
+    return np.array(rows, np.float32, order="C")
+
+
+def _place(rows: Array) -> tuple[int, int]:
+    return rows.ctypes.data, rows.strides[0] // 4
 
 
 def entropies(columns: Array, first: Array, second: Array) -> Array:
@@ -103,13 +150,19 @@ def entropies(columns: Array, first: Array, second: Array) -> Array:
 
 
 class Kernel:
-    """For one thread at a time. "Shared" rows are those of every mode but the slice mode, in order."""
+    """For one caller at a time. "Shared" rows are those of every mode but the slice mode, in order.
 
-    def __init__(self, block: Block, rank: int, unit: float = 1.0, lanes: int | None = None) -> None:
+    With several `threads`, counts are added up in no fixed order, so they repeat only to rounding.
+    """
+
+    def __init__(
+        self, block: Block, rank: int, unit: float = 1.0, lanes: int | None = None, threads: int = 1
+    ) -> None:
         lanes = lanes or min(most_lanes(), 4 if rank <= 4 else 8 if rank <= 8 else 16)
         width = math.ceil(rank / lanes) * lanes
         sizes = [size for mode, size in enumerate(block.sizes) if mode != block.slice_mode]
         self._first_row = np.cumsum([0, *sizes]).tolist()
+        large = [size * width > _CACHED_FLOATS for size in sizes]
         self._rank, self.unit = rank, unit
         self._arrays: dict[str, Array] = {}
         self._state = _State(
@@ -120,30 +173,42 @@ class Kernel:
             width=width,
             lanes=lanes,
             first_row=tuple(self._first_row),
+            large=tuple(large),
+            small_rows=sum(size for size, is_large in zip(sizes, large, strict=True) if not is_large),
             unit=unit,
+            threads=threads,
             buffered=_BUFFER_FLOATS // width // 16 * 16,
+            spill_entries=_SPILL_ENTRIES + 16 * sum(sizes),
             row_floor=ROW_FLOOR,
             row_scale=math.prod(map(math.sqrt, sizes)),
             slices=len(block.starts) - 1,
         )
+        tallies = threads if threads > 1 else 0
         self._attach(
             starts=np.ascontiguousarray(block.starts, dtype=np.int64),
             indices=np.ascontiguousarray(block.indices),
             values=np.ascontiguousarray(block.values),
-            products=libraries.aligned_zeros(self._state.buffered, width),
-            amounts=libraries.aligned_zeros(self._state.buffered + lanes, 1),
-            ratios=libraries.aligned_zeros(self._state.buffered + lanes, 1),
+            products=libraries.aligned_zeros(threads * self._state.buffered, width),
+            amounts=libraries.aligned_zeros(threads, self._state.buffered + lanes),
+            ratios=libraries.aligned_zeros(threads, self._state.buffered + lanes),
+            tally_floats=libraries.aligned_zeros(tallies * (_QUEUED_ROWS + self._state.small_rows), width),
             exposure=libraries.aligned_zeros(1, width),
-            **{
-                name: libraries.aligned_zeros(self._first_row[-1], width)
-                for name in ("rows", "counts", "spilled", "average", "proposal", "prior")
-            },
         )
 
     def _attach(self, **arrays: Array) -> None:
         self._arrays.update(arrays)
         for name, array in arrays.items():
             setattr(self._state, name, array.ctypes.data)
+
+    def _provide(self, *names: str) -> None:
+        """Arrays of shared rows are made when first needed: a score or a refit needs only one."""
+        for name in sorted(set(names) - self._arrays.keys()):
+            self._attach(**{name: libraries.aligned_zeros(self._first_row[-1], self._state.width)})
+
+    def _put(self, name: str, terms: Iterable[Term], floor: float = 0.0) -> None:
+        self._provide(name)
+        for out, term in zip(self._by_mode(name), terms, strict=True):
+            mixed(term, least=floor / math.sqrt(len(out) or 1), out=out, threads=self._state.threads)
 
     def _by_mode(self, name: str) -> list[Array]:
         return np.split(self._arrays[name][:, : self._rank], self._first_row[1:-1])
@@ -171,24 +236,29 @@ class Kernel:
         state.most_inner, state.tolerance, state.ridge = inner.most, inner.tolerance, ridge
         state.slice_floor = inner.floor / self._rank
 
+    def set_shared(self, shared: Sequence[Array]) -> None:
+        """Makes them the replica, which is all that `refit` and `gauge` need. Their scales do not matter."""
+        scales = [math.sqrt(len(rows)) / (column_sums(rows, self._state.threads) + 1e-30) for rows in shared]
+        self._put("rows", zip(shared, scales, strict=True), ROW_FLOOR)
+
     def start(self, shared: Sequence[Array], scales: Sequence[Array]) -> None:
         """Begins a period. The block's expected counts by the center are `shared[m] * scales[m]`."""
-        for prior, rows, scale in zip(self._by_mode("prior"), shared, scales, strict=True):
-            np.multiply(rows, (scale / self.unit).astype(np.float32), out=prior)
-        self._arrays["average"][:] = self._arrays["proposal"][:] = 0
+        self.set_shared(shared)
+        self._put("prior", zip(shared, (scale / self.unit for scale in scales), strict=True))
+        self._provide("counts", "average", "proposal")
+        self._clear_counts()
         self._state.weight = self._state.annealing = 0
-        _library().poisson_end_batch(self._state)
 
     def start_annealing(
         self, counts: Sequence[Array], powers: Sequence[float], smoothing: Sequence[float]
     ) -> None:
-        """Goes on from a running average of `counts`, which are a pass's and in mean values.
+        """Goes on from a running average of `counts`, at any scale.
 
         By mode, the replica is that average with `smoothing` of each column added evenly, to a power.
         """
-        for average, given in zip(self._by_mode("average"), counts, strict=True):
-            average[:] = given
-        state = self._state
+        state, entries = self._state, len(self._arrays["values"])
+        self._put("average", [(rows, entries / column_sums(rows, state.threads).sum()) for rows in counts])
+        self._provide("rows", "counts")
         state.annealing, state.powers, state.smoothing = True, tuple(powers), tuple(smoothing)
         _library().poisson_end_batch(state)
 
@@ -198,6 +268,12 @@ class Kernel:
         """
         state = self._state
         state.batch, state.memory, state.anchor = batch, memory, anchor
+        if max(min(batch, len(self._arrays["values"])), self._longest_slice) > state.spill_entries:
+            self._provide("spilled")
+
+    @functools.cached_property
+    def _longest_slice(self) -> int:
+        return int(np.diff(self._arrays["starts"]).max(initial=0))
 
     @property
     def cursor(self) -> int:
@@ -219,11 +295,29 @@ class Kernel:
         state.counts, state.drop_negligible = counts, False
         return done
 
+    def count(self, run: Callable[[], None]) -> list[Array]:
+        """The counts of the slices that `run` advances over, while the replica stays as it is.
+
+        That needs no running average and no spring. The arrays are valid until the next count or start.
+        """
+        self._provide("counts")
+        self._clear_counts()
+        self.set_steps(batch=2**62, memory=1.0)
+        run()
+        _library().poisson_unspill(self._state)
+        return self._by_mode("counts")
+
+    def _clear_counts(self) -> None:
+        if self._state.in_batch:
+            self._arrays["counts"].fill(0)
+        self._state.in_batch = self._state.unspilled = 0
+
     def finish(self) -> Ending:
         """Ends a period. The arrays are valid until the next start."""
         if self._state.in_batch:
             _library().poisson_end_batch(self._state)
-        return Ending(self._by_mode("proposal"), self._by_mode("average"), self._state.weight)
+        counts = [] if self._state.annealing else self._by_mode("proposal")
+        return Ending(counts, self._by_mode("average"), self._state.weight)
 
     def replica(self) -> list[Array]:
         """The shared rows as the slices see them, up to each column's scale."""
@@ -237,7 +331,6 @@ class Kernel:
 
     def log_likelihood(self, own: Array, shared: Sequence[Array], guard: float) -> float:
         """The sum of value * log(model + guard) over the nonzeros. Ends any period under way."""
-        for rows, given in zip(self._by_mode("rows"), shared, strict=True):
-            rows[:] = given
+        self._put("rows", [(rows, 1) for rows in shared])
         self.set_slices(own, np.full(self._rank, self.unit))
         return float(_library().poisson_likelihood(self._state, guard))

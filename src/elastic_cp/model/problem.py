@@ -52,6 +52,8 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     epsilon: float = EPSILON
     assigning: bool = False
     """Whether only the slice mode is fitted, and the earlier rows stay as they are."""
+    threads: int = 1
+    """For each block, and for each searcher."""
 
     @property
     def blocks(self) -> int:

@@ -13,6 +13,7 @@ import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Schema
@@ -29,6 +30,9 @@ PRIVATE_ROWS_WORTH = 4.0
 OWNER_INTAKE_BYTES = 8 << 20
 """What the owner of a shard of a split mode should receive in one round of exchanges."""
 MAX_SHARDS_PER_LAYER = 64
+ENTRIES_A_SHARED_ROW = 32
+"""A block with fewer spends more time and memory on its replica than on its entries."""
+CHEAP_REPLICA_FLOATS = 1 << 19
 
 
 class Grid(msgspec.Struct, frozen=True):
@@ -39,6 +43,8 @@ class Grid(msgspec.Struct, frozen=True):
     slice_mode: int
     bounds: tuple[tuple[int | str, ...], ...] | None = None
     """For a partition by ranges: in each mode, the least label of every part but the first."""
+    threads: int = 1
+    """How many nodes' cores work on each block."""
 
     @property
     def blocks(self) -> int:
@@ -136,6 +142,17 @@ def plan_shards(grid: Grid, layer_rows: Sequence[int], rank: int, owners: int) -
     return Sharding(grid.counts, tuple(per_layer))
 
 
+def threads_for(
+    sizes: Sequence[int], total_rows: int, nodes_by_host: Sequence[int], settings: Settings
+) -> int:
+    """How many nodes of a host should share one block, and so one replica. See journal/large-modes.md."""
+    shared = sum(sizes) - max(sizes)
+    if not settings.is_poisson or shared * settings.rank <= CHEAP_REPLICA_FLOATS:
+        return 1
+    wanted, most = ENTRIES_A_SHARED_ROW * shared * sum(nodes_by_host) / total_rows, min(nodes_by_host)
+    return min((count for count in range(1, most) if count >= wanted and most % count == 0), default=most)
+
+
 def choose_grid(
     survey: Survey,
     total_rows: int,
@@ -144,6 +161,7 @@ def choose_grid(
     rank: int,
     wanted: tuple[int, ...] | None,
     partition: Literal["hash", "ranges"],
+    threads: int = 1,
 ) -> Grid:
     """The wanted grid, or the one with `blocks` blocks that exchanges the fewest rows and overloads none.
 
@@ -157,9 +175,9 @@ def choose_grid(
         _check_wanted(wanted, schema, max(MOST_WANTED_BLOCKS, blocks))
         counts = tuple(wanted)
     if partition == "hash":
-        return Grid(counts, slice_mode)
+        return Grid(counts, slice_mode, threads=threads)
     bounds = (_bounds(mode, count, total_rows) for mode, count in zip(survey.modes, counts, strict=True))
-    return Grid(counts, slice_mode, tuple(bounds))
+    return Grid(counts, slice_mode, tuple(bounds), threads)
 
 
 def _check_wanted(wanted: tuple[int, ...], schema: Schema, most: int) -> None:

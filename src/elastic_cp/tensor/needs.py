@@ -66,9 +66,11 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     modes = list(zip(extent.layers, extent.label_bytes, grid.counts, strict=True))
     row_bytes = 4 + sum(12 + 2.6 * length for _, length, _ in modes)
     private, shared = POISSON_COPIES if settings.is_poisson else GENERAL_COPIES
+    copies = [shared] * len(modes)
+    if grid.counts[grid.slice_mode] == grid.blocks:
+        copies[grid.slice_mode] = private
     factors = sum(
-        layer * (4 * settings.rank * (private if count == grid.blocks else shared) + 64)
-        for layer, _, count in modes
+        layer * (4 * settings.rank * each + 64) for layer, each in zip(extent.layers, copies, strict=True)
     )
     labels = sum(layer * (96 + 4 * length) for layer, length, _ in modes)
     shape = [layer * count for layer, _, count in modes]

@@ -68,7 +68,7 @@ class AnnealingSearcher:
         self._first_memory = self._memory = max(
             1.0, min(max(wanted, LEAST_MEMORY), MOST_MEMORY, len(training.values))
         )
-        self._cursor = 0
+        self._cursor, self._threads = 0, problem.threads
         own = np.add.reduceat(np.append(validation.values, 0), validation.starts[:-1], dtype=np.float64)
         own[np.diff(validation.starts) == 0] = 0
         all_margins = [*margins[: problem.slice_mode], own, *margins[problem.slice_mode :]]
@@ -102,7 +102,8 @@ class AnnealingSearcher:
             splits = min(
                 rank if parent is None or random.random() < 0.5 else math.ceil(rank / 2), MOST_SPLITS
             )
-            counts = self._train(_split(counts, splits, random), SPLIT, trial.heat, stopped)
+            counts = _split(counts, splits, random)
+            counts = self._train(counts, SPLIT, trial.heat, stopped)
             for size in dict.fromkeys((rank + splits // 2, rank)):
                 counts = merged_down(self._slice_rows(counts), counts, size)
                 counts = self._train(counts, MERGED, trial.heat, stopped)
@@ -110,13 +111,12 @@ class AnnealingSearcher:
         return self._score(counts)
 
     def _kernel(self, sample: Block, counts: list[Array], heat: float, memory: float) -> Kernel:
-        kernel = Kernel(sample, counts[0].shape[1], self._unit)
+        kernel = Kernel(sample, counts[0].shape[1], self._unit, threads=self._threads)
         kernel.forget_slices()
         kernel.set_inner(INNER, self._ridge)
         # Two mini-batches make a memory.
         kernel.set_steps(batch=math.ceil(memory / 2), memory=memory / max(1, len(sample.values)))
-        a_pass = [rows * np.float32(len(sample.values) / column_sums(rows).sum()) for rows in counts]
-        kernel.start_annealing(a_pass, 1 - heat * self._softness, PRIOR * self._sizes / memory * (heat > 0))
+        kernel.start_annealing(counts, 1 - heat * self._softness, PRIOR * self._sizes / memory * (heat > 0))
         return kernel
 
     def _train(

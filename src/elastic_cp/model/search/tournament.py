@@ -29,6 +29,8 @@ IDLE_TRIAL = 1 / 4
 ENOUGH = (6, 96)
 """It also ends after this many generations and trials. Above the usual rank they cost more, and are fewer."""
 USUAL_RANK = 32
+MOST_COSTLY_THREADS = 8
+"""So do those that need several threads. Up to this many, the budget stays the same for each core."""
 MOST_GENERATIONS = 24
 
 
@@ -79,7 +81,11 @@ def choose_trials(problem: Problem, standings: Standings, searchers: int) -> lis
 
 
 def judge(
-    rank: int, standings: Standings, trials: Mapping[int, tuple[Trial, float]], earlier: float | None
+    rank: int,
+    standings: Standings,
+    trials: Mapping[int, tuple[Trial, float]],
+    earlier: float | None,
+    threads: int = 1,
 ) -> tuple[Standings, list[Winner]]:
     """`trials` has each searcher's with its score, and `earlier` the score of a warm start's own rows."""
     scored = {searcher: each for searcher, each in trials.items() if math.isfinite(each[1])}
@@ -106,7 +112,7 @@ def judge(
         )
         field = field if standings.kept else []
     generations, count = standings.generations + 1, standings.trials + len(trials)
-    cost = max(1.0, rank / USUAL_RANK) ** 2
+    cost = max(1.0, rank / USUAL_RANK) ** 2 * min(threads, MOST_COSTLY_THREADS)
     spent = generations * cost >= (ENOUGH[0] if count * cost >= ENOUGH[1] else MOST_GENERATIONS)
     done = spent or confirmations >= CONFIRMATIONS
     kept = tuple(each for each, _ in field)

@@ -6,6 +6,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal, Rule
+from elastic_cp.model.kernel import mixed
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers import units
@@ -88,10 +89,8 @@ def _merge_counts(problem: Problem, rule: Rule, mode: int, center: Array, added:
     if mode != problem.slice_mode:
         assert rule.mass is not None
         before, after = rule.mass
-        counts = added * (1 / after).astype(np.float32)
-        if not rule.anew:
-            counts += center * (before / after).astype(np.float32)
-        return np.asarray(np.maximum(counts, 0, out=counts))
+        kept = None if rule.anew else (center, before / after)
+        return mixed((added, 1 / after), kept, least=0, threads=problem.threads)
     # With a ridge, a row of the slice mode stands for more counts than it holds.
     ridge = problem.settings.ridge
     counts = added if rule.anew else np.maximum(added + center * (1 + 2 * ridge * center if ridge else 1), 0)

@@ -36,5 +36,8 @@ class Momentum:
 
 def extrapolate_positive(rows: Array, before: Array, part: float) -> Array:
     """By the entries' ratios, since a multiplicative step cannot bring back a zero."""
-    growth = np.clip(rows / (before + np.float32(1e-30)), 1 / 4, 4)
-    return np.asarray(rows * growth ** np.float32(part))
+    growth = before + np.float32(1e-30)
+    np.clip(np.divide(rows, growth, out=growth), 1 / 4, 4, out=growth)
+    growth **= np.float32(part)
+    growth *= rows
+    return growth

@@ -14,7 +14,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Gauge, Plan, Proposal, Report, Score
-from elastic_cp.model.kernel import Inner, Kernel, column_sums
+from elastic_cp.model.kernel import Inner, Kernel, Term, column_sums, mixed
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.groups import Groups
@@ -67,7 +67,7 @@ class PoissonReplica:
         self._shared_modes = [mode for mode in range(len(block.sizes)) if mode != block.slice_mode]
         self._shared_rows = sum(block.sizes[mode] for mode in self._shared_modes)
         self._unit = problem.totals.total / problem.totals.nnz
-        self._kernel = Kernel(block, self._settings.rank, self._unit)
+        self._kernel = Kernel(block, self._settings.rank, self._unit, threads=problem.threads)
         self._total = float(block.values.sum(dtype=np.float64))
         self._groups = Groups(problem, index, block, margins)
         self._nulls: Array | None = None
@@ -75,7 +75,7 @@ class PoissonReplica:
         self._held: dict[int, Array] = {}
         """By mode: the counts that the center holds for this block."""
         self._started: list[Array] = []
-        """The shared rows that the latest period started from."""
+        """A sample of the shared rows that the latest period started from."""
         self._tied: list[Array] = []
         """For `tied`: the replica's columns, which outlive an exchange."""
 
@@ -87,6 +87,8 @@ class PoissonReplica:
     ) -> tuple[list[Proposal | None], Report]:
         mode, entries = self._block.slice_mode, len(self._block.values)
         batches = min(max(1, entries // (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1)), MOST_BATCHES)
+        if self._problem.threads > 1:
+            batches = 1  # Such a block has few nonzeros a row, and no other blocks to save exchanges with.
         budget = Budget(self._settings, plan, entries, math.ceil(entries / batches), stopped)
         center = self._start(factors)
         # Private rows are refitted in place, and those that a period does not reach stay as they were.
@@ -98,12 +100,12 @@ class PoissonReplica:
             return refitted, Report(seconds=budget.seconds, entries=budget.done, finite=finite)
 
         gauge = self._gauge(center, own) if plan.gauge else None
-        moved = _distance(self._started, center.shared, center.own_sums)
+        moved = _distance(self._started, _sampled(center.shared), center.own_sums)
         ways = [None if self._private and n == mode else extrapolate_positive for n in range(len(factors))]
         ahead = self._momentum.ahead_of(factors, plan.momentum * (budget.planned >= entries), ways)
         start = self._start(ahead, center.own_sums if self._private else None)
         counts, looseness, weight = self._run_period(plan, budget, start, own)
-        self._started = start.shared
+        self._started = _sampled(start.shared)
 
         proposals, mass = self._propose(plan, start, counts, own, weight)
         return proposals, Report(
@@ -115,30 +117,34 @@ class PoissonReplica:
             finite=bool(np.isfinite(mass).all()),
             gauge=gauge,
             mass=mass,
-            spread=_distance(start.shared, counts, center.own_sums),
+            spread=_distance(self._started, _sampled(counts), center.own_sums),
             moved=moved,
         )
 
     def _start(self, factors: list[Array], own_sums: Array | None = None) -> Start:
         own, shared = factors[self._block.slice_mode], [factors[mode] for mode in self._shared_modes]
-        own_sums = column_sums(own) if own_sums is None else own_sums
-        return Start(own, shared, [column_sums(rows) for rows in shared], own_sums)
+        own_sums = self._sums(own) if own_sums is None else own_sums
+        return Start(own, shared, list(map(self._sums, shared)), own_sums)
+
+    def _sums(self, rows: Array) -> Array:
+        return column_sums(rows, self._problem.threads)
+
+    def _mixed(self, first: Term, second: Term | None = None) -> Array:
+        return mixed(first, second, threads=self._problem.threads)
 
     def _replicated_counts(self, center: Start) -> Array:
         if (held := self._held.get(self._block.slice_mode)) is not None and self._settings.method != "tied":
             return held.copy()
         return np.asarray(center.own * (center.exposure * (self._total > 0)).astype(np.float32))
 
-    def _load(self, start: Start, own: Array | None, inner: Inner) -> None:
-        """Gives the kernel the rows to start from. It writes each slice's counts to `own`."""
+    def _load_slices(self, start: Start, own: Array | None, inner: Inner) -> None:
+        """Gives the kernel the slices' rows to start from. It writes each slice's counts to `own`."""
         if self._private:
             self._kernel.set_slices(start.own if own is None else own, np.ones(self._settings.rank), own)
             self._kernel.set_inner(inner, self._settings.ridge)
         else:
             self._kernel.set_slices(start.own, start.exposure, own)
             self._kernel.set_inner(REPLICATED_INNER)
-        if self._total:
-            self._kernel.start(start.shared, start.scales)
 
     def _gauge(self, center: Start, own: Array) -> Gauge:
         slices = self._groups.slices
@@ -149,7 +155,8 @@ class PoissonReplica:
                 self._block, self._margins, slices, self._problem.totals.total, self._unit
             )
         # Private rows were fitted to other shared rows than these, which would hide the center's progress.
-        self._load(center, own if self._private else None, REFIT_INNER)
+        self._load_slices(center, own if self._private else None, REFIT_INNER)
+        self._kernel.set_shared(center.shared)
         if not self._private:
             self._kernel.set_inner(
                 Inner(0),
@@ -161,13 +168,15 @@ class PoissonReplica:
 
     def _chunk(self, batch: int) -> int:
         """Nonzeros between looks at `stopped`. The end of a mini-batch costs about a nonzero a row."""
-        return math.ceil(POLL_FLOATS / (max(16, self._settings.rank) * (1 + self._shared_rows / batch)))
+        floats = POLL_FLOATS * self._problem.threads
+        return math.ceil(floats / (max(16, self._settings.rank) * (1 + self._shared_rows / batch)))
 
     def _refit(
         self, center: Start, own: Array, budget: Budget, final: bool, stopped: Callable[[], bool]
     ) -> None:
         entries = len(self._block.values)
-        self._load(center, own, REFIT_INNER)
+        self._load_slices(center, own, REFIT_INNER)
+        self._kernel.set_shared(center.shared)
         self._kernel.seek(0)
         while budget.done < entries and not stopped():
             budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), final))
@@ -177,55 +186,61 @@ class PoissonReplica:
     def _run_period(
         self, plan: Plan, budget: Budget, start: Start, own: Array
     ) -> tuple[list[Array], float, float]:
-        """Returns the block's counts for each shared mode, the part of the way to them that the replica went
-        before it was pulled back, and the part of the way that the center is to go.
+        """Returns the block's counts for each shared mode at any scale, the part of the way to them that the
+        replica went before it was pulled back, and the part of the way that the center is to go.
         """
         method, kernel = self._settings.method, self._kernel
         if not self._total:
             return [np.zeros_like(rows) for rows in start.shared], 0.0, 1.0
-        self._load(start, own, INNER if self._started else FIRST_INNER)
-        first = start.shared
+        self._load_slices(start, own, INNER if self._started else FIRST_INNER)
+        first, memory = start.shared, MEMORY / plan.step / plan.caution
+
+        def run() -> None:
+            chunk = self._chunk(budget.batch)
+            while budget.more():
+                budget.spend(kernel.advance(min(chunk, budget.planned - budget.done)))
+
+        def proposing(counts: list[Array], looseness: float) -> tuple[list[Array], float, float]:
+            # A short period saw few slices, and counts for that much less. It is noisy until damped.
+            if budget.passes < 1:
+                looseness = max(looseness, min(1.0, 1 / memory))
+            return counts, looseness, min(1.0, min(budget.passes, 1) * min(plan.caution, 1 / memory))
+
+        if method in ("elastic", "sync") and budget.planned <= budget.batch:
+            kernel.set_shared(first)
+            return proposing(kernel.count(run), 0.0)
         if self._tied:
             first = [
                 x + np.float32(plan.pull) * (_normalised(y) - x)
                 for x, y in zip(self._tied, first, strict=True)
             ]
             kernel.start(first, [start.own_sums * start.exposure] * len(first))
+        else:
+            kernel.start(first, start.scales)
         # The spring holds an entry of the mean size with the plan's pull, and a noisier, smaller one harder.
         pull = plan.pull if method == "elastic" else 0.0
         mean_entry = self._total / self._unit / (self._shared_rows * self._settings.rank)
-        memory = MEMORY / plan.step / plan.caution
         kernel.set_steps(batch=budget.batch, memory=memory, anchor=pull * mean_entry)
-        chunk = self._chunk(budget.batch)
-        while budget.more():
-            budget.spend(kernel.advance(min(chunk, budget.planned - budget.done)))
+        run()
         ending = kernel.finish()
-        if method in ("elastic", "sync"):
-            # A short period saw few slices, and counts for that much less. It is noisy until damped.
-            looseness = ending.weight / (1 + pull) * (budget.done > budget.batch)
-            if budget.passes < 1:
-                looseness = max(looseness, min(1.0, 1 / memory))
-            return (
-                self._scaled(ending.counts),
-                looseness,
-                min(1.0, min(budget.passes, 1) * min(plan.caution, 1 / memory)),
-            )
+        if method == "elastic":
+            return proposing(ending.counts, ending.weight / (1 + pull))
 
         # Averaging and the tied rule propose the replica itself, in which its start has not yet faded.
-        counts = self._scaled(ending.averages)
         if method == "average":
-            return counts, ending.weight, ending.weight
-        mass = (start.own_sums * start.exposure * (1 - ending.weight)).astype(np.float32)
+            return ending.averages, ending.weight, ending.weight
+        scale = self._scale_of(ending.averages) * ending.weight
+        mass = start.own_sums * start.exposure * (1 - ending.weight)
         counts = [
-            np.float32(ending.weight) * new + mass * _normalised(old)
-            for new, old in zip(counts, first, strict=True)
+            self._mixed((new, scale), (_normalised(old), mass))
+            for new, old in zip(ending.averages, first, strict=True)
         ]
         self._tied = [_normalised(rows) for rows in counts]
         return counts, ending.weight / (plan.pull + TINY), min(1.0, plan.pull * self._problem.blocks)
 
-    def _scaled(self, counts: list[Array]) -> list[Array]:
-        scale = np.float32(self._total / column_sums(counts[-1]).sum())
-        return [rows * scale for rows in counts]
+    def _scale_of(self, counts: list[Array]) -> float:
+        """What makes them add up to the block's total."""
+        return self._total and self._total / float(self._sums(min(counts, key=len)).sum())
 
     def _propose(
         self, plan: Plan, start: Start, counts: list[Array], own: Array, weight: float
@@ -233,35 +248,39 @@ class PoissonReplica:
         """Moves the block's part of the center `weight` of the way to the counts."""
         mode = self._block.slice_mode
         proposals: list[Proposal | None] = [None] * (len(counts) + 1)
-        parts = dict(
-            zip(self._shared_modes, zip(counts, start.shared, start.scales, strict=True), strict=True)
-        )
+        scale = 1.0 if self._tied else self._scale_of(counts)
+        parts: dict[int, tuple[Term, Term, float]] = {
+            each: ((new, scale), (rows, scales), weight)
+            for each, new, rows, scales in zip(
+                self._shared_modes, counts, start.shared, start.scales, strict=True
+            )
+        }
         if self._private:
             proposals[mode] = Proposal(own)
         else:
-            parts[mode] = own, start.own, start.exposure
-        for each, (new, rows, scale) in parts.items():
-            held = None if plan.anew else self._held[each]
-            if held is None or self._settings.method == "tied":
-                held = rows * scale.astype(np.float32) if weight < 1 or not plan.anew else None
-            if held is not None and weight < 1 and each != mode:
-                new = held + np.float32(weight) * (new - held)
-            self._held[each] = new
-            proposals[each] = Proposal(new if plan.anew or held is None else new - held)
+            parts[mode] = (own, 1.0), (start.own, start.exposure), 1.0
+        for each, (new, old, part) in parts.items():
+            if not (plan.anew or self._tied):
+                old = self._held[each], 1.0
+            held = self._held[each] = self._mixed((new[0], new[1] * part), (old[0], old[1] * (1 - part)))
+            proposals[each] = Proposal(held if plan.anew else self._mixed((held, 1.0), (old[0], -old[1])))
         smallest = proposals[min(self._shared_modes, key=self._block.sizes.__getitem__)]
         assert smallest is not None
-        return proposals, column_sums(smallest.rows)
+        return proposals, self._sums(smallest.rows)
 
 
 def _normalised(rows: Array) -> Array:
-    return np.asarray(rows / (column_sums(rows) + 1e-30).astype(np.float32))
+    return mixed((rows, 1 / (column_sums(rows) + 1e-30)))
+
+
+def _sampled(factors: list[Array]) -> list[Array]:
+    return [_normalised(rows[:: max(1, len(rows) // 2048)]) for rows in factors]
 
 
 def _distance(first: list[Array], second: list[Array], mass: Array) -> float:
     """Hellinger's, squared, between the components' columns, and weighted by the components' counts."""
     total = 0.0
     for one, other in zip(first, second, strict=False):
-        step = max(1, len(one) // 2048)
-        apart = np.sqrt(_normalised(one[::step])) - np.sqrt(_normalised(other[::step]))
+        apart = np.sqrt(one) - np.sqrt(other)
         total += float(column_sums(apart * apart) @ mass / (mass.sum() + TINY))
     return total

@@ -49,7 +49,7 @@ def poisson_score(problem: Problem, block: Block, factors: Sequence[Array]) -> S
     sparse = 2 * problem.totals.nnz < math.prod(problem.shape)
     if sparse and block.values.dtype == np.uint8 and problem.epsilon >= LEAST_KERNEL_EPSILON:
         shared = [rows for mode, rows in enumerate(factors) if mode != block.slice_mode]
-        kernel = Kernel(block, factors[0].shape[1])
+        kernel = Kernel(block, factors[0].shape[1], threads=problem.threads)
         return Score(mass - kernel.log_likelihood(factors[block.slice_mode], shared, problem.epsilon))
     loss, factors = loss_of(problem), [padded(rows) for rows in factors]
     return Score(mass + math.fsum(beyond_absent(loss, x, m) for _, _, x, m in predictions(block, factors)))
@@ -75,5 +75,5 @@ def poisson_null_losses(
     kernel = Kernel(block, 1, unit)
     kernel.set_slices(own, np.prod([column.sum(axis=0) for column in shared], axis=0))
     kernel.set_inner(Inner(0))
-    kernel.start(shared, [np.full(1, total)] * len(shared))
+    kernel.set_shared(shared)
     return kernel.gauge(slices)

@@ -24,7 +24,7 @@ def expected_counts(
     if entries := len(block.values):
         kernel = Kernel(block, len(shares), totals.sum() / entries)
         kernel.set_slices(counts, np.ones(len(shares)), counts)
-        kernel.start(shared, [kernel.unit / (rows.sum(axis=0, dtype=np.float64) + 1e-30) for rows in shared])
+        kernel.set_shared(shared)
         kernel.set_inner(inner)
         while entries > 0 and not stopped():
             entries -= kernel.refit(min(entries, CHUNK_ENTRIES), drop_negligible=True)

@@ -67,6 +67,8 @@ def are_many(nodes: Sequence[Member]) -> bool:
 
 def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int, mesh: Mesh) -> int:
     """More owners mean fewer bytes into each, and more messages from every worker."""
+    if blocks == 1:
+        return 1
     relayed = are_many(workers[:blocks])
     round_bytes = (mesh.width if relayed else blocks) * shared_bytes
     if share_a_host(workers):  # No link limits an owner here, so a message costs as much as many more bytes.
@@ -148,9 +150,9 @@ def owner_rota(
 
 
 def place_shards(sharding: Sharding, blocks: Sequence[Member], rota: Sequence[Member]) -> list[Member]:
-    """Private rows stay with their block. Shared rows go round the rota."""
+    """Rows that one block alone touches stay with it. Shared rows go round the rota."""
     turns = itertools.cycle(rota)
     return [
-        blocks[sharding.blocks_of(shard)[0]] if sharding.is_private(shard) else next(turns)
-        for shard in range(sharding.count)
+        blocks[touching[0]] if len(touching) == 1 else next(turns)
+        for touching in map(sharding.blocks_of, range(sharding.count))
     ]

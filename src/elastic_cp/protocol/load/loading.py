@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from elastic_cp.protocol.load import room, shuffling
 from elastic_cp.protocol.load.admission import admitted
 from elastic_cp.protocol.load.listing import check_readers, readers
 from elastic_cp.tensor import needs
-from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards
+from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards, threads_for
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
 
@@ -61,6 +62,7 @@ async def load(view: View, inputs: Inputs) -> None:
         totals=_add_totals([block.totals for block in built]),
         warm=writer.record.warm_start is not None,
         assigning=spec.assigns is not None,
+        threads=grid.threads,
     )
     if problem.totals.nnz == 0:
         raise _no_entries(inputs)
@@ -120,7 +122,9 @@ def _resume(view: View, inputs: Inputs) -> Grid | None:
     drafted = shuffling.drafted(view)
     least = 0 if view.spec.grid else KEPT_GRID_SHARE * placement.block_count(len(view.workers), _rows(inputs))
     grid = max(
-        (each for each in drafted if each.blocks >= least), key=lambda g: len(drafted[g]), default=None
+        (each for each in drafted if each.blocks * each.threads >= least),
+        key=lambda g: len(drafted[g]),
+        default=None,
     )
     if grid is not None:
         held = {block: list(nodes) for block, nodes in drafted[grid].items()}
@@ -150,8 +154,13 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     if not surveys:
         raise _no_entries(inputs)
     merged = merge_surveys(surveys)
-    blocks = placement.block_count(len(view.workers), rows)
-    grid = choose_grid(merged, rows, inputs.schema, blocks, spec.settings.rank, spec.grid, spec.partition)
+    by_host, threads = list(Counter(node.host for node in view.workers).values()), 1
+    if spec.grid is None and spec.assigns is None:
+        threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
+    blocks = placement.block_count(sum(nodes // threads for nodes in by_host), rows)
+    grid = choose_grid(
+        merged, rows, inputs.schema, blocks, spec.settings.rank, spec.grid, spec.partition, threads
+    )
     if spec.assigns is not None:
         is_assigned = [mode.name == spec.assigns for mode in inputs.schema.modes]
         grid = Grid(tuple(blocks if each else 1 for each in is_assigned), is_assigned.index(True))

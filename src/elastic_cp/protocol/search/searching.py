@@ -107,7 +107,9 @@ async def _generation(
     else:
         scores, earlier = await _most_of(running, quorum), None
     outcomes = {searcher: (trials[searcher], score) for searcher, score in scores.items()}
-    standings, winners = tournament.judge(layout.problem.settings.rank, standings, outcomes, earlier)
+    standings, winners = tournament.judge(
+        layout.problem.settings.rank, standings, outcomes, earlier, layout.problem.threads
+    )
 
     async def keep(searcher: int) -> Folder:
         rank, generation = layout.problem.settings.rank, found.standings.generations

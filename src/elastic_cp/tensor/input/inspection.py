@@ -17,7 +17,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor import needs
-from elastic_cp.tensor.grid import choose_grid
+from elastic_cp.tensor.grid import choose_grid, threads_for
 from elastic_cp.tensor.input import files as input_files
 from elastic_cp.tensor.input.reading import (
     FirstBad,
@@ -261,8 +261,10 @@ class _Census:
         modes[longest] = replace(modes[longest], busiest=())
         rank, shape = settings.rank, [mode.size for mode in modes]
         nodes = resources.nodes_for_rows(rows, cores)
-        grid = choose_grid(seen, rows, self._schema, nodes, rank, None, "hash")
+        threads = threads_for(shape, rows, [nodes], settings)
+        grid = choose_grid(seen, rows, self._schema, nodes // threads, rank, None, "hash", threads)
         memory = needs.block_memory(needs.average_extent(seen, shape, rows, grid), grid, settings)
+        by_node = [[memory] if node < grid.blocks else [] for node in range(nodes)]
         days = self._counts[-1].by_label() if len(self._counts) > len(modes) else {}
         return Inspection(
             modes=tuple(modes),
@@ -275,9 +277,7 @@ class _Census:
             files=file_facts,
             rows_by_day=dict(days),
             rank=rank,
-            memory_bytes=int(
-                needs.CLIENT_BYTES + needs.host_bytes([[memory]] * nodes, resources.memory_bytes())
-            ),
+            memory_bytes=int(needs.CLIENT_BYTES + needs.host_bytes(by_node, resources.memory_bytes())),
             version_bytes=needs.version_bytes(shape, rank),
         )
 

@@ -2,7 +2,7 @@
 
 #ifdef __x86_64__
 #define KERNEL kernel_avx2
-#define TARGET __attribute__((target("avx2,fma")))
+#define TARGET __attribute__((target("avx2,fma,prfchw")))
 #define LANES 8
 #define EVEN_FLOATS 0, 2, 8, 10, 4, 6, 12, 14
 #define ODD_FLOATS 1, 3, 9, 11, 5, 7, 13, 15

@@ -3,75 +3,101 @@
  * The replica's columns are scaled to sum to sqrt(rows), which keeps products of seven rows within float32. */
 #include "sweep.h"
 
-INLINE void scale_columns(struct state *s, int m, vector *sums, int64_t n) {
-    const int64_t first = s->first_row[m] * n, end = s->first_row[m + 1] * n, size = (end - first) / n;
-    vector *rows = (vector *)s->rows, least = splat(s->row_floor / sqrt(size));
-    for (int64_t v = 0; v < n; v++) sums[v] = sqrtf(size) / sums[v];
-    for (int64_t row = first; row < end; row += n)
-        for (int64_t v = 0; v < n; v++) rows[row + v] = larger(least, rows[row + v] * sums[v]);
-}
+/* What the sweeps over one mode's rows need. */
+struct mode {
+    int is_first; /* The period's first mini-batch, which finds an earlier period's sums. */
+    float keep, add, least, share, even, power;
+    float scales[MOST_WIDTH];
+};
 
-/* Folds the mini-batch's counts into the running average, and rebuilds the replica from it:
- *     replica = prior + (average - weight * prior) / (1 + anchor / prior). */
-INLINE void pull_mode(struct state *s, int m, float keep, float add, int64_t n) {
-    vector *rows = (vector *)s->rows, *counts = (vector *)s->counts, *average = (vector *)s->average;
-    vector *proposal = (vector *)s->proposal, sums[MOST_VECTORS];
-    const vector *prior = (const vector *)s->prior;
+/* Defines `name`, which runs `name##_row` on a run of rows and adds up the columns of what that gives. */
+#define ROW_SWEEP(name)                                                                                      \
+    INLINE void name##_rows(struct state *s, const struct mode *m, int64_t first, int64_t end, double *sums, \
+                            int64_t n) {                                                                     \
+        const struct state state = *s; /* Copies, which no store to a row can be taken to change. */        \
+        const struct mode mode = *m;                                                                         \
+        vector columns[MOST_VECTORS];                                                                        \
+        EACH(v) columns[v] = splat(0);                                                                       \
+        for (int64_t row = first; row < end; row++) name##_row(&state, &mode, row * n, columns, n);          \
+        for (int64_t r = 0; r < n * LANES; r++) sums[r] += columns[r / LANES][r % LANES];                    \
+    }                                                                                                        \
+    static TARGET void name(struct state *s, const void *m, int64_t first, int64_t end, double *sums) {      \
+        if (s->width == 2 * LANES) name##_rows(s, m, first, end, sums, 2);                                   \
+        else name##_rows(s, m, first, end, sums, s->width / LANES);                                          \
+    }
+
+INLINE void scale_row(const struct state *s, const struct mode *m, int64_t at, vector *sums, int64_t n) {
+    (void)sums;
+    vector *row = (vector *)s->rows + at;
+    EACH(v) row[v] = larger(splat(m->least), row[v] * ((const vector *)m->scales)[v]);
+}
+ROW_SWEEP(scale)
+
+/* Folds the mini-batch's counts into the running average. */
+INLINE void fold_row(const struct state *s, const struct mode *m, int64_t at, vector *sums, int64_t n) {
+    vector *counts = (vector *)s->counts + at, *average = (vector *)s->average + at;
+    EACH(v) {
+        sums[v] += average[v] = m->keep * average[v] + m->add * counts[v];
+        counts[v] = splat(0);
+    }
+}
+ROW_SWEEP(fold)
+
+/* Folds, and rebuilds the replica:  replica = prior + (average - weight * prior) / (1 + anchor / prior). */
+INLINE void pull_row(const struct state *s, const struct mode *m, int64_t at, vector *sums, int64_t n) {
+    vector *row = (vector *)s->rows + at, *proposal = (vector *)s->proposal + at, unused[MOST_VECTORS];
+    vector *average = (vector *)s->average + at;
+    const vector *prior = (const vector *)s->prior + at;
     const float weight = s->weight, anchor = s->anchor + 1e-30f;
-    for (int64_t v = 0; v < n; v++) sums[v] = splat(1e-25f);
-    for (int64_t row = s->first_row[m] * n; row < s->first_row[m + 1] * n; row += n) {
-        for (int64_t i = row; i < row + n; i++) {
-            average[i] = keep * average[i] + add * counts[i];
-            proposal[i] += counts[i];
-            counts[i] = splat(0);
-            vector trust = (prior[i] + 1e-30f) / (prior[i] + anchor);
-            rows[i] = prior[i] + trust * (average[i] - weight * prior[i]);
-            sums[i - row] += rows[i];
-        }
+    if (m->is_first) EACH(v) proposal[v] = average[v] = splat(0);
+    EACH(v) proposal[v] += ((const vector *)s->counts)[at + v], unused[v] = splat(0);
+    fold_row(s, m, at, unused, n);
+    EACH(v) {
+        vector trust = (prior[v] + 1e-30f) / (prior[v] + anchor);
+        sums[v] += row[v] = prior[v] + trust * (average[v] - weight * prior[v]);
     }
-    scale_columns(s, m, sums, n);
 }
+ROW_SWEEP(pull)
 
-/* The same, but with each column of the average scaled to sum to 1 and smoothed:
+/* Rebuilds the replica from the average, with each column scaled to sum to 1 and smoothed:
  *     replica = mean * (column / mean)^power,  where `mean` is the row's share of all the counts. */
-INLINE void anneal_mode(struct state *s, int m, float keep, float add, int64_t n) {
-    const int64_t first = s->first_row[m] * n, end = s->first_row[m + 1] * n, size = (end - first) / n;
-    vector *rows = (vector *)s->rows, *counts = (vector *)s->counts, *average = (vector *)s->average;
-    vector scales[MOST_VECTORS], sums[MOST_VECTORS];
-    for (int64_t v = 0; v < n; v++) scales[v] = sums[v] = splat(1e-25f);
-    for (int64_t row = first; row < end; row += n) {
-        for (int64_t i = row; i < row + n; i++) {
-            scales[i - row] += average[i] = keep * average[i] + add * counts[i];
-            counts[i] = splat(0);
-        }
+INLINE void soften_row(const struct state *s, const struct mode *m, int64_t at, vector *sums, int64_t n) {
+    vector *row = (vector *)s->rows + at;
+    const vector *average = (const vector *)s->average + at;
+    const float mean = total(average, n) * m->share + m->even;
+    EACH(v) {
+        vector ratio = (average[v] * ((const vector *)m->scales)[v] + m->even) * (1 / mean);
+        sums[v] += row[v] = mean * exponential(m->power * logarithm(ratio));
     }
-    const float share = 1 / total(scales, n), even = (s->smoothing[m] + 1e-12) / size, power = s->powers[m];
-    for (int64_t v = 0; v < n; v++) scales[v] = 1 / scales[v];
-    for (int64_t row = first; row < end; row += n) {
-        const float mean = total(average + row, n) * share + even;
-        for (int64_t v = 0; v < n; v++) {
-            vector ratio = (average[row + v] * scales[v] + even) * (1 / mean);
-            sums[v] += rows[row + v] = mean * exponential(power * logarithm(ratio));
-        }
+}
+ROW_SWEEP(soften)
+
+static TARGET void rebuild_mode(struct state *s, int m, int is_first, float keep, float add) {
+    const int64_t size = s->first_row[m + 1] - s->first_row[m];
+    struct mode mode = {.is_first = is_first, .keep = keep, .add = add, .least = s->row_floor / sqrt(size),
+                        .even = (s->smoothing[m] + 1e-12) / size, .power = s->powers[m]};
+    struct sweep sweep = {s->annealing ? fold : pull, &mode, s->first_row[m], s->first_row[m + 1], RUN_ROWS, size * s->width, NULL};
+    double sums[MOST_WIDTH], all = 0;
+    share_out(s, &sweep, sums);
+    if (s->annealing) {
+        for (int64_t r = 0; r < s->width; r++) all += sums[r] + 1e-25, mode.scales[r] = 1 / (sums[r] + 1e-25);
+        mode.share = 1 / all;
+        sweep.work = soften;
+        share_out(s, &sweep, sums);
     }
-    scale_columns(s, m, sums, n);
+    for (int64_t r = 0; r < s->width; r++) mode.scales[r] = sqrt(size) / (sums[r] + 1e-25);
+    sweep.work = scale;
+    share_out(s, &sweep, sums);
 }
 
 static TARGET void end_batch(struct state *s) {
     const double passes = (double)s->in_batch / s->starts[s->slices];
     const double taken = s->in_batch ? -expm1(-passes / s->memory) : 0, add = s->in_batch ? taken / passes : 0;
-    if (s->in_batch > s->unspilled) {
-        spill(s);
-        float *emptied = s->counts;
-        s->counts = s->spilled;
-        s->spilled = emptied;
-    }
+    poisson_unspill(s);
+    const int is_first = s->weight == 0;
     s->weight += taken * (1 - s->weight);
     s->in_batch = s->unspilled = 0;
-    for (int m = 0; m < s->modes; m++) {
-        if (s->annealing) anneal_mode(s, m, 1 - taken, add, s->width / LANES);
-        else pull_mode(s, m, 1 - taken, add, s->width / LANES);
-    }
+    for (int m = 0; m < s->modes; m++) rebuild_mode(s, m, is_first, 1 - taken, add);
 }
 
 /* The sum of -x log(x) over two columns added together. Their length is a multiple of 16. */
@@ -84,4 +110,4 @@ static TARGET double entropy(const float *first, const float *second, int64_t le
     return sum(terms);
 }
 
-const struct kernel KERNEL = {visit, likelihood, gauge, end_batch, entropy};
+const struct kernel KERNEL = {visit, likelihood, gauge, hand_in, end_batch, entropy};

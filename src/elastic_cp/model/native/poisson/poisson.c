@@ -1,20 +1,9 @@
 /* The library's entry points. */
+#include <stddef.h>
+
 #include "poisson.h"
 
-#ifdef __x86_64__
-#include <xmmintrin.h>
-
-/* Subnormal numbers are slow, and products of small entries would make many. */
-static unsigned flush_subnormals(void) {
-    unsigned flags = _mm_getcsr();
-    _mm_setcsr(flags | 0x8040);
-    return flags;
-}
-static void restore_flags(unsigned flags) { _mm_setcsr(flags); }
-#else
-static unsigned flush_subnormals(void) { return 0; }
-static void restore_flags(unsigned flags) { (void)flags; }
-#endif
+enum { RUN_ENTRIES = 2048 };
 
 int64_t poisson_most_lanes(void) {
 #ifdef __x86_64__
@@ -34,43 +23,78 @@ static const struct kernel *kernel_for(int64_t lanes) {
     return &kernel_portable;
 }
 
+static void move_counts(const struct state *s, float *restrict from, float *restrict to) {
+    for (int64_t i = 0, size = s->first_row[s->modes] * s->width; i < size; i++) {
+        to[i] += from[i];
+        from[i] = 0;
+    }
+}
+
+void spill(struct state *s) {
+    move_counts(s, s->counts, s->spilled);
+    s->unspilled = 0;
+}
+
+/* Makes `counts` whole. */
+void poisson_unspill(struct state *s) {
+    if (s->in_batch > s->unspilled) move_counts(s, s->spilled, s->counts);
+}
+
+static struct sweep over_slices(const struct state *s, work *work, const void *details, int64_t first, int64_t end) {
+    const int64_t entries = s->starts[end] - s->starts[first];
+    return (struct sweep){work, details, first, end, 1 + RUN_ENTRIES * (end - first) / (entries + 1), entries * s->width, NULL};
+}
+
+/* The end of the fewest slices from the cursor that hold `entries` nonzeros, or of all of them.
+ * Empty slices go along, so that a pass reaches the last ones. */
+static int64_t end_of_run(const struct state *s, int64_t entries) {
+    int64_t end = s->cursor + 1, most = s->slices;
+    while (end < most) {
+        int64_t middle = (end + most) / 2;
+        if (s->starts[middle] - s->starts[s->cursor] < entries) end = middle + 1;
+        else most = middle;
+    }
+    while (end < s->slices && s->starts[end + 1] == s->starts[end]) end++;
+    return end;
+}
+
 /* Visits whole slices, from the cursor on, until they hold `entries` nonzeros. Returns how many they held. */
 int64_t poisson_advance(struct state *s, int64_t entries) {
     if (!s->starts[s->slices]) return 0;
     const struct kernel *kernel = kernel_for(s->lanes);
-    unsigned flags = flush_subnormals();
+    double sums[MOST_WIDTH];
     int64_t done = 0;
     while (done < entries) {
         if (s->cursor >= s->slices) s->cursor = 0;
-        done += s->starts[s->cursor + 1] - s->starts[s->cursor];
-        do kernel->visit(s, s->cursor++); /* Empty slices go along, so that a pass reaches the last ones. */
-        while (s->cursor < s->slices && s->starts[s->cursor + 1] == s->starts[s->cursor]);
-        if (s->counts && s->in_batch >= s->batch) kernel->end_batch(s);
+        int64_t wanted = entries - done;
+        if (s->counts) wanted = smaller(wanted, smaller(s->batch - s->in_batch, room_in_counts(s) + 1));
+        struct sweep sweep = over_slices(s, kernel->visit, NULL, s->cursor, end_of_run(s, wanted));
+        sweep.at_end = kernel->hand_in;
+        const int64_t copied = share_out(s, &sweep, sums), held = s->starts[sweep.end] - s->starts[s->cursor];
+        s->cursor = sweep.end;
+        done += held;
+        if (!s->counts) continue;
+        s->in_batch += held;
+        if (copied) s->unspilled += held;
+        if (s->in_batch >= s->batch) kernel->end_batch(s);
+        else if (room_in_counts(s) < 0) spill(s);
     }
-    restore_flags(flags);
     return done;
 }
 
-void poisson_end_batch(struct state *s) {
-    unsigned flags = flush_subnormals();
-    kernel_for(s->lanes)->end_batch(s);
-    restore_flags(flags);
-}
+void poisson_end_batch(struct state *s) { kernel_for(s->lanes)->end_batch(s); }
 
 double poisson_likelihood(struct state *s, double guard) {
-    const struct kernel *kernel = kernel_for(s->lanes);
-    unsigned flags = flush_subnormals();
-    double likelihood = 0;
-    for (int64_t slice = 0; slice < s->slices; slice++) likelihood += kernel->likelihood(s, slice, guard);
-    restore_flags(flags);
-    return likelihood;
+    double sums[MOST_WIDTH];
+    const struct sweep sweep = over_slices(s, kernel_for(s->lanes)->likelihood, &guard, 0, s->slices);
+    share_out(s, &sweep, sums);
+    return sums[0];
 }
 
 void poisson_gauge(struct state *s, int64_t slices, double *losses) {
-    const struct kernel *kernel = kernel_for(s->lanes);
-    unsigned flags = flush_subnormals();
-    for (int64_t slice = 0; slice < slices; slice++) losses[slice] = kernel->gauge(s, slice);
-    restore_flags(flags);
+    double sums[MOST_WIDTH];
+    const struct sweep sweep = over_slices(s, kernel_for(s->lanes)->gauge, &losses, 0, slices);
+    share_out(s, &sweep, sums);
 }
 
 /* For each pair, the sum of -x log(x) over its two rows of `columns` added together. */
@@ -81,10 +105,4 @@ void poisson_entropies(const float *columns, int64_t length, const int64_t *firs
     for (int64_t i = 0; i < pairs; i++)
         entropies[i] = kernel->entropy(columns + first[i] * length, columns + second[i] * length, length);
     restore_flags(flags);
-}
-
-/* NumPy is several times slower at this when rows are short. */
-void poisson_column_sums(const float *restrict rows, int64_t count, int64_t rank, double *restrict sums) {
-    for (int64_t row = 0; row < count; row++)
-        for (int64_t r = 0; r < rank; r++) sums[r] += rows[row * rank + r];
 }

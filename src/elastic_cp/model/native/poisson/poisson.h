@@ -3,7 +3,22 @@
 #include <stdint.h>
 
 enum { MOST_MODES = 7, MOST_WIDTH = 320 }; /* The largest rank, and room for a search to split 64. */
+enum { MOST_THREADS = 32, THREAD_FLOATS = 1 << 18 }; /* With fewer floats, a thread costs more than it saves. */
+enum { RUN_ROWS = 512 }; /* Their sums may be taken in float32, since the runs' are added in float64. */
 enum value_type { UINT8, UINT16, FLOAT32, FLOAT64 };
+
+enum { STRIPES = 64, QUEUED = 16 };
+struct lock {
+    _Alignas(64) int taken;
+};
+
+/* What one of several threads has yet to add to the counts. See tally.h. */
+struct tally {
+    struct lock *locks;
+    float *parts, *apart;
+    int64_t lengths[STRIPES];
+    int64_t rows[STRIPES][QUEUED];
+};
 
 /* "Shared" rows are those of every mode but the slice mode, one mode after another, `width` floats each. */
 struct state {
@@ -14,11 +29,15 @@ struct state {
     int64_t width; /* The rank, rounded up to whole vectors. */
     int64_t lanes; /* Floats a vector, which picks the instruction set. */
     int64_t first_row[MOST_MODES + 1];
+    int64_t large[MOST_MODES]; /* Whether the mode's rows outgrow the level-2 cache. */
     double unit; /* Values are divided by this, which keeps any magnitude within float32. */
 
-    /* Scratch space for `buffered` entries of one slice. A longer slice is taken in pieces. */
-    int64_t buffered;
+    /* Each thread's scratch space for `buffered` entries of one slice. A longer slice is taken in pieces. */
+    int64_t threads, buffered;
     float *products, *amounts, *ratios;
+    int64_t small_rows;  /* Of the modes that are not large. */
+    float *tally_floats; /* For each thread, room for the `parts` and the `apart` of a tally. */
+    struct tally *tally; /* This thread's, or NULL while no other thread counts. */
 
     /* The slice mode: `rank` floats a row. A row read is multiplied by `exposure` to give counts.
      * Without `slice_rows` every row starts even, and without `slice_counts` none is kept. */
@@ -31,10 +50,11 @@ struct state {
     /* Shared rows. */
     float *rows;        /* The replica. */
     float *counts;      /* Expected counts of the mini-batch under way, or NULL to gather none. */
-    float *spilled;     /* Where `counts` is emptied before float32 stops adding small terms. */
+    float *spilled;     /* Where `counts` is emptied every `spill_entries`, or NULL. */
     float *average;     /* Running average of the mini-batches' counts, scaled to a pass. */
     float *proposal;    /* The mini-batches' counts, added up. */
     const float *prior; /* The counts by the center. */
+    int64_t spill_entries;
     double weight;      /* Of the running average: rises from 0 toward 1. */
     double memory, anchor, row_floor;
     double row_scale; /* The product of a cell's rows in the replica is this many times its probability. */
@@ -47,12 +67,36 @@ struct state {
     int64_t slices, batch, cursor, in_batch, unspilled;
 };
 
+/* Works on a run of slices or rows, and may add to `width` sums. */
+typedef void work(struct state *, const void *details, int64_t first, int64_t end, double *sums);
+
+struct sweep {
+    work *work;
+    const void *details;
+    int64_t first, end, run;
+    int64_t floats; /* How many it touches. */
+    void (*at_end)(struct state *); /* For each thread, or NULL. */
+};
+
+/* Returns whether the work was done on copies of the state, as it is with several threads. */
+int share_out(struct state *, const struct sweep *, double *sums);
+unsigned flush_subnormals(void);
+void restore_flags(unsigned flags);
+
+static inline int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
+
+void spill(struct state *);
+void poisson_unspill(struct state *);
+
+/* How many more entries `counts` can take. */
+static inline int64_t room_in_counts(const struct state *s) {
+    return s->spilled ? s->spill_entries - s->unspilled : INT64_MAX / 2;
+}
+
 /* One instruction set's build of sweep.h and batch.h. */
 struct kernel {
-    void (*visit)(struct state *, int64_t slice);
-    double (*likelihood)(struct state *, int64_t slice, double guard);
-    double (*gauge)(struct state *, int64_t slice);
-    void (*end_batch)(struct state *);
+    work *visit, *likelihood, *gauge;
+    void (*hand_in)(struct state *), (*end_batch)(struct state *);
     double (*entropy)(const float *first, const float *second, int64_t length);
 };
 

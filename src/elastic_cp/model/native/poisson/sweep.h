@@ -6,19 +6,17 @@
 #include <string.h>
 
 #include "poisson.h"
+#include "tally.h"
 #include "vector.h"
 
-#define EACH(v) _Pragma("GCC unroll 8") for (int64_t v = 0; v < n; v++)
+enum { MOST_VECTORS = MOST_WIDTH / LANES, CACHE_LINE_FLOATS = 16 };
 
-enum { MOST_VECTORS = MOST_WIDTH / LANES, SPILL_ENTRIES = 1 << 18 };
-enum { CACHE_LINE_FLOATS = 16, CACHED_FLOATS = 1 << 17 };
+enum { EXACT_ENTRIES = 192 }; /* Fit the buffer at any width, and 255 * 128 of each sum to less than 2^24. */
 
 /* An entry below this part of its row changes no fit that could be measured. */
 static const float NEGLIGIBLE = 1e-4f;
 /* Below 1, so that a row which one step would settle does not swing back and forth. */
 static const float OVERSHOOT = 0.8f;
-
-INLINE int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
 
 INLINE int64_t index_at(const void *indices, int wide, int64_t place) {
     return wide ? ((const uint32_t *)indices)[place] : ((const uint16_t *)indices)[place];
@@ -62,7 +60,7 @@ INLINE void multiply_rows(const struct state *s, int64_t first, int64_t count, i
     for (int m = 0; m < modes; m++) {
         rows[m] = (const vector *)s->rows + s->first_row[m] * n;
         counts[m] = s->counts ? (const vector *)s->counts + s->first_row[m] * n : rows[m];
-        large[m] = (s->first_row[m + 1] - s->first_row[m]) * n * LANES > CACHED_FLOATS;
+        large[m] = s->large[m];
     }
     const void *indices = s->indices;
     const int64_t ahead = first + 2 * count <= s->starts[s->slices] ? count * modes : 0;
@@ -122,39 +120,41 @@ INLINE void add_growth(const struct state *s, int64_t count, vector *growth, int
     EACH(v) growth[v] += even[v] + odd[v];
 }
 
-INLINE void add_counts(const struct state *s, int64_t first, int64_t count, const vector *own, int64_t n,
-                       int64_t modes, int wide) {
-    vector *counts[MOST_MODES];
-    for (int m = 0; m < modes; m++) counts[m] = (vector *)s->counts + s->first_row[m] * n;
+INLINE void add_counts(struct state *s, int64_t first, int64_t count, const vector *own, int64_t n,
+                       int64_t modes, int wide, int threaded) {
+    vector *counts[MOST_MODES], *apart = threaded ? (vector *)s->tally->apart : NULL;
+    int queued[MOST_MODES];
+    for (int m = 0; m < modes; m++) {
+        queued[m] = threaded && s->large[m];
+        counts[m] = threaded && !queued[m] ? apart : (vector *)s->counts + s->first_row[m] * n;
+        if (threaded && !queued[m]) apart += (s->first_row[m + 1] - s->first_row[m]) * n;
+    }
     const void *indices = s->indices;
     const vector *products = (const vector *)s->products;
     const float *ratios = s->ratios;
     for (int64_t e = 0; e < count; e++) {
         vector part[MOST_VECTORS];
-        EACH(v) part[v] = products[e * n + v] * ratios[e];
+        EACH(v) part[v] = products[e * n + v] * ratios[e] * own[v];
         for (int m = 0; m < modes; m++) {
-            vector *row = counts[m] + index_at(indices, wide, (first + e) * modes + m) * n;
-            EACH(v) row[v] += part[v] * own[v];
+            const int64_t row = index_at(indices, wide, (first + e) * modes + m);
+            if (threaded && queued[m]) queue(s, s->first_row[m] + row, part, n);
+            else EACH(v) counts[m][row * n + v] += part[v];
         }
     }
 }
 
-static TARGET void spill(struct state *s) {
-    for (int64_t i = 0, size = s->first_row[s->modes] * s->width; i < size; i++) {
-        s->spilled[i] += s->counts[i];
-        s->counts[i] = 0;
-    }
-    s->unspilled = 0;
-}
-
 /* Shares each buffered value among the components, and adds the parts to its rows' counts. */
 INLINE void scatter(struct state *s, int64_t first, int64_t count, const vector *own, int64_t n) {
-    if (s->modes == 3 && !s->wide_indices) add_counts(s, first, count, own, n, 3, 0);
-    else if (s->modes == 2) add_counts(s, first, count, own, n, 2, s->wide_indices);
-    else add_counts(s, first, count, own, n, s->modes, s->wide_indices);
-    s->in_batch += count;
     s->unspilled += count;
-    if (s->unspilled > SPILL_ENTRIES + 16 * s->first_row[s->modes]) spill(s);
+    if (s->tally) {
+        add_counts(s, first, count, own, n, s->modes, s->wide_indices, 1);
+        if (s->unspilled > APART_ENTRIES) hand_in(s);
+        return;
+    }
+    if (s->modes == 3 && !s->wide_indices) add_counts(s, first, count, own, n, 3, 0, 0);
+    else if (s->modes == 2) add_counts(s, first, count, own, n, 2, s->wide_indices, 0);
+    else add_counts(s, first, count, own, n, s->modes, s->wide_indices, 0);
+    if (room_in_counts(s) < 0) spill(s);
 }
 
 INLINE float total(const vector *row, int64_t n) {
@@ -258,18 +258,24 @@ INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
     }
 }
 
-/* The sum of value * log(model + guard) over a slice, with its row as it is and the logarithms in double. */
-INLINE double slice_likelihood(struct state *s, int64_t slice, double guard, int64_t n) {
+/* The sum of value * log(model + guard) over a slice, with its row as it is. The values are small integers,
+ * so that their products with the exponents are exact, and only the mantissas' logarithms are rounded. */
+INLINE double slice_likelihood(struct state *s, int64_t slice, float guard, int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
     vector own[MOST_VECTORS];
     read_own_row(s, slice, own, n);
     double likelihood = 0;
-    for (int64_t piece = first; piece < end; piece += s->buffered) {
-        int64_t count = smaller(end - piece, s->buffered);
+    for (int64_t piece = first; piece < end; piece += EXACT_ENTRIES) {
+        int64_t count = smaller(end - piece, EXACT_ENTRIES);
         gather(s, piece, count, n);
-        for (int64_t e = 0; e < count; e += LANES)
-            *(vector *)(s->ratios + e) = predict((const vector *)s->products + e * n, own, n);
-        for (int64_t e = 0; e < count; e++) likelihood += value_at(s, piece + e) * log(s->ratios[e] + guard);
+        vector doublings = splat(0), rest = splat(0), exponent;
+        for (int64_t e = 0; e < count; e += LANES) {
+            const vector amounts = *(const vector *)(s->amounts + e);
+            const vector model = predict((const vector *)s->products + e * n, own, n) + guard;
+            rest += amounts * (log_of_mantissa(model, &exponent) + 0 * model); /* An overflow gives NaN. */
+            doublings += amounts * exponent;
+        }
+        likelihood += sum(doublings) * M_LN2 + sum(rest);
     }
     return likelihood;
 }
@@ -294,32 +300,38 @@ INLINE double gauge_slice(struct state *s, int64_t slice, int64_t n) {
     return loss;
 }
 
-static TARGET void visit(struct state *s, int64_t slice) {
+#define EACH_SLICE for (int64_t slice = first; slice < end; slice++)
+
+static TARGET void visit(struct state *s, const void *none, int64_t first, int64_t end, double *sums) {
+    (void)none, (void)sums;
     switch (s->width / LANES) {
-    case 1: visit_slice(s, slice, 1); break;
-    case 2: visit_slice(s, slice, 2); break;
-    case 3: visit_slice(s, slice, 3); break;
-    case 4: visit_slice(s, slice, 4); break;
-    case 6: visit_slice(s, slice, 6); break;
-    case 8: visit_slice(s, slice, 8); break;
-    default: visit_slice(s, slice, s->width / LANES);
+    case 1: EACH_SLICE visit_slice(s, slice, 1); break;
+    case 2: EACH_SLICE visit_slice(s, slice, 2); break;
+    case 3: EACH_SLICE visit_slice(s, slice, 3); break;
+    case 4: EACH_SLICE visit_slice(s, slice, 4); break;
+    case 6: EACH_SLICE visit_slice(s, slice, 6); break;
+    case 8: EACH_SLICE visit_slice(s, slice, 8); break;
+    default: EACH_SLICE visit_slice(s, slice, s->width / LANES);
     }
 }
 
-static TARGET double likelihood(struct state *s, int64_t slice, double guard) {
+static TARGET void likelihood(struct state *s, const void *details, int64_t first, int64_t end, double *sums) {
+    const float guard = *(const double *)details;
     switch (s->width / LANES) {
-    case 1: return slice_likelihood(s, slice, guard, 1);
-    case 2: return slice_likelihood(s, slice, guard, 2);
-    case 4: return slice_likelihood(s, slice, guard, 4);
-    default: return slice_likelihood(s, slice, guard, s->width / LANES);
+    case 1: EACH_SLICE *sums += slice_likelihood(s, slice, guard, 1); break;
+    case 2: EACH_SLICE *sums += slice_likelihood(s, slice, guard, 2); break;
+    case 4: EACH_SLICE *sums += slice_likelihood(s, slice, guard, 4); break;
+    default: EACH_SLICE *sums += slice_likelihood(s, slice, guard, s->width / LANES);
     }
 }
 
-static TARGET double gauge(struct state *s, int64_t slice) {
+static TARGET void gauge(struct state *s, const void *details, int64_t first, int64_t end, double *sums) {
+    (void)sums;
+    double *losses = *(double *const *)details;
     switch (s->width / LANES) {
-    case 1: return gauge_slice(s, slice, 1);
-    case 2: return gauge_slice(s, slice, 2);
-    case 4: return gauge_slice(s, slice, 4);
-    default: return gauge_slice(s, slice, s->width / LANES);
+    case 1: EACH_SLICE losses[slice] = gauge_slice(s, slice, 1); break;
+    case 2: EACH_SLICE losses[slice] = gauge_slice(s, slice, 2); break;
+    case 4: EACH_SLICE losses[slice] = gauge_slice(s, slice, 4); break;
+    default: EACH_SLICE losses[slice] = gauge_slice(s, slice, s->width / LANES);
     }
 }

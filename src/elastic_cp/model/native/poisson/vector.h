@@ -3,6 +3,7 @@
 #include <stdint.h>
 
 #define INLINE static inline __attribute__((always_inline)) TARGET
+#define EACH(v) _Pragma("GCC unroll 8") for (int64_t v = 0; v < n; v++)
 
 typedef float vector __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 typedef int32_t mask __attribute__((vector_size(4 * LANES)));
@@ -23,13 +24,18 @@ INLINE vector larger(vector a, vector b) {
 
 INLINE vector magnitude(vector a) { return (vector)((mask)a & INT32_MAX); }
 
-/* Of normal, positive numbers, to about 2e-7. The series is that of 2 atanh, around a mantissa of 1. */
-INLINE vector logarithm(vector x) {
-    mask exponent = ((mask)x - 0x3f3504f3) >> 23;
-    vector mantissa = (vector)((mask)x - exponent * (1 << 23));
+/* For normal, positive numbers, to about 3e-8. The series is that of 2 atanh, around a mantissa of 1. */
+INLINE vector log_of_mantissa(vector x, vector *exponent) {
+    mask doublings = ((mask)x - 0x3f3504f3) >> 23;
+    vector mantissa = (vector)((mask)x - doublings * (1 << 23));
     vector z = (mantissa - 1) / (mantissa + 1), zz = z * z;
-    vector series = 2 + zz * (2 / 3.f + zz * (2 / 5.f + zz * (2 / 7.f + zz * (2 / 9.f))));
-    return __builtin_convertvector(exponent, vector) * 0.69314718f + z * series;
+    *exponent = __builtin_convertvector(doublings, vector);
+    return z * (2 + zz * (2 / 3.f + zz * (2 / 5.f + zz * (2 / 7.f + zz * (2 / 9.f)))));
+}
+
+INLINE vector logarithm(vector x) {
+    vector exponent, rest = log_of_mantissa(x, &exponent);
+    return exponent * 0.69314718f + rest;
 }
 
 /* Of numbers between -87 and 87, to about 1e-4. */
