@@ -31,18 +31,21 @@ def evict(data: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def resident_bytes(root: psutil.Process) -> int:
-    """Of a process and its descendants. It errs high: pages that forked nodes share are counted for each."""
+def resident_bytes(root: psutil.Process, exactly: bool = False) -> int:
+    """Of a process and its descendants. Pages that forked nodes share are counted for each, so it errs high.
+
+    `exactly` counts every page once, libraries included, which is slow for large processes.
+    """
     total = 0
     with contextlib.suppress(psutil.Error):
         for process in [root, *root.children(recursive=True)]:
             with contextlib.suppress(psutil.Error):
-                memory = process.memory_info()
-                total += memory.rss - memory.shared
+                memory = process.memory_full_info() if exactly else process.memory_info()
+                total += memory.pss if exactly else memory.rss - memory.shared
     return total
 
 
-def watched(command: list, sample_s: float) -> tuple[float, int]:
+def watched(command: list, sample_s: float, exactly: bool = False) -> tuple[float, int]:
     """A command's seconds and peak bytes. Status 3 is that of a fit which was stopped."""
     with tempfile.TemporaryFile("w+") as log:
         sampled = began = time.perf_counter()
@@ -50,7 +53,7 @@ def watched(command: list, sample_s: float) -> tuple[float, int]:
         while process.poll() is None:
             time.sleep(0.01)
             if time.perf_counter() - sampled > sample_s:
-                peak_bytes, sampled = max(peak_bytes, resident_bytes(process)), time.perf_counter()
+                peak_bytes, sampled = max(peak_bytes, resident_bytes(process, exactly)), time.perf_counter()
         seconds = time.perf_counter() - began
         if process.returncode not in (0, 3):
             log.seek(0)

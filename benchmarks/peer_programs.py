@@ -23,6 +23,8 @@ import numpy as np
 from job import COMMAND, watched
 from peer_scoring import Model, Problem
 
+SAMPLE_S = 0.2
+
 
 class Alto:
     loss = "poisson"
@@ -94,13 +96,15 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         peer, out = kind(problem, Path(scratch), args), Path(scratch, "result")
         for seed in args.seeds:
-            measured = watched(peer.command(seed, writes=False), sample_s=0.05)
+            measured = watched(peer.command(seed, writes=False), SAMPLE_S, exactly=True)
             subprocess.run(list(map(str, peer.command(seed, writes=True))), check=True, capture_output=True)
             show(kind.__name__.upper(), seed, measured, peer.model())
             for limit in (None, *args.limits):
                 options = ["--rank", args.rank, "--loss", kind.loss, "--seed", seed, "--overwrite"]
                 options += ["--time-limit", limit] if limit else []
-                measured = watched([*args.command, "fit", args.folder, "--out", out, *options], sample_s=0.05)
+                measured = watched(
+                    [*args.command, "fit", args.folder, "--out", out, *options], SAMPLE_S, exactly=True
+                )
                 result = json.loads((out / "result.json").read_text())
                 model = problem.read_export(out, result["weights"])
                 show("elastic-cp", seed, measured, model, time_limit=limit, converged=result["converged"])
