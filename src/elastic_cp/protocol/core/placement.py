@@ -150,9 +150,11 @@ def owner_rota(
 
 
 def place_shards(sharding: Sharding, blocks: Sequence[Member], rota: Sequence[Member]) -> list[Member]:
-    """Rows that one block alone touches stay with it. Shared rows go round the rota."""
+    """Private rows stay with their block, as does a lone block's lone shard. The rest go round the rota."""
+    if len(blocks) == sharding.count == 1:
+        return list(blocks)
     turns = itertools.cycle(rota)
     return [
-        blocks[touching[0]] if len(touching) == 1 else next(turns)
-        for touching in map(sharding.blocks_of, range(sharding.count))
+        blocks[sharding.blocks_of(shard)[0]] if sharding.is_private(shard) else next(turns)
+        for shard in range(sharding.count)
     ]
