@@ -66,7 +66,7 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     modes = list(zip(extent.layers, extent.label_bytes, grid.counts, strict=True))
     row_bytes = 4 + sum(12 + 2.6 * length for _, length, _ in modes)
     private, shared = POISSON_COPIES if settings.is_poisson else GENERAL_COPIES
-    copies = [shared] * len(modes)
+    copies: list[float] = [shared] * len(modes)
     if grid.counts[grid.slice_mode] == grid.blocks:
         copies[grid.slice_mode] = private
     factors = sum(
