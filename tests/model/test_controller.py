@@ -87,6 +87,16 @@ def test_a_plateau_halves_the_step_until_the_replicas_are_precise():
     assert verdict is Verdict.CONVERGED and controller.plan.step == 1 / 8
 
 
+def test_a_pause_in_a_long_fit_does_not_pass_for_rest_when_it_halves_the_step():
+    controller = controller_for()
+
+    def report_at(step):
+        explained = 1 + 0.01 * (step - min(max(step - 60, 0), 14))
+        return report(explained, precise=controller.plan.step <= 1 / 8)
+
+    assert run(controller, report_at, steps=100)[0] is Verdict.CONTINUE and controller.plan.step == 1 / 8
+
+
 def test_a_rise_drops_the_momentum_and_another_halves_the_caution():
     controller, plans = controller_for(), []
     for explained in (1.0, 1.1, 1.2, 1.3, 1.29, 1.28):

@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.control.controller import Stage
-from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.losses import NAMES, loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.solvers import steps
+from elastic_cp.model.solvers.units import unit_of
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import boxes, congruence, events, fitted, full, partitioned, planted, total_loss
 
@@ -169,3 +170,17 @@ def test_blocks_that_share_slices_reach_the_optimum_of_one_block(name):
     earlier = [(rows / rows.sum(axis=0)).astype(np.float32) for rows in truth]
     whole, split = (fitted(data, grid, earlier, rank=3, loss=name).fit() for grid in [(1, 1, 1), (1, 6, 1)])
     assert split == pytest.approx(whole, rel=0.003)
+
+
+@pytest.mark.parametrize("listed", [False, True])
+@pytest.mark.parametrize("name", ["gaussian", "huber:0.3", "negative-binomial", "beta", "poisson-log"])
+def test_the_gauge_tells_the_loss_over_every_cell(name, listed, monkeypatch):
+    monkeypatch.setattr(steps, "LISTED_CELLS_PER_ENTRY", 100 * listed)
+    monkeypatch.setattr(steps, "LISTED_TENSOR_CELLS", 0)
+    _, data = planted("poisson", (150, 40, 20), 3, mean=0.15)
+    job = Job(partitioned(data, (1, 2, 1)), Settings(rank=4, loss=name), searchers=0).run(20)
+    gauges = [each.train(Plan(), job.read(n), bool)[1].gauge for n, each in enumerate(job.replicas)]
+    gauged = sum(gauge.loss for gauge in gauges) * unit_of(job.problem) ** (loss_named(name).degree or 0)
+    assert gauged == pytest.approx(total_loss(name, data, job.factors()), rel=1e-5 if listed else 0.02)
+    for gauge in gauges:
+        assert gauge.groups.sum(axis=1) == pytest.approx(gauge.null - gauge.loss)

@@ -167,7 +167,7 @@ class Controller:
             return
         self._status["probe_loss"] = gauges.rounds[-1].loss
         loss = loss_of(self._problem)
-        rise = RISE[self._settings.is_poisson or loss.quadratic]
+        rise = RISE[self._settings.is_poisson or loss.quadratic or loss.positive]
         if gauges.gain >= -rise:
             self._caution = min(self._caution * CAUTION_RECOVERY, self._most_caution)
         elif self._accelerated > 2:

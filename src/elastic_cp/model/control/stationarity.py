@@ -100,7 +100,8 @@ class Stationarity:
     def restart(self) -> None:
         """Forgets the rounds so far, when those to come will take steps of another size."""
         del self.rounds[:-1]
-        self._count, self._paces = 1, [np.inf]
+        # A long fit keeps most of its window, or the top of a swing would pass for rest.
+        self._count, self._paces = max(1, self._count - SHORT_FIT), [np.inf]
 
     def diverged(self) -> bool:
         loss = self.rounds[-1].loss
