@@ -2,29 +2,27 @@
 
     PYTHONPATH=. python experiments/general_losses.py TENSOR.npz LOSS GRID VARIANT [SEED]
 
-journal/general-losses.md and journal/log-links.md have the results.
+journal/every-loss.md, general-losses.md and log-links.md have the results.
 """
 
 import sys
 
 import numpy as np
 
-from elastic_cp.model import stages
-from elastic_cp.model.control import controller
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.solvers import choice, log_link, multiplicative, pooled, squares, steps
+from elastic_cp.model.search import samples
+from elastic_cp.model.solvers import choice, log_link, multiplicative, pooled, squares
+from elastic_cp.model.training import consensus
 from elastic_cp.model.training import general as general_replica
-from elastic_cp.model.training import replica
 from tests.model.inprocess import Job, Partitioned
 
 
 def without_momentum():
-    steps.Steps.momentum = squares.GaussianSteps.momentum = 0.0
+    general_replica.Momentum.ahead_of = lambda self, center, part, ways: list(center)
 
 
-def without_poisson_start():
-    for module in (controller, replica, stages):
-        module.starts_as_poisson = lambda problem: False
+def without_slice_momentum():
+    multiplicative.MultiplicativeSteps.fine_step = squares.SparseHuberSteps.fine_step = 0.0
 
 
 def with_nonzeros_in_the_sample():
@@ -44,7 +42,10 @@ def without_pools():
 VARIANTS = {
     "default": lambda: None,
     "no-momentum": without_momentum,
-    "no-poisson-start": without_poisson_start,
+    "no-slice-momentum": without_slice_momentum,
+    "no-search": lambda: setattr(samples, "is_searched", lambda problem: False),
+    "no-tilts": lambda: setattr(consensus.Consensus, "propose", lambda *_: None),
+    "short-shared-steps": lambda: setattr(choice, "can_converge", lambda problem: False),
     "no-pools": without_pools,
     "no-jolt-guard": lambda: delattr(pooled.PooledLogLinkSteps, "extrapolate_slices"),
     "small-fine-batches": lambda: setattr(general_replica, "FINE_ENTRIES_PER_ROW", 0),
