@@ -30,7 +30,7 @@ from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.following import Following
 from elastic_cp.protocol.nodes.observing import Observing
 from elastic_cp.protocol.nodes.standby import Standby
-from elastic_cp.protocol.search.searcher import Searching
+from elastic_cp.protocol.search.searcher import Searches, Searching
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.announcing import Announcing
 from elastic_cp.protocol.train.owner import Rows
@@ -50,12 +50,12 @@ log = logging.getLogger(__name__)
 class Roles:
     """A node's roles in one epoch of one job, and how each request to them is made safe to repeat."""
 
-    def __init__(self, session: Session, reader: Reader, drafts: Drafts) -> None:
-        self.session, self.drafts = session, drafts
+    def __init__(self, session: Session, reader: Reader, drafts: Drafts, searches: Searches) -> None:
+        self.session, self.drafts, self.searches = session, drafts, searches
         shuffler = Shuffler(session, reader, drafts)
         labeller = Labeller(session, shuffler, drafts)
         serving, working = Serving(session), Working(session)
-        searching = Searching(session)
+        searching = Searching(session, searches)
         self._repeatable: dict[type, Handler] = {
             m.GetExcerpt: searching.excerpt,
             m.CompareTrials: searching.compare_trials,
@@ -132,6 +132,7 @@ class Node:
         self._reader = Reader(host, self._store)
         self._observing = Observing(self._peers)
         self._following = Following(host, self._peers, self._observing.missed)
+        self._peers.on_gone = self._following.hurry
         self._election = Election(host.me, self._registry, self._following, self._make_leader)
         self._standby = Standby(host.me, self._peers, lambda: self._following.pulse)
         self._roles: dict[str, Roles] = {}
@@ -168,6 +169,7 @@ class Node:
         finally:
             for roles in self._roles.values():
                 roles.session.scope.close()
+                roles.searches.keep_only(())
 
     async def handle(self, request: Request[T]) -> T:
         handler, epoch = self._handler_for(request), getattr(request, "epoch", None)
@@ -221,16 +223,19 @@ class Node:
         if roles is None or roles.session.epoch != request.epoch:
             blocks: dict[int, HeldBlock] = {}
             kept: dict[int, KeptRows] = {}
+            drafts, searches = (roles.drafts, roles.searches) if roles else (Drafts(), Searches())
             if roles is not None:
                 roles.session.scope.close()
-                if roles.session.opened.layout_epoch == request.layout_epoch:
+                same_layout = roles.session.opened.layout_epoch == request.layout_epoch
+                searches.keep_only(request.searches if same_layout else ())
+                if same_layout:
                     blocks = dict(roles.session.blocks)
                     kept = {block: rows for block, rows in roles.session.kept.items() if block in blocks}
             log.info(
                 "job %s: epoch %d opened by %s, with %d blocks", job, number, request.coordinator, len(blocks)
             )
             session = Session(request, self._host, self._peers, self._store, self._numerics, blocks, kept)
-            roles = self._roles[job] = Roles(session, self._reader, roles.drafts if roles else Drafts())
+            roles = self._roles[job] = Roles(session, self._reader, drafts, searches)
         files = await ask(self._peers, self._host.me.address, request.listing, request.listing_timeout_s)
         held, reader = tuple(roles.session.blocks), self._reader
         positions = {block: rows.position for block, rows in roles.session.kept.items()}
@@ -243,6 +248,7 @@ class Node:
             positions,
             files or {},
             self._host.cores,
+            roles.searches.trials(),
         )
 
     async def _keep_sweeping(self) -> None:
@@ -288,6 +294,6 @@ class Node:
                     log.info("job %s: epoch %d has ended", job, roles.session.epoch.number)
                 roles.session.scope.close()
                 if retention.idle:
-                    del self._roles[job]
+                    self._roles.pop(job).searches.keep_only(())
         for job, retention in retentions.items():
             await self._store.sweep(job, retention)

@@ -341,6 +341,8 @@ class Opened(msgspec.Struct, frozen=True):
     """The answer to the listing, or nothing if the disk gave none."""
     cores: int
     """Of the node's host."""
+    trials: dict[int, Trial]
+    """By rank: the latest that the node has begun. It has kept its samples, and the trial runs on."""
 
 
 class Open(Request[Opened], frozen=True):
@@ -356,6 +358,8 @@ class Open(Request[Opened], frozen=True):
     listing: ListFolders
     """Answered with it, which spares a recovery a call to every node."""
     listing_timeout_s: float
+    searches: tuple[int, ...]
+    """The ranks whose search has not ended."""
 
 
 class RecallSnapshot(Request[bytes], frozen=True):
@@ -536,6 +540,8 @@ class RunTrial(Request[float], frozen=True):
     trial: Trial
     parent: Located | None
     setting: SearchSetting
+    time_left_s: float | None
+    """After which the trial is cut short, and scored as it stands."""
 
     @property
     def seed(self) -> int:
@@ -549,7 +555,6 @@ class RunTrial(Request[float], frozen=True):
 class KeepTrial(Request[Stored], frozen=True):
     epoch: Epoch
     rank: int
-    generation: int
     file: str
 
 

@@ -46,6 +46,8 @@ class Peers:
         self._host = host
         self._handle = handle
         self._failing: dict[object, str] = {}
+        self.on_gone: Callable[[], None] = lambda: None
+        """Called when a peer that `insist` is trying to reach turns out to have ended."""
 
     @property
     def silence_s(self) -> float:
@@ -71,7 +73,7 @@ class Peers:
         `for_s` is for peers that may be outside the view, whose loss would not end the epoch.
         """
         delay_s, until = FIRST_RETRY_S, now() + for_s
-        key, greeting = object(), None
+        key, greeting, was_gone = object(), None, False
         try:
             while True:
                 try:
@@ -82,6 +84,9 @@ class Peers:
                     if key not in self._failing and address not in self.unreachable():
                         log.info("repeating %s: %s", type(request).__name__, error)
                     self._failing[key] = address
+                    if error.gone and not was_gone:
+                        was_gone = True
+                        self.on_gone()
                 await asyncio.sleep(delay_s)
                 delay_s = min(2 * delay_s, LONGEST_RETRY_S)
                 if greeting is None or greeting.done():

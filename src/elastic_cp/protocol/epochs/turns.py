@@ -28,6 +28,9 @@ class Turns:
     def is_empty(self) -> bool:
         return not self._line
 
+    def holds_up_others(self, job: str) -> bool:
+        return bool(self._line.keys() - {job})
+
     def take(self, job: str) -> bool:
         """Whether the job has the turn. It keeps it until it leaves."""
         if self._holder is None and self._line[job] == min(self._line.values()):

@@ -196,6 +196,8 @@ class View:
         files, timeout_s = record.files(), 2 * self.cluster.members.patience_s
         listing = m.ListFolders(tuple(folders_of(files)), readable_only=True)
         others = [member for member in self.cluster.members.alive() if files and member.id not in self.by_id]
+        ended = {rank for rank, found in record.searches.items() if found.standings.done}
+        searches = tuple(rank for rank in record.ranks if rank not in ended)
 
         def request(member: Member) -> m.Open:
             its_keepers = tuple(map(m.Keeper.of, keepers[member.id]))
@@ -208,6 +210,7 @@ class View:
                 copies,
                 listing,
                 timeout_s,
+                searches,
             )
 
         self.opened, listed = await both(

@@ -43,6 +43,7 @@ MOST_INTERNAL_ERRORS = 3
 MOST_FRUITLESS_EPOCHS = 10
 CUT_SHOWN_AFTER_S = 0.5
 FRUITLESS_REST_S = 5.0
+BRIEF_EPOCH_S = 1.0
 BATCH_FAILURES_S = 0.1
 """Failures come in groups, and one epoch can mend them all."""
 LONGEST_BATCH_S = 2.0
@@ -68,6 +69,8 @@ class Coordinator:
         """What holds the job up, and the nodes or cuts that it names."""
         self._errors = 0
         self._stalled_in: int | None = None
+        self._began_at = -math.inf
+        """When the last view was chosen."""
         self._stalls = Stalls()
         self._missed: set[str] = set()
         """Refusals for want of a readable file, since training last began."""
@@ -136,6 +139,7 @@ class Coordinator:
                 if reason is not None:
                     await self._rest_if_fruitless()
                 await members.changed.until(members.settled)
+                self._began_at = now()
                 self._view = view = View(self._cluster, writer, self._blind)
                 await first(self._run_past_blind_machines(view), self._watch(view))
                 if writer.record.ended:
@@ -286,9 +290,17 @@ class Coordinator:
         return str(stall)
 
     async def _rest_if_fruitless(self) -> None:
-        """A job whose epochs keep failing before a version may be what crashes the nodes. Let others by."""
+        """A job whose epochs keep failing before a version may be what crashes the nodes. Let others by.
+
+        With no other job in line, a rest only keeps epochs that fail at once from swamping the ledger.
+        """
         record, turns = self._writer.record, self._cluster.turns
-        if record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS and self._stalled_in != record.epoch - 1:
+        helps = turns.holds_up_others(record.id) or now() - self._began_at < BRIEF_EPOCH_S
+        if (
+            helps
+            and record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS
+            and self._stalled_in != record.epoch - 1
+        ):
             self._view = None
             turns.leave(record.id)
             await asyncio.sleep(FRUITLESS_REST_S)

@@ -1,8 +1,9 @@
 """Finding the leader, and becoming it.
 
 The leader rewrites its lease in the ledger twice a second. A node takes the lease only if its heartbeats go
-unanswered and it sees the lease's revision stand still for its length, by its own clock. Two nodes may both
-believe that they lead; the epoch in each job's record keeps that harmless.
+unanswered and it sees the lease's revision stand still for its length, by its own clock. The first in line
+does not wait if it has seen the leader end. Two nodes may both believe that they lead; the epoch in each
+job's record keeps that harmless.
 
 Only the successors, whom the leader names, watch the lease closely. Every other node asks the ledger one
 cheap question at a time, at random moments and ever more rarely, so that no number of them can swamp it.
@@ -128,7 +129,11 @@ class Election:
         """Until this node may take a lease whose revision has stood still for so long."""
         following, pulse = self._following, self._following.pulse
         lease, failure = following.lease, following.failure
-        stood_still_s -= self._deference_s()
+        deference_s = self._deference_s()
+        # If a firewall feigned it, this happens once: the next leader will not have answered this node.
+        if following.saw_leader_end and pulse.successor and not deference_s:
+            return 0.0
+        stood_still_s -= deference_s
         if lease is None or lease.leader.id == self._me.id:
             return -stood_still_s
         if isinstance(failure, Unreachable) and failure.gone:
@@ -159,12 +164,15 @@ class Election:
         return SLOW_ANSWERS_ALLOWED * self._registry.slowness_s
 
     async def _lead(self, lease: Lease, revision: int) -> None:
+        following = self._following
+        was_silent = following.silent_s >= following.pulse.patience_s and following.lease != lease
+        predecessor = following.lease.leader if following.lease and was_silent else None
         self.leader = self._make_leader(lease)
         self.leader.renewal_due_at += self._slack_s()
-        self._following.follow(lease)
-        self._following.hurry()
+        following.follow(lease)
+        following.hurry()
         try:
-            await first(self.leader.run(), self._renew(self.leader, lease, revision))
+            await first(self.leader.run(predecessor), self._renew(self.leader, lease, revision))
         finally:
             self.leader, self._led_until = None, now()
 

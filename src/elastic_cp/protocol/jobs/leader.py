@@ -78,6 +78,9 @@ class Leader:
         self._catalog = 0
         self._coordinators: dict[str, Coordinator] = {}
         self._jobs_changed = Signal()
+        self._complaints: set[str] = set()
+        """What heartbeats have reported as unreachable or missed since the last tick."""
+        self._probing: set[Member] = set()
         self._learned = asyncio.Event()
         self._successors: set[str] = set()
         self._deputy: Member | None = None
@@ -90,9 +93,11 @@ class Leader:
         members, me = self._members, self._cluster.host.me
         return members.hears_most() and not members.is_aside(me) and not self._all_stalled()
 
-    async def run(self) -> None:
+    async def run(self, silent_predecessor: Member | None) -> None:
         try:
             self._members.adopt(await self._cluster.registry.roster())
+            if silent_predecessor is not None:
+                self._members.stop_expecting(silent_predecessor)
             duties = (self._watch, self._keep_roster, self._rescan, self._schedule, self._repair, self._scrub)
             await every(duty() for duty in (*duties, self._keep_position))
         finally:
@@ -137,6 +142,9 @@ class Leader:
     def _pulse(self, heartbeat: m.Heartbeat) -> m.Pulse:
         members, me = self._members, self._cluster.host.me
         members.hear(heartbeat.member, heartbeat.unreachable, heartbeat.missed)
+        if news := {*heartbeat.unreachable, *heartbeat.missed} - self._complaints:
+            self._complaints |= news
+            self._probe_the_doubtful()
         # A node that was set aside for a cut may hold what the stalled jobs need, and lead better.
         may_hold_more = self._all_stalled() and members.is_aside_for_cut(heartbeat.member)
         may_do_better = members.is_aside(me) or may_hold_more
@@ -198,30 +206,32 @@ class Leader:
 
     async def _watch(self) -> None:
         """Gives up on silent nodes, and probes late ones: a process that is gone need not be waited for."""
-        probing: set[Member] = set()
-        lease = Lease(self._cluster.host.me, self._cluster.term)
-
-        async def probe(member: Member) -> None:
-            try:
-                async with asyncio.timeout(self._members.patience_s):
-                    if await self._cluster.peers.call(member.address, m.Probe(lease)) != member:
-                        self._members.gone(member)
-            except Unreachable as error:
-                if error.gone:
-                    self._members.gone(member)
-            finally:
-                await asyncio.sleep(self._members.interval_s)
-                probing.discard(member)
-
         self._members.tick(now())
         while True:
-            for member in self._members.worth_probing():
-                if member not in probing:
-                    probing.add(member)
-                    self._scope.spawn(probe(member))
+            self._complaints.clear()
+            self._probe_the_doubtful()
             await asyncio.sleep(TICK_S)
             self._members.tick(now())
             self._members.mend_cuts(self._cluster.host.me)
+
+    def _probe_the_doubtful(self) -> None:
+        for member in self._members.worth_probing():
+            if member not in self._probing:
+                self._probing.add(member)
+                self._scope.spawn(self._probe(member))
+
+    async def _probe(self, member: Member) -> None:
+        probe = m.Probe(Lease(self._cluster.host.me, self._cluster.term))
+        try:
+            async with asyncio.timeout(self._members.patience_s):
+                if await self._cluster.peers.call(member.address, probe) != member:
+                    self._members.gone(member)
+        except Unreachable as error:
+            if error.gone:
+                self._members.gone(member)
+        finally:
+            await asyncio.sleep(self._members.interval_s)
+            self._probing.discard(member)
 
     async def _keep_roster(self) -> None:
         """Records who has joined, so that the next leader waits for them and clients can find them."""

@@ -38,6 +38,7 @@ class Following:
         self._new_lease = asyncio.Event()
         self._hurry = asyncio.Event()
         self._heard_at = -math.inf
+        self._answered: Lease | None = None
 
     @property
     def has_joined(self) -> bool:
@@ -51,6 +52,14 @@ class Following:
     def silent_s(self) -> float:
         """Since the lease's holder last answered, or else since this node learned of it."""
         return now() - self._heard_at
+
+    @property
+    def saw_leader_end(self) -> bool:
+        """Whether the lease's holder used to answer, and now its port refuses or it denies that it leads."""
+        failure = self.failure
+        is_gone = isinstance(failure, Unreachable) and failure.gone
+        denies = isinstance(failure, Refused) and failure.code == "stale"
+        return self._answered == self.lease and (is_gone or denies)
 
     def calm_for_s(self) -> float:
         """For how much longer the leader is beyond doubt."""
@@ -106,7 +115,7 @@ class Following:
 
     def _take(self, pulse: Pulse, lease: Lease) -> None:
         changed = pulse.catalog != self.pulse.catalog
-        self.pulse = pulse
+        self.pulse, self._answered = pulse, lease
         self._peers.silence_s = pulse.patience_s * 3 / 4
         if lease == self.lease:
             self._heard_at = now()

@@ -137,6 +137,12 @@ class Membership:
         if presence is not None and presence.member == member:
             self._lose(presence, "its process has ended")
 
+    def stop_expecting(self, member: Member) -> None:
+        """The leader had waited for it in vain before it began to lead."""
+        presence = self.nodes.get(member.id)
+        if presence is not None and presence.member == member and presence.alive is None:
+            self._lose(presence, "it fell silent as the leader")
+
     def tick(self, now: float) -> None:
         passed_s, self._ticked_at = now - self._ticked_at, now
         self.clock += min(passed_s, 2 * TICK_S)

@@ -1,17 +1,21 @@
 """A node's side of the search: giving excerpts of its blocks, and running trials on samples."""
 
+import asyncio
 import math
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.search import samples, stability
 from elastic_cp.model.search.searcher import Searcher
+from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.ports import Threads
 from elastic_cp.protocol.core.records import Stored
-from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.core.tasks import Scope, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.tensor.dictionary import Dictionary, joined
@@ -26,17 +30,52 @@ class _Ready(NamedTuple):
 
 
 @dataclass
+class _Run:
+    trial: Trial
+    parent: str | None
+    """The name of its file."""
+    is_late: bool = False
+    is_out_of_time: bool = False
+    rows: dict[str, EarlierRows] = field(default_factory=dict)
+
+
+@dataclass
 class _Search:
     ready: _Ready | None = None
-    generation: float = -1
-    """The latest to have begun. A trial of an earlier one is late, and gives up."""
-    rows: dict[int, dict[str, EarlierRows]] = field(default_factory=dict)
+    latest: tuple[_Run, "asyncio.Task[float]"] | None = None
+
+    def drop_trial(self) -> None:
+        if self.latest is not None:
+            self.latest[0].is_late = True
+        self.latest = None
+
+
+class Searches:
+    """A node's samples and its latest trial, by rank. They outlive an epoch, and the trial runs on."""
+
+    def __init__(self) -> None:
+        self.by_rank: dict[int, _Search] = defaultdict(_Search)
+        self.scope = Scope()
+
+    def trials(self) -> dict[int, Trial]:
+        return {rank: search.latest[0].trial for rank, search in self.by_rank.items() if search.latest}
+
+    def keep_only(self, ranks: Iterable[int]) -> None:
+        for rank in self.by_rank.keys() - ranks:
+            self.end(rank)
+
+    def end(self, rank: int) -> None:
+        search = self.by_rank.pop(rank, _Search())
+        search.ready = None
+        search.drop_trial()
 
 
 class Searching:
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: Session, searches: Searches) -> None:
         self._session = session
-        self._by_rank: dict[int, _Search] = defaultdict(_Search)
+        self._searches = searches
+        self._generations: dict[int, float] = defaultdict(float)
+        """By rank, the latest to have begun in this epoch. A trial of an earlier one gives up."""
 
     async def excerpt(self, request: m.GetExcerpt | m.GetPackedExcerpt) -> samples.Excerpt:
         held, problem = self._session.blocks[request.cut.block], request.problem
@@ -53,11 +92,19 @@ class Searching:
         return await self._session.scope.once(request.cut, pack)
 
     async def run_trial(self, request: m.RunTrial) -> float:
-        session, rank, search = self._session, request.rank, self._by_rank[request.rank]
-        search.generation = max(search.generation, request.generation)
-
-        def is_late() -> bool:
-            return session.scope.closed or search.generation > request.generation
+        session, rank, trial, began = self._session, request.rank, request.trial, now()
+        if request.generation < self._generations[rank]:
+            return -math.inf
+        self._generations[rank] = request.generation
+        search, run = (
+            self._searches.by_rank[rank],
+            _Run(trial, request.parent.name if request.parent else None),
+        )
+        if search.latest and trial.heat:
+            earlier_run, task = search.latest
+            if (earlier_run.trial, earlier_run.parent) == (run.trial, run.parent):
+                return await self._searches.scope.outcome(task)
+            search.drop_trial()
 
         async def load_parent() -> dict[str, EarlierRows] | None:
             return (
@@ -68,25 +115,18 @@ class Searching:
             session.scope.once(("searcher", rank), lambda: self._prepare(search, request.setting)),
             load_parent(),
         )
-        if (ready := search.ready) is None or is_late():
+        if search.ready is None or request.generation < self._generations[rank]:
             return -math.inf
-
-        def run() -> tuple[float, list[Array]]:
-            parent = earlier and [
-                earlier_rows(earlier, name, each, rank) for name, each in ready.labels.items()
-            ]
-            return ready.searcher.run(request.trial, parent or None, is_late)
-
-        score, rows = await session.threads.compute(run)
-        if request.trial.heat and not is_late():
-            pairs = zip(ready.labels.items(), rows, strict=True)
-            search.rows = {
-                request.generation: {name: EarlierRows(labels, each) for (name, labels), each in pairs}
-            }
-        return score
+        end_at = None if request.time_left_s is None else began + request.time_left_s
+        task = self._searches.scope.spawn(_run(session.threads, search.ready, run, earlier, rank, end_at))
+        if trial.heat:
+            search.latest = run, task
+        return await self._searches.scope.outcome(task)
 
     async def keep_trial(self, request: m.KeepTrial) -> Stored:
-        return await self._session.save(request.file, self._by_rank[request.rank].rows[request.generation])
+        latest = self._searches.by_rank[request.rank].latest
+        assert latest is not None
+        return await self._session.save(request.file, latest[0].rows)
 
     async def compare_trials(self, request: m.CompareTrials) -> tuple[float, ...]:
         session = self._session
@@ -103,11 +143,14 @@ class Searching:
         return stability.stability([await likeness(file) for file in request.independent])
 
     async def end(self, request: m.EndSearch) -> None:
-        search = self._by_rank[request.rank]
-        search.generation, search.ready, search.rows = math.inf, None, {}
+        self._generations[request.rank] = math.inf
+        self._searches.end(request.rank)
 
     async def _prepare(self, search: _Search, setting: m.SearchSetting) -> None:
+        """Samples from an earlier epoch will do, whichever block the node had then."""
         session, problem = self._session, setting.problem
+        if search.ready is not None:
+            return
 
         async def fetch(cut: samples.Cut) -> samples.Excerpt:
             address = setting.addresses[cut.block]
@@ -138,4 +181,31 @@ class Searching:
             )
 
         ready = await session.threads.compute(make)
-        search.ready = ready if search.generation < math.inf else None
+        search.ready = ready if self._generations[problem.settings.rank] < math.inf else None
+
+
+async def _run(
+    threads: Threads,
+    ready: _Ready,
+    run: _Run,
+    earlier: dict[str, EarlierRows] | None,
+    rank: int,
+    end_at: float | None,
+) -> float:
+    def work() -> tuple[float, list[Array]]:
+        parent = earlier and [earlier_rows(earlier, name, each, rank) for name, each in ready.labels.items()]
+        return ready.searcher.run(run.trial, parent or None, lambda: run.is_late or run.is_out_of_time)
+
+    async def keep_time() -> None:
+        if end_at is not None:
+            await asyncio.sleep(end_at - now())
+            run.is_out_of_time = True
+
+    timer = asyncio.create_task(keep_time())
+    try:
+        score, rows = await threads.compute(work)
+    finally:
+        timer.cancel()
+    pairs = zip(ready.labels.items(), rows, strict=True)
+    run.rows = {name: EarlierRows(labels, each) for (name, labels), each in pairs}
+    return score

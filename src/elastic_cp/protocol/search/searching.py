@@ -1,7 +1,8 @@
 """The coordinator's side of the search: generations of trials, whose best models are stored.
 
-Each generation ends with a write to the ledger, so a failure costs one generation at most. The winner is
-stored as a warm start's rows are, and the owners start from it in the same way.
+Each generation ends with a write to the ledger, and the survivors' trials run on into the next epoch. So a
+failure costs the lost searcher's trial. The winner is stored as a warm start's rows are, and the owners start
+from it in the same way.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.search import samples, stability, tournament
-from elastic_cp.model.search.tournament import Trial, Winner
+from elastic_cp.model.search.tournament import Standings, Trial, Winner
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Member
@@ -49,7 +50,7 @@ async def search(view: View, layout: Layout) -> None:
         for rank in waiting:
             await _search(view, layout.at_rank(rank), team)
 
-    await every(map(work, teams.choose(view, len(due))))
+    await every(map(work, teams.choose(view, due)))
 
 
 async def _search(view: View, layout: Layout, searchers: list[int]) -> None:
@@ -63,12 +64,12 @@ async def _search(view: View, layout: Layout, searchers: list[int]) -> None:
 
     while True:
         found = await _generation(view, layout, searchers, quorum, found)
-        limit_s = view.spec.time_limit_s
-        if found.standings.done or (limit_s is not None and view.writer.seconds() >= limit_s):
+        if found.standings.done or _time_left_s(view) == 0:
             break
         await view.writer.write(commit)
+    with_samples = [*nodes, *(node for node, opened in view.opened.items() if rank in opened.trials)]
     steadiness, _ = await both(
-        _stability(view, nodes[0], found), view.each(nodes, lambda _: m.EndSearch(view.epoch, rank))
+        _stability(view, nodes[0], found), view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank))
     )
     found = Found(replace(found.standings, done=True), found.models[:1], stability=steadiness)
     await view.writer.write(commit)
@@ -77,6 +78,26 @@ async def _search(view: View, layout: Layout, searchers: list[int]) -> None:
 def _found(view: View, rank: int) -> Found:
     found = view.writer.record.searches.get(rank, Found())
     return found if all(map(view.inventory.can_read, found.models)) else Found()
+
+
+def _time_left_s(view: View) -> float | None:
+    limit_s = view.spec.time_limit_s
+    return None if limit_s is None else max(0.0, limit_s - view.writer.seconds())
+
+
+def _trials(view: View, layout: Layout, searchers: list[int], standings: Standings) -> list[Trial]:
+    """A searcher that began a trial of this generation in an earlier epoch goes on with it."""
+    begun, parents = {}, range(len(standings.kept)) or [None]
+    for block in searchers:
+        trial = view.opened[view.blocks[block]].trials.get(layout.problem.settings.rank)
+        if trial and trial.generation == standings.generations and trial.parent in parents:
+            begun[trial.seed] = block, trial
+    by_block, chosen = (
+        dict(begun.values()),
+        tournament.choose_trials(layout.problem, standings, len(searchers)),
+    )
+    others = (trial for trial in chosen if trial.seed not in begun)
+    return [by_block.get(block) or next(others) for block in searchers]
 
 
 async def _stability(view: View, node: Member, found: Found) -> tuple[float, ...]:
@@ -91,12 +112,13 @@ async def _generation(
     view: View, layout: Layout, searchers: list[int], quorum: Quorum, found: Found
 ) -> Found:
     standings, warm = found.standings, view.writer.record.warm_start
-    trials = tournament.choose_trials(layout.problem, standings, len(searchers))
+    trials = _trials(view, layout, searchers, standings)
 
     def run(block: int, trial: Trial) -> Awaitable[float]:
         parent = found.models[trial.parent] if trial.parent is not None else warm.rows if warm else None
         located = view.inventory.locate(parent, 0) if parent else None
-        request = m.RunTrial(view.epoch, standings.generations, trial, located, _setting(view, layout, block))
+        setting = _setting(view, layout, block)
+        request = m.RunTrial(view.epoch, standings.generations, trial, located, setting, _time_left_s(view))
         return view.call(view.blocks[block], request)
 
     running = [run(block, trial) for block, trial in zip(searchers, trials, strict=True)]
@@ -114,7 +136,7 @@ async def _generation(
     async def keep(searcher: int) -> Folder:
         rank, generation = layout.problem.settings.rank, found.standings.generations
         path = packing.folder_path(view.epoch, packing.LAST_STEP, f"found-{rank}-{generation}-{searcher}")
-        request = m.KeepTrial(view.epoch, rank, generation, f"{path}/0")
+        request = m.KeepTrial(view.epoch, rank, f"{path}/0")
         return view.folder(path, [{0: await view.call(view.blocks[searchers[searcher]], request)}])
 
     def model(winner: Winner) -> Folder:

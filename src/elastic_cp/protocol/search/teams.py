@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 
 from elastic_cp.model.search import tournament
 from elastic_cp.protocol.core.ports import Member
@@ -11,11 +12,17 @@ SMALLEST_TEAM = tournament.ENOUGH[1] // tournament.ENOUGH[0]
 """With fewer searchers a search needs more generations, so nothing is gained by dividing them further."""
 
 
-def choose(view: View, searches: int) -> list[list[int]]:
-    """Each team's blocks: one a node and a core, spread over the layers, and the coordinator last."""
+def choose(view: View, ranks: Sequence[int]) -> list[list[int]]:
+    """Each team's blocks: one a node and a core, spread over the layers, and the coordinator last.
+
+    Those who searched in an earlier epoch come first, and stay together, since they have samples and trials.
+    """
     count, me = len(view.blocks), view.cluster.host.me
-    stride = math.ceil(count / (searches * tournament.MOST_SEARCHERS))
-    order = sorted(range(count), key=lambda block: (view.blocks[block] == me, block % stride))
+    stride = math.ceil(count / (len(ranks) * tournament.MOST_SEARCHERS))
+    searched = [min(view.opened[node].trials, default=math.inf) for node in view.blocks]
+    order = sorted(
+        range(count), key=lambda block: (searched[block], view.blocks[block] == me, block % stride)
+    )
     chosen: dict[Member, int] = {}
     busy: Counter[str] = Counter()
     for block in order:
@@ -23,5 +30,11 @@ def choose(view: View, searches: int) -> list[list[int]]:
         if node not in chosen and busy[node.host] < view.opened[node].cores:
             chosen[node] = block
             busy[node.host] += 1
-    teams = max(1, min(searches, len(chosen) // SMALLEST_TEAM))
-    return [list(chosen.values())[team::teams][: tournament.MOST_SEARCHERS] for team in range(teams)]
+    teams = max(1, min(len(ranks), len(chosen) // SMALLEST_TEAM))
+    members: list[list[int]] = [[] for _ in range(teams)]
+    size = min(math.ceil(len(chosen) / teams), tournament.MOST_SEARCHERS)
+    for node, block in chosen.items():
+        own = [team for team, rank in zip(members, ranks, strict=False) if rank in view.opened[node].trials]
+        if with_room := [team for team in (*own, min(members, key=len)) if len(team) < size]:
+            with_room[0].append(block)
+    return [team for team in members if team]
