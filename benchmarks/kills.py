@@ -1,6 +1,6 @@
 """Times a fit on a local cluster without failures, and again while a node is killed every 3 to 5 seconds.
 
-    elastic-cp generate week --kind neighbourhoods --riders 5000000
+    elastic-cp generate week --kind neighbourhoods --riders 4000000
     python benchmarks/kills.py week [--nodes 8] [--pairs 3] [-- OPTIONS OF FIT]
 
 The kills begin with the submission and go on until the job ends. Each takes a node at random, which may be
@@ -9,13 +9,13 @@ the coordinator, and the cluster restarts it. Each run has a new cluster, and ea
 
 import argparse
 import contextlib
+import json
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
-from failures import show
 from job import parse_arguments, timed_fit
 
 from elastic_cp import Cluster
@@ -35,6 +35,11 @@ def keep_killing(folder: Path, draw: random.Random, stop: threading.Event) -> in
                 draw.choice(parent.children()).kill()
                 kills += 1
     return kills
+
+
+def show(name: str, result: dict) -> None:
+    keys = ("seconds", "fit", "converged", "exchanges", "failures", "phases")
+    print(name, json.dumps({key: result[key] for key in keys}), flush=True)
 
 
 def main() -> None:

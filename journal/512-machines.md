@@ -91,7 +91,7 @@ On a new cluster, at `c5c9650` with a few added lines that read the policy below
 | The slowest `stalled` | 6.7 s | 2.2 s |
 
 This is no controlled comparison. The second cluster was faster at everything (the same export took 16 s, not 28), and its machines' processes were killed where the first
-lost power. That would explain a factor of about 1.8, and not the coordinator's 5. `benchmarks/takeover.py` times the same recoveries on one machine.
+lost power. That would explain a factor of about 1.8, and not the coordinator's 5. `benchmarks/failures.py` times the same recoveries on one machine.
 
 The ratio stayed at 1.7, since the clean job had become faster too. Now about half of the extra time is repeated training. So we tried the obvious: after a failure, save at the first
 step instead of the third, and wait half a save's duration instead of 1.5; and give up on a silent node after 5 s instead of 8. The three went together, with the same seed and times of failure:

@@ -39,6 +39,6 @@ Simulated, with 40 machines and the heartbeat interval and patience of 512. Seco
 | The coordinator is killed | 1.4–2.3 | 1.4–1.6 |
 | The coordinator loses power | 16.3–17.2 | 3.1–3.3 |
 
-With 48 real nodes, TLS and etcd on three cores (`benchmarks/takeover.py`, one run), the next step came 4.2 s after a worker was paused, 4.5 s after the coordinator was, and 2.7 s after it was killed.
+With 48 real nodes, TLS and etcd on three cores (`benchmarks/failures.py`, one run), the next step came 4.2 s after a worker was paused, 4.5 s after the coordinator was, and 2.7 s after it was killed.
 
 The cost: each node makes and answers about four more calls a second. Nodes that share a host have no observers, since they share its load as well, and up to 32 nodes the patience is about 4 s anyway.
