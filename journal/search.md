@@ -63,6 +63,24 @@ small center and no new failure handling, and 32 of them already end above the o
 
 **The winner is stored as a warm start's rows are.** So the owners needed no new code, each generation survives a failure, and a warm start is just a search with a first parent.
 
+## Closing the gap between seeds
+
+A hard tensor of 29 million nonzeros and 12,000 stations, with 24 searchers and 5 generations. Shortfalls in per cent against the best of all 126 runs, with 15 or 16 seeds a row.
+
+| | Mean | Worst | Time |
+|---|---|---|---|
+| The best three kept | 0.52 | 1.04 | 1 |
+| Four kept, of different lineages for three generations (kept) | 0.49 | 0.68 | 1 |
+| And half of the trials pool two parents in place of splitting | 0.45 | 0.73 | 1.04 |
+| Six lineages throughout, mostly pooled, with half the training before the merges | 0.49 | 0.84 | 1.04 |
+| Lineages, and a heat of at least 0.33 | 0.59 | 1.12 | 1 |
+| Lineages, and a third of the smoothing | 0.47 | 0.62 | 1 |
+| Lineages, and 65 nonzeros a row in the memory in place of 40 (nearly what later generations now get) | 0.34 | 0.62 | 1.25 |
+| Lineages, some pooling, and 8 generations | 0.28 | 0.48 | 1.5 |
+
+Lineages cut the worst case for nothing. Pooling two parents, which we expected most of, is within the noise and was not kept. Beyond that, only more work helps. On separate machines the
+worst seed was the one whose search ended at its first idle generation, so it now takes two.
+
 ## On separate machines
 
 64 one-core machines with blocks of the real size. The first version gathered its samples raw: 115 MB into each searcher, through TLS, while the blocks were being copied.

@@ -100,7 +100,9 @@ def test_trials_that_agree_end_a_search_at_once_and_others_do_not():
 def test_a_search_goes_on_while_it_gains_and_never_loses_its_best():
     standings, winners = judged([1.1] + [0.1] * 7, judged([1.0, 0.9])[0])
     assert not standings.done and winners == [(0, None), (None, 0), (None, 1), (1, None)]
-    standings, winners = judged([1.0] * 16, standings)
+    standings, _ = judged([1.0] * 32, standings)
+    assert not standings.done
+    standings, winners = judged([1.0] * 8, standings)
     assert standings.done and winners[0] == (None, 0)
 
 

@@ -22,7 +22,7 @@ from elastic_cp.model.training.scoring import poisson_null_losses
 
 INNER = Inner(8, 0.05, floor=0.0)
 MEMORY_PER_ROW, MEMORY_SLICES_PER_COMPONENT = 40, 32
-LEAST_MEMORY, AMPLE_MEMORY, MOST_MEMORY = 30_000, 400_000, 800_000
+LEAST_MEMORY, AMPLE_MEMORY, MOST_MEMORY = 30_000, 700_000, 800_000
 MOST_EFFORT = 4
 """The running average's memory is in nonzeros. It doubles with each generation, up to `MOST_EFFORT` times
 itself or to an ample one, so that only a hard tensor pays for precision. A trial's phases are in memories:"""

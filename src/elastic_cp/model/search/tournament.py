@@ -25,7 +25,7 @@ GAIN = 5e-4
 CONFIRMATIONS = 4
 """The search ends once so many trials from random starts have come to the best score."""
 IDLE_TRIAL = 1 / 4
-"""Or once enough have failed to pass it. Those start near their parents, and so count for less."""
+"""Or once enough have failed to pass it, in two generations or more. They start near it, so count less."""
 ENOUGH = (6, 96)
 """It also ends after this many generations and trials. Above the usual rank they cost more, and are fewer."""
 USUAL_RANK = 32
@@ -106,11 +106,10 @@ def judge(
         confirmations = float(sum(score >= best - margin for _, score in scored.values()))
     elif best > before + margin:
         confirmations = 0.0
+    elif standings.kept:
+        confirmations = standings.confirmations + min(len(trials) * IDLE_TRIAL, CONFIRMATIONS / 2)
     else:
-        confirmations = standings.confirmations + len(trials) * (
-            IDLE_TRIAL if standings.kept else 2 * IDLE_TRIAL
-        )
-        field = field if standings.kept else []
+        confirmations, field = standings.confirmations + len(trials) * 2 * IDLE_TRIAL, []
     generations, count = standings.generations + 1, standings.trials + len(trials)
     cost = max(1.0, rank / USUAL_RANK) ** 2 * min(threads, MOST_COSTLY_THREADS)
     spent = generations * cost >= (ENOUGH[0] if count * cost >= ENOUGH[1] else MOST_GENERATIONS)
