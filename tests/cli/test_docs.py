@@ -74,9 +74,13 @@ def test_the_tutorial_on_generated_weeks(desk):
 
 
 def test_the_weekly_script(desk):
+    follow_the_weekly_script(desk, "machines.md")
+
+
+def follow_the_weekly_script(desk, page):
     run("cluster", "up", "team", "--nodes", 2)
     (desk / "results").mkdir()
-    (script,) = blocks("machines.md", "sh")
+    (script,) = blocks(page, "sh")
     settings = {"ELASTIC_CP_CLUSTER": str(desk / "team"), "TAPS": str(desk / "taps"), "RANK": "3"}
     for week in ("week-1", "week-2"):
         stand_ins = f'date() {{ echo {week}; }}\nelastic-cp() {{ {shlex.join(COMMAND)} "$@"; }}\n'

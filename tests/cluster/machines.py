@@ -53,15 +53,25 @@ class Machine:
         self._environment = environment
 
     def start(self, **environment):
-        assert self.process is None
         options = {"nodes": self.nodes, "machine": self.name, "address": self.address, "entry": self._entry}
         arguments = [self._config.path, self.data_dir, json.dumps(options)]
         # The root is on the path so that an entry script can import from `tests`.
         python_path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
+        self._spawn(["tests.cluster.machines", *arguments], environment | {"PYTHONPATH": python_path})
+
+    def start_by_command(self, cluster_file, **environment):
+        """As an operator does."""
+        place = ["--data-dir", self.data_dir, "--machine", self.name, "--address", self.address]
+        self._spawn(
+            ["elastic_cp", "node", "--cluster", cluster_file, "--nodes", self.nodes, *place], environment
+        )
+
+    def _spawn(self, module, environment):
+        assert self.process is None
         with open(self.log_path, "ab") as log:
             self.process = subprocess.Popen(
-                [sys.executable, "-m", "tests.cluster.machines", *arguments],
-                env=os.environ | self._environment | environment | {"PYTHONPATH": python_path},
+                [sys.executable, "-m", *map(str, module)],
+                env=os.environ | self._environment | environment,
                 stdout=log,
                 stderr=log,
                 start_new_session=True,

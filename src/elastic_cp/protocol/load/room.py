@@ -40,7 +40,7 @@ def check_room(view: View, by_block: Sequence[needs.Memory], shape: Sequence[int
 def _disk_shortage(view: View, shape: Sequence[int]) -> str | None:
     # A full disk is a fault, and no fault of the job's: copies go elsewhere, or the job stalls for room.
     free = max(opened.free_bytes for opened in view.opened.values())
-    stored = needs.version_bytes(shape, view.spec.settings.rank) * placement.copy_count(view.members)
+    stored = needs.version_bytes(shape, sum(view.writer.record.ranks)) * placement.copy_count(view.members)
     wanted = stored * max(Counter(node.host for node in view.blocks).values()) // len(view.blocks)
     if 0 < free < wanted:
         return f"it needs about {wanted / 1e9:.1f} GB of disk a host, and none has over {free / 1e9:.1f} GB"

@@ -1,0 +1,42 @@
+"""Prints each thing that a user of the importable `elastic_cp` may type."""
+
+import inspect
+
+import typer.main
+
+import elastic_cp
+from elastic_cp.cli import app
+
+
+def of_command(command, path):
+    yield path
+    for parameter in command.params:
+        for flag in (*parameter.opts, *parameter.secondary_opts):
+            yield f"{path} {flag}"
+            if not parameter.required:
+                yield f"{path} without {flag}"
+    for name, subcommand in getattr(command, "commands", {}).items():
+        yield from of_command(subcommand, f"{path} {name}")
+
+
+def of_python(thing, path):
+    yield path
+    if inspect.isclass(thing):
+        for name in (*dir(thing), *getattr(thing, "__annotations__", ())):
+            if not name.startswith("_"):
+                yield from of_python(getattr(thing, name, None), f"{path}.{name}")
+    elif inspect.isfunction(thing):
+        for place, parameter in enumerate(inspect.signature(thing).parameters.values()):
+            yield f"{path}({parameter.name}=)"
+            if parameter.kind < parameter.VAR_POSITIONAL:
+                yield f"{path}({parameter.name} as argument {place})"
+
+
+def names():
+    yield from of_command(typer.main.get_command(app), "elastic-cp")
+    for name in elastic_cp.__all__:
+        yield from of_python(getattr(elastic_cp, name), name)
+
+
+if __name__ == "__main__":
+    print("\n".join(names()))

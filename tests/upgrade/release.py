@@ -1,0 +1,73 @@
+"""The last release, built from the repository's history and run beside today's code."""
+
+import fcntl
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from tests.cli.running import COMMAND
+
+COMMIT = "55dcf9d"
+ROOT = Path(__file__).parents[2]
+
+# A fit is over too soon to be caught running, so this is added to the release's protocol/versions.py.
+STANDING_STILL = '''
+
+class Versions(Versions):
+    """A job whose seed is not 0 saves a version at that step, and takes no further step."""
+
+    def wants_pin(self):
+        step = self._layout.problem.settings.seed
+        return self._pin is None and self._steps.sealed + 1 >= step if step else super().wants_pin()
+
+    def take(self, pin):
+        if self._layout.problem.settings.seed:
+            self._steps._controller.seal_at = lambda ready, now: math.inf
+        super().take(pin)
+'''
+
+
+def is_in_history():
+    found = subprocess.run(f"git cat-file -e {COMMIT}", shell=True, cwd=ROOT, capture_output=True)
+    return found.returncode == 0
+
+
+class Release:
+    def __init__(self, folder):
+        """Builds it, unless another test process has."""
+        self.folder = folder
+        self.environment = {"PYTHONPATH": str(folder / "src")}
+        folder.mkdir(exist_ok=True)
+        with open(folder / "lock", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            if not (folder / "built").exists():
+                self._build()
+                (folder / "built").touch()
+
+    def run(self, *arguments, status=0):
+        return self._call(*COMMAND, *arguments, status=status)
+
+    def run_json(self, *arguments, status=0):
+        return json.loads(self.run(*arguments, "--json", status=status))
+
+    def python(self, program):
+        return self._call(sys.executable, "-c", program)
+
+    def _call(self, *command, status=0):
+        done = subprocess.run(
+            list(map(str, command)), env=os.environ | self.environment, capture_output=True, text=True
+        )
+        assert done.returncode == status, done.stderr
+        return done.stdout
+
+    def _build(self):
+        archive = subprocess.run(["git", "archive", COMMIT], cwd=ROOT, check=True, capture_output=True)
+        subprocess.run(["tar", "-x"], input=archive.stdout, cwd=self.folder, check=True)
+        subprocess.run(
+            [sys.executable, "setup.py", "-q", "build_ext", "--inplace"], cwd=self.folder, check=True
+        )
+        with open(self.folder / "src/elastic_cp/protocol/versions.py", "a") as source:
+            source.write(STANDING_STILL)
+        assert self.python("import elastic_cp; print(elastic_cp.__file__)").startswith(str(self.folder))

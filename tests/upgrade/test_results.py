@@ -1,0 +1,99 @@
+"""Results and parts that the last release wrote, read by today's code."""
+
+import json
+
+import numpy as np
+import pyarrow.compute
+import pyarrow.csv
+import pytest
+
+import elastic_cp
+from tests.cli.running import MODES, TAP_MODES, run, run_json, taps
+
+WRITING = f"""
+import json, elastic_cp
+
+with elastic_cp.Cluster.up("cluster", 2) as cluster:
+    try:
+        options = dict(cluster=cluster, modes={TAP_MODES})
+        cold = elastic_cp.fit("week-0", 3, "poisson", **options)
+        elastic_cp.fit("week-1", 3, "warm", warm_start=cold, **options)
+        cluster.job(cold.summary.job).export("shared", omit=["card"])
+        for loss in ("gaussian", "negative-binomial"):
+            elastic_cp.fit("week-0", 3, loss, loss=loss, time_limit=2, grid=(2, 2, 1, 1), **options)
+    finally:
+        cluster.down()
+
+for name in ("poisson", "gaussian", "negative-binomial"):
+    result = elastic_cp.Result(name)
+    result.report()
+    for part in "ab":
+        elastic_cp.save_part(result, f"week-0/{{part}}.csv", f"{{name}}-{{part}}.part")
+    cells = {{mode: result.labels(mode)[:2].to_pylist() for mode in result.modes}}
+    with open(f"{{name}}.json", "w") as file:
+        json.dump([cells, result.predict(cells).tolist()], file)
+"""
+
+
+@pytest.fixture(scope="module")
+def stored(release, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("stored")
+    for week in range(2):
+        (folder / f"week-{week}").mkdir()
+        rows = taps(week)
+        for part, fare in zip("ab", ("pass", "single"), strict=True):
+            pyarrow.csv.write_csv(
+                rows.filter(pyarrow.compute.field("fare") == fare), folder / f"week-{week}/{part}.csv"
+            )
+    release.python(f"import os; os.chdir({str(folder)!r})\n{WRITING}")
+    return folder
+
+
+def test_results_and_parts_keep_every_figure(stored, tmp_path):
+    for name in ("poisson", "gaussian", "negative-binomial"):
+        result = elastic_cp.Result(stored / name)
+        cells, predicted = json.loads((stored / f"{name}.json").read_text())
+        assert np.allclose(result.predict(cells), predicted, rtol=1e-6, atol=0)
+        assert elastic_cp.verify(result, stored / "week-0").agrees
+        old, other = (stored / f"{name}-{part}.part" for part in "ab")
+        new = tmp_path / f"{name}.part"
+        elastic_cp.save_part(result, stored / "week-0/b.csv", new)
+        for parts in ([old, other], [old, new]):
+            found = elastic_cp.verify_parts(result, parts)
+            assert found.agrees and found.loss == pytest.approx(result.loss, rel=1e-6)
+
+    for name in ("poisson", "gaussian", "negative-binomial", "warm", "shared"):
+        assert "Overview" in elastic_cp.Result(stored / name).report().read_text()
+    assert "Similarity" in (stored / "warm/report.html").read_text()
+
+    run("strip", stored / "poisson", "--out", tmp_path / "stripped")
+    before, after = (
+        json.loads((each / "result.json").read_text()) for each in (stored / "shared", tmp_path / "stripped")
+    )
+    lost = {key for key in before if not _holds(after[key], before[key])}
+    assert lost <= {"seconds"}  # Of another export.
+
+    run("assign", stored / "poisson", stored / "week-1", "--out", tmp_path / "cards")
+    assert run_json("anomalies", stored / "poisson", stored / "week-0", "--by", "station,weekday") == []
+    warm = run_json(
+        "fit",
+        stored / "week-1",
+        *MODES,
+        "--rank",
+        3,
+        "--warm-start",
+        stored / "shared",
+        "--out",
+        stored / "warm",
+        "--overwrite",
+    )
+    assert warm["converged"] and min(warm["similarities"]) > 0.95
+
+
+def _holds(new, old):
+    """Whether all that is in the old value is in the new."""
+    if isinstance(old, dict):
+        return all(key in new and _holds(new[key], each) for key, each in old.items())
+    if isinstance(old, list):
+        return len(new) == len(old) and all(map(_holds, new, old))
+    return new == old
