@@ -58,7 +58,7 @@ def test_a_node_is_lost(seed, victim, moment):
         (world.leader if victim == "leader" else followers(world)[seed]).lose_power()
         record = await finished(world, job, within_s=120)
         assert (record.state, record.rank) == ("converged", SECOND)
-        assert [len(record.searches[rank].stability) for rank in RANKS] == list(RANKS)
+        assert [len(record.finals[rank].stability) for rank in RANKS] == list(RANKS)
 
     play(story, World(seed, 4, 1))
 

@@ -12,8 +12,15 @@ from tests.cli.running import COMMAND
 COMMIT = "55dcf9d"
 ROOT = Path(__file__).parents[2]
 
-# A fit is over too soon to be caught running, so this is added to the release's protocol/versions.py.
+# Added to the release's protocol/versions.py. A fit is over too soon to be caught running, and on one host
+# it would store no blocks.
 STANDING_STILL = '''
+import os
+from elastic_cp.protocol import placement
+
+if "AS_SEPARATE_HOSTS" in os.environ:
+    placement.share_a_host = lambda members: False
+
 
 class Versions(Versions):
     """A job whose seed is not 0 saves a version at that step, and takes no further step."""
@@ -65,6 +72,10 @@ class Release:
     def _build(self):
         archive = subprocess.run(["git", "archive", COMMIT], cwd=ROOT, check=True, capture_output=True)
         subprocess.run(["tar", "-x"], input=archive.stdout, cwd=self.folder, check=True)
+        setup = self.folder / "setup.py"
+        setup.write_text(
+            setup.read_text().replace("-O3", "-O1")
+        )  # Its fits are tiny, and its compiling is not.
         subprocess.run(
             [sys.executable, "setup.py", "-q", "build_ext", "--inplace"], cwd=self.folder, check=True
         )

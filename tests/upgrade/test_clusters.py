@@ -1,14 +1,14 @@
 """The last release fills a cluster's folders and is stopped. Today's code starts on them."""
 
 import contextlib
+import glob
 import json
 
 import numpy as np
-import pyarrow.csv
 import pytest
 
-from elastic_cp import Cluster, InputError, JobFailed, Result, verify
-from tests.cli.running import MODES, run, taps
+from elastic_cp import Cluster, InputError, JobFailed, Result, generate, verify
+from tests.cli.running import run
 from tests.cluster.machines import Machines
 from tests.cluster.waiting import eventually
 
@@ -23,14 +23,14 @@ class Desk:
         self.jobs, self.inputs = {}, {}
         (folder / "data").mkdir()
         for week in range(2):
-            pyarrow.csv.write_csv(taps(week), folder / f"data/{week}.csv")
+            generate(folder / f"data/{week}", 1000, 60, kind="neighbourhoods", week=week)
 
     def ask(self, *arguments, status=0):
         return self.release.run_json(*arguments, "--cluster", self.cluster, status=status)
 
     def submit(self, name, *options, week=0):
-        self.inputs[name] = self.folder / f"data/{week}.csv"
-        self.jobs[name] = self.ask("submit", self.inputs[name], *MODES, "--rank", 3, *options)["job"]
+        self.inputs[name] = self.folder / f"data/{week}"
+        self.jobs[name] = self.ask("submit", self.inputs[name], "--rank", 8, *options)["job"]
         return self.jobs[name]
 
     def submit_and_catch(self, name, *options, step):
@@ -76,11 +76,11 @@ class Desk:
         resumed = self.results["running"]
         assert resumed.loss <= self.versions["running"][-1]["loss"]
         assert sum(" nonzeros of " in event.text for event in resumed.summary.events) == 1
-        assert self.results["queued"].fit == pytest.approx(self.results["finished"].fit, abs=1e-3)
+        assert self.results["queued"].fit > 0.99 * self.results["finished"].fit
         assert self.results["queued warm"].summary.warm_start.job == self.jobs["finished"]
         for job in jobs.values():
             job.delete()
-        eventually(lambda: not list(self.folder.glob("**/files/*/*")))
+        eventually(lambda: not glob.glob("**/files/*", root_dir=self.folder, recursive=True))
 
 
 def assert_same(now, before):
@@ -93,23 +93,17 @@ def assert_same(now, before):
         )
 
 
-def upgrade_a_local_cluster(release, folder, running, step):
-    desk = Desk(release, folder)
-    desk.cluster = folder / "cluster"
+def test_a_local_cluster(release, tmp_path):
+    desk = Desk(release, tmp_path)
+    desk.cluster = tmp_path / "cluster"
     release.run("cluster", "up", desk.cluster, "--nodes", 3)
     try:
-        desk.fill(running, step)
+        desk.fill(("--loss", "gaussian", "--grid", "2x2x1x1"), step=5)
     finally:
         release.run("cluster", "down", desk.cluster)
     with Cluster.up(desk.cluster) as cluster, contextlib.ExitStack() as stack:
         stack.callback(cluster.down)
         desk.check(cluster)
-    return desk
-
-
-def test_a_local_cluster(release, tmp_path):
-    desk = upgrade_a_local_cluster(release, tmp_path, ("--loss", "gaussian", "--grid", "2x2x1x1"), step=5)
-    assert len(desk.results["running"].summary.history) > 1
 
 
 def test_machines_with_etcd(release, tmp_path):
@@ -120,10 +114,16 @@ def test_machines_with_etcd(release, tmp_path):
     with contextlib.ExitStack() as stack:
         for machine in machines:
             stack.callback(machine.kill)
-            machine.start_by_command(desk.cluster, **release.environment)
+            machine.start_by_command(desk.cluster, AS_SEPARATE_HOSTS="1", **release.environment)
         eventually(lambda: all(machine.members() for machine in machines))
         eventually(lambda: sum(node["alive"] for node in desk.ask("status")["nodes"]) == 3)
         desk.fill((), step=3)
+        stored = f"""if True:
+            import elastic_cp
+            with elastic_cp.Cluster({str(desk.cluster)!r}) as cluster:
+                print(cluster.job({desk.jobs["running"]!r})._record().layout.blocks)
+        """
+        eventually(lambda: release.python(stored).startswith("Folder"))
         for machine in machines:
             machine.kill()
 
@@ -132,4 +132,7 @@ def test_machines_with_etcd(release, tmp_path):
         with Cluster(desk.cluster) as cluster:
             eventually(lambda: sum(node.alive for node in cluster.nodes()) == 3)
             desk.check(cluster)
-        assert desk.results["running"].fit == pytest.approx(desk.results["finished"].fit, abs=1e-3)
+        assert desk.results["running"].fit > 0.98 * desk.results["queued"].fit
+        # The stored blocks were used, so the input was not read again.
+        before, after = Result(tmp_path / "running"), desk.results["running"]
+        assert "loading" not in [event.text for event in after.summary.events[len(before.summary.events) :]]

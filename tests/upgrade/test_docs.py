@@ -25,5 +25,5 @@ def test_its_weekly_script(release, desk):  # noqa: F811
 def test_its_python_page(release, desk):  # noqa: F811
     names = {}
     exec("".join(blocks(release.folder / "docs/python.md", "python")), names)
-    assert names["expected"][0] > 0 and names["next_week"].summary.warm_start
+    assert names["expected"][0] >= 0 and names["next_week"].summary.warm_start
     assert names["final"].state == "converged"

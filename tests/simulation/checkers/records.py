@@ -51,7 +51,7 @@ class RecordChecker:
         self._center, self._written, self._complain = center, written, complain
         self._records = {}
         self._last_exchanges = {}
-        """By job, run and rank: each block's, in the latest version."""
+        """By line of descent: each block's, in the latest version."""
         self._versions = {}
         """By job and version: each mode's rows by label."""
         self._objectives = defaultdict(dict)
@@ -205,12 +205,13 @@ class RecordChecker:
         remembered = msgspec.json.decode(manifest.controller, type=counting.Memory).exchanges
         if not sequences == list(manifest.sequences) == remembered:
             self._complain(f"P2: the center holds {sequences} exchanges; steps named {manifest.sequences}")
-        before = self._last_exchanges.get((record.id, record.run, manifest.rank), {})
+        line = (record.id, record.run, manifest.rank, record.unsearched)
+        before = self._last_exchanges.get(line, {})
         if manifest.repeats is None and not all(
             exchange.follows(before.get(block, ORIGIN)) for block, exchange in last.items()
         ):
             self._complain(f"P1: version {manifest.version} does not descend from the one before")
-        self._last_exchanges[record.id, record.run, manifest.rank] = last
+        self._last_exchanges[line] = last
 
     def _check_fit(self, record, manifest, center):
         cell_rows = [

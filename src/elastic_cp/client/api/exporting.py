@@ -100,8 +100,7 @@ def _ranks(exported: Exported) -> list[FittedRank]:
     """The exported version, and the final version of each other rank that has one."""
     record, fitted = exported.record, []
     for rank, each in sorted((record.finals | {exported.manifest.rank: exported.manifest}).items()):
-        stability = record.searches.get(rank, Found()).stability
-        mean = round(statistics.fmean(stability), 3) if stability else None
+        mean = round(statistics.fmean(each.stability), 3) if each.stability else None
         fitted.append(
             FittedRank(rank, exported.layout.baseline.fit(each.score.loss), each.predictive_fit, mean)
         )
@@ -113,7 +112,6 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
     assert spec is not None
     modes = [mode.name for mode in layout.schema.modes]
     files = [source.file for source in inputs.sources] if inputs else []
-    found = record.searches.get(manifest.rank, Found())
     history = [saved for saved in history_of(record) if saved.rank == manifest.rank]
     return Summary(
         format=FORMAT,
@@ -132,7 +130,7 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         rank=manifest.rank,
         ranks=_ranks(exported),
         weights=exported.weights.tolist(),
-        stability=[found.stability[c] for c in exported.order] if found.stability else [],
+        stability=[manifest.stability[c] for c in exported.order] if manifest.stability else [],
         modes=modes,
         omitted_modes=[],
         shape=list(layout.problem.shape),
@@ -143,7 +141,7 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         exchanges=manifest.exchanges,
         global_exchanges=manifest.exchanges,
         barriers=barriers_in(manifest.controller),
-        search_trials=found.standings.trials,
+        search_trials=record.searches.get(manifest.rank, Found()).standings.trials,
         bytes_exchanged=manifest.bytes_exchanged,
         seconds=seconds,
         phase_seconds=record.seconds,

@@ -187,6 +187,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     """Made before the fit went back, as a mean per worker."""
     outcome: State | None = None
     """How its rank's fit ended, if it did so on this version."""
+    stability: tuple[float, ...] = ()
+    """Of its components, as the search that they come from found it."""
 
     @property
     def rank(self) -> int:
@@ -275,6 +277,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """By rank."""
     manifests: tuple[Manifest, ...] = ()
     """The versions whose files are kept, oldest first."""
+    unsearched: int = 0
+    """Versions up to this one are from a release without a search. No epoch starts from them."""
     history: tuple[Version, ...] = ()
     holds: dict[str, Hold] = {}
     events: tuple[Event, ...] = ()
@@ -321,8 +325,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def latest(self) -> Manifest | None:
-        """Of that rank."""
-        return next((each for each in reversed(self.manifests) if each.rank == self.rank), None)
+        """What the fit of that rank goes on from."""
+        return self._latest_of(self.rank) if self.manifests else None
+
+    def _latest_of(self, rank: int) -> Manifest | None:
+        own = [each for each in self.manifests if each.rank == rank and each.version > self.unsearched]
+        return own[-1] if own else None
 
     @property
     def best(self) -> Manifest | None:
@@ -346,7 +354,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """The files that the record keeps, uploaded inputs aside."""
         found = [manifest.shards for manifest in self.manifests]
         for rank, search in self.searches.items():
-            if all(manifest.rank != rank for manifest in self.manifests):
+            if self._latest_of(rank) is None:
                 found += (*search.models, *search.independent)
         if self.layout:
             found.append(self.layout.dictionaries)
@@ -366,9 +374,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def given_up(self, state: State, reason: str | None, *, bad_input: bool = False) -> "JobRecord":
         """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
-        searches = {
-            rank: Found(each.standings, stability=each.stability) for rank, each in self.searches.items()
-        }
+        searches = {rank: Found(each.standings) for rank, each in self.searches.items()}
         return msgspec.structs.replace(
             self, state=state, reason=reason, bad_input=bad_input, layout=layout, searches=searches
         )

@@ -30,6 +30,7 @@ from elastic_cp.protocol.epochs.view import (
     View,
     some,
 )
+from elastic_cp.protocol.jobs.upgrading import upgraded
 from elastic_cp.protocol.load import copies, listing, loading
 from elastic_cp.protocol.nodes.membership import TICK_S
 from elastic_cp.protocol.search import searching
@@ -177,6 +178,7 @@ class Coordinator:
         cluster, writer = self._cluster, self._writer
 
         def change(record: JobRecord) -> JobRecord:
+            record = upgraded(record, cluster.numerics)
             record = replace(
                 record, epoch=record.epoch + 1, coordinator=cluster.host.me.id, term=cluster.term
             )

@@ -23,7 +23,7 @@ from elastic_cp.model.prediction import held_out
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import JobRecord, Layout, Manifest, Norms, State
+from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.train import ranks
@@ -148,6 +148,7 @@ class Versions:
         if not math.isfinite(score.loss):
             raise Diverged
         await view.confirm()
+        latest, found = view.writer.record.latest, view.writer.record.searches.get(len(sums[0]), Found())
         return Manifest(
             version=(view.writer.record.version or 0) + 1,
             epoch=view.epoch.number,
@@ -160,7 +161,8 @@ class Versions:
             bytes_exchanged=pin.bytes_exchanged,
             objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
             predictive_fit=predictive_fit,
-            undone_exchanges=latest.undone_exchanges if (latest := view.writer.record.latest) else 0.0,
+            undone_exchanges=latest.undone_exchanges if latest else 0.0,
+            stability=(latest or found).stability,
         )
 
     async def _save_shards(self, pin: Pin, path: str) -> dict[int, m.SavedShard]:
