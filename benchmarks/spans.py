@@ -1,0 +1,90 @@
+"""Where a fit on one machine spends its time and memory: its phases, and its nodes' spans added up by name.
+
+python benchmarks/spans.py INPUT [--nodes N] [--seed N] [--warm-start RESULT] [--out RESULT]
+"""
+
+import argparse
+import json
+import tempfile
+import threading
+import time
+from collections import defaultdict
+from pathlib import Path
+
+import psutil
+from job import resident_bytes
+
+import elastic_cp
+from elastic_cp import resources
+from elastic_cp.cluster import local
+
+
+def sample(samples: list[tuple[float, ...]], stop: threading.Event) -> None:
+    """Appends the time, the bytes in use, and the machine's busy and system seconds."""
+    while not stop.wait(0.2):
+        cpu = psutil.cpu_times()
+        samples.append(
+            (time.monotonic(), resident_bytes(psutil.Process()), cpu.user + cpu.system, cpu.system)
+        )
+
+
+def print_phases(bars: list[dict], samples: list[tuple[float, ...]], began: float) -> None:
+    print("phase: from, seconds, peak GB, busy cores, of which in the OS")
+    for bar in bars:
+        start, seconds = bar["ts"] / 1e6, bar["dur"] / 1e6
+        inside = [each for each in samples if 0 <= each[0] - began - start <= seconds]
+        line = f"{bar['name']} {start:.2f} {seconds:.2f}"
+        if len(inside) > 1:
+            wall, _, busy, system = (last - first for first, last in zip(inside[0], inside[-1], strict=True))
+            line += f" {max(each[1] for each in inside) / 1e9:.1f} {busy / wall:.1f} {system / wall:.1f}"
+        print(line)
+
+
+def print_spans(bars: list[dict]) -> None:
+    print("span: count, nodes, from, to, seconds a node, its processor seconds meanwhile")
+    by_name = defaultdict(list)
+    for bar in sorted(bars, key=lambda bar: bar["ts"]):
+        by_name[bar["name"]].append(bar)
+    for name, named in by_name.items():
+        nodes = len({bar["pid"] for bar in named})
+        start, end = named[0]["ts"] / 1e6, max(bar["ts"] + bar["dur"] for bar in named) / 1e6
+        seconds = sum(bar["dur"] for bar in named) / 1e6 / nodes
+        cpu_s = sum(bar["args"]["cpu_ms"] for bar in named) / 1e3 / nodes
+        print(f"{name} {len(named)} {nodes} {start:.2f} {end:.2f} {seconds:.2f} {cpu_s:.2f}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("input", type=Path)
+    parser.add_argument("--nodes", type=int, default=resources.cores())
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--warm-start", type=Path)
+    parser.add_argument("--out", type=Path, help="keep the result here")
+    args = parser.parse_args()
+    samples, stop = [], threading.Event()
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        local.temporary(args.nodes, Path(scratch)) as folder,
+        elastic_cp.Cluster(folder) as cluster,
+    ):
+        cluster.wait_for_nodes()
+        threading.Thread(target=sample, args=(samples, stop), daemon=True).start()
+        called = time.monotonic()
+        job = cluster.submit(args.input, 32, seed=args.seed, warm_start=args.warm_start)
+        began = time.monotonic()
+        job.wait()
+        ended = time.monotonic()
+        summary = job.export(args.out or Path(scratch, "result"), overwrite=True).summary
+        exported = time.monotonic()
+        stop.set()
+        job.trace(Path(scratch, "trace.json"))
+        events = json.loads(Path(scratch, "trace.json").read_text())["traceEvents"]
+    print(f"submit {began - called:.2f}, job {ended - began:.2f}, export {exported - ended:.2f}", end=", ")
+    print(f"fit {summary.fit:.5f}, {summary.exchanges:.0f} exchanges")
+    bars = [event for event in events if event["ph"] == "X"]
+    print_phases([bar for bar in bars if bar["pid"] == 1], samples, began)
+    print_spans([bar for bar in bars if bar["pid"] > 1])
+
+
+if __name__ == "__main__":
+    main()
