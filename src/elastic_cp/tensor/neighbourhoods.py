@@ -121,7 +121,9 @@ class _Choices:
         self._ends = np.cumsum(weights / weights.sum(axis=1, keepdims=True))
 
     def draw(self, rows: np.ndarray, rng: np.random.Generator) -> np.ndarray:
-        places = np.searchsorted(self._ends, rows + rng.random(len(rows)))
+        tickets = rows + rng.random(len(rows))
+        order, places = np.argsort(tickets), np.empty(len(rows), np.int64)
+        places[order] = np.searchsorted(self._ends, tickets[order])  # In order, it stays in the cache.
         return np.asarray(np.clip(places - rows * self._outcomes, 0, self._outcomes - 1))
 
 
