@@ -68,11 +68,12 @@ def timed_fit(
     command=COMMAND,
     verify=True,
     scratch=None,
+    keep=None,
     sample_s=0.2,
     on_end=lambda: None,
 ) -> dict:
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        out = Path(folder, "result")
+        out = keep or Path(folder, "result")
         rank = [] if "--rank" in options else ["--rank", "32"]
         seconds, peak_bytes = watched([*command, "fit", data, "--out", out, *rank, *options], sample_s)
         on_end()
@@ -106,6 +107,7 @@ def main() -> None:
     parser.add_argument("--verify", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--command", type=shlex.split, default=COMMAND, help="another elastic-cp to time")
     parser.add_argument("--scratch", help="where the cluster and the result go; it should be a real disk")
+    parser.add_argument("--keep", type=Path, help="a new folder for the result of a single seed")
     args, fit_options = parse_arguments(parser)
     runs = []
     for seed in range(args.seeds):
@@ -113,7 +115,14 @@ def main() -> None:
             evict(args.input)
         options = ["--seed", str(seed), *fit_options]
         runs.append(
-            timed_fit(args.input, options, command=args.command, verify=args.verify, scratch=args.scratch)
+            timed_fit(
+                args.input,
+                options,
+                command=args.command,
+                verify=args.verify,
+                scratch=args.scratch,
+                keep=args.keep,
+            )
         )
         print(json.dumps({key: value for key, value in runs[-1].items() if key != "history"}), flush=True)
     medians = {

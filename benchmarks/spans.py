@@ -24,7 +24,7 @@ def sample(samples: list[tuple[float, ...]], stop: threading.Event) -> None:
     while not stop.wait(0.2):
         cpu = psutil.cpu_times()
         samples.append(
-            (time.monotonic(), resident_bytes(psutil.Process()), cpu.user + cpu.system, cpu.system)
+            (time.monotonic(), resident_bytes(psutil.Process()), cpu.user + cpu.nice + cpu.system, cpu.system)
         )
 
 
