@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.block import Block
-from elastic_cp.model.kernel import Inner, Kernel, column_sums, entropies, mixed, most_lanes
+from elastic_cp.model.kernel import Inner, Kernel, column_sums, entropies, has_long_runs, mixed, most_lanes
 
 every_isa = pytest.mark.parametrize("lanes", [lanes for lanes in (4, 8, 16) if lanes <= most_lanes()])
 
@@ -68,6 +68,22 @@ def test_a_whole_pass_is_one_step_of_em(lanes, sizes, rank, index_type, value_ty
     block, own, shared = random_case(sizes, lengths, rank, index_type, value_type)
     kernel, counts = started(block, own, shared, lanes, Inner(1), batch=sum(lengths))
     assert kernel.advance(sum(lengths)) == sum(lengths)
+    for got, expected in zip([counts, *kernel.finish()[0]], expected_counts(block, own, shared), strict=True):
+        np.testing.assert_allclose(got, expected, rtol=1e-4)
+
+
+@every_isa
+@pytest.mark.parametrize("rank", [5, 32, 100])
+def test_a_pass_over_long_runs_is_the_same_step(lanes, rank):
+    lengths = [0, 1, 15, 16, 0, 17, 2500, 75, 0]
+    block, own, shared = random_case((30, 7, 3), lengths, rank)
+    assert not has_long_runs(block)
+    # Runs cross slices and the buffer's pieces, and end in either mode.
+    places = np.arange(sum(lengths))
+    block.indices[:, 0], block.indices[:, 2] = block.indices[places // 23, 0], block.indices[places // 37, 2]
+    assert has_long_runs(block)
+    kernel, counts = started(block, own, shared, lanes, Inner(1), batch=sum(lengths))
+    kernel.advance(sum(lengths))
     for got, expected in zip([counts, *kernel.finish()[0]], expected_counts(block, own, shared), strict=True):
         np.testing.assert_allclose(got, expected, rtol=1e-4)
 

@@ -20,6 +20,8 @@ _QUEUED_ROWS = 64 * 16
 """STRIPES * QUEUED of poisson.h."""
 _SPILL_ENTRIES = 1 << 18
 """With many more in one sum, float32 would stop adding small terms."""
+_LONG_RUN = 8
+"""Entries. The end of a run is a branch that cannot be predicted, so short runs cost more than they save."""
 ROW_FLOOR = 1e-5
 """A replica's entries are at least this part of their column's mean."""
 
@@ -62,6 +64,7 @@ class _State(ctypes.Structure):
         *_fields(ctypes.c_int64, "wide_indices value_type modes rank width lanes"),
         ("first_row", ctypes.c_int64 * 8),
         ("large", ctypes.c_int64 * 7),
+        ("long_runs", ctypes.c_int64),
         ("unit", ctypes.c_double),
         *_fields(ctypes.c_int64, "threads buffered"),
         *_fields(ctypes.c_void_p, "products amounts ratios"),
@@ -149,6 +152,14 @@ def entropies(columns: Array, first: Array, second: Array) -> Array:
     return found
 
 
+def has_long_runs(block: Block) -> bool:
+    """Whether neighbouring entries mostly differ only in the middle one of three narrow indices."""
+    if len(block.sizes) != 4 or block.indices.itemsize != 2:
+        return False
+    outer = block.indices[:4096, ::2]
+    return bool(_LONG_RUN * (outer[1:] != outer[:-1]).any(axis=1).sum() < len(outer))
+
+
 class Kernel:
     """For one caller at a time. "Shared" rows are those of every mode but the slice mode, in order.
 
@@ -174,6 +185,7 @@ class Kernel:
             lanes=lanes,
             first_row=tuple(self._first_row),
             large=tuple(large),
+            long_runs=has_long_runs(block),
             small_rows=sum(size for size, is_large in zip(sizes, large, strict=True) if not is_large),
             unit=unit,
             threads=threads,

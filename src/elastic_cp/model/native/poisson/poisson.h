@@ -30,6 +30,7 @@ struct state {
     int64_t lanes; /* Floats a vector, which picks the instruction set. */
     int64_t first_row[MOST_MODES + 1];
     int64_t large[MOST_MODES]; /* Whether the mode's rows outgrow the level-2 cache. */
+    int64_t long_runs;         /* Whether to take the entries in runs, which sweep.h explains. */
     double unit; /* Values are divided by this, which keeps any magnitude within float32. */
 
     /* Each thread's scratch space for `buffered` entries of one slice. A longer slice is taken in pieces. */

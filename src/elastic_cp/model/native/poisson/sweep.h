@@ -78,11 +78,62 @@ INLINE void multiply_rows(const struct state *s, int64_t first, int64_t count, i
     }
 }
 
+/* The entries of a run differ only in the middle one of three shared modes, as a rider's taps at one station
+ * and on one fare do. It takes the other two rows once. */
+INLINE uint32_t run_of(const uint16_t *index) { return index[0] | (uint32_t)index[2] << 16; }
+
+INLINE void multiply_runs(const struct state *s, int64_t first, int64_t count, int64_t n) {
+    const vector *outer = (const vector *)s->rows, *middle = outer + s->first_row[1] * n;
+    const vector *inner = outer + s->first_row[2] * n, *counts = s->counts ? (const vector *)s->counts : outer;
+    const uint16_t *index = (const uint16_t *)s->indices + 3 * first, *end = index + 3 * count;
+    const int64_t ahead = first + 2 * count <= s->starts[s->slices] ? 3 * count : 0;
+    vector *product = (vector *)s->products;
+    while (index < end) {
+        vector common[MOST_VECTORS];
+        EACH(v) common[v] = outer[index[0] * n + v] * inner[index[2] * n + v];
+        for (int64_t v = 0; v < n; v += CACHE_LINE_FLOATS / LANES) __builtin_prefetch(counts + index[0] * n + v, 1, 2);
+        const uint32_t run = run_of(index);
+        do {
+            const vector *row = middle + index[1] * n, *next = outer + index[ahead] * n;
+            EACH(v) product[v] = common[v] * row[v];
+            for (int64_t v = 0; v < n; v += CACHE_LINE_FLOATS / LANES) __builtin_prefetch(next + v, 0, 2);
+            product += n, index += 3;
+        } while (index < end && run_of(index) == run);
+    }
+}
+
+INLINE void add_runs(struct state *s, int64_t first, int64_t count, const vector *own, int64_t n) {
+    vector *outer = (vector *)s->counts, *middle = outer + s->first_row[1] * n, *inner = outer + s->first_row[2] * n;
+    const uint16_t *index = (const uint16_t *)s->indices + 3 * first, *end = index + 3 * count;
+    const vector *product = (const vector *)s->products;
+    const float *ratio = s->ratios;
+    vector weights[MOST_VECTORS];
+    EACH(v) weights[v] = own[v];
+    while (index < end) {
+        vector sums[MOST_VECTORS], *one = outer + index[0] * n, *other = inner + index[2] * n;
+        EACH(v) sums[v] = splat(0);
+        const uint32_t run = run_of(index);
+        do {
+            vector *row = middle + index[1] * n;
+            const float scale = *ratio++;
+            EACH(v) {
+                vector part = product[v] * scale * weights[v];
+                sums[v] += part;
+                row[v] += part;
+            }
+            product += n, index += 3;
+        } while (index < end && run_of(index) == run);
+        EACH(v) one[v] += sums[v];
+        EACH(v) other[v] += sums[v];
+    }
+}
+
 /* Buffers the values of some entries, and the products of their shared rows. Entries are then taken LANES
  * at a time: those past the end have no amount, so their stale products count for nothing. */
 INLINE void gather(const struct state *s, int64_t first, int64_t count, int64_t n) {
     read_amounts(s, first, count);
-    if (s->modes == 3 && !s->wide_indices) multiply_rows(s, first, count, n, 3, 0);
+    if (s->long_runs) multiply_runs(s, first, count, n);
+    else if (s->modes == 3 && !s->wide_indices) multiply_rows(s, first, count, n, 3, 0);
     else if (s->modes == 2) multiply_rows(s, first, count, n, 2, s->wide_indices);
     else multiply_rows(s, first, count, n, s->modes, s->wide_indices);
 }
@@ -151,7 +202,8 @@ INLINE void scatter(struct state *s, int64_t first, int64_t count, const vector 
         if (s->unspilled > APART_ENTRIES) hand_in(s);
         return;
     }
-    if (s->modes == 3 && !s->wide_indices) add_counts(s, first, count, own, n, 3, 0, 0);
+    if (s->long_runs) add_runs(s, first, count, own, n);
+    else if (s->modes == 3 && !s->wide_indices) add_counts(s, first, count, own, n, 3, 0, 0);
     else if (s->modes == 2) add_counts(s, first, count, own, n, 2, s->wide_indices, 0);
     else add_counts(s, first, count, own, n, s->modes, s->wide_indices, 0);
     if (room_in_counts(s) < 0) spill(s);
