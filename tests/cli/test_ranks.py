@@ -59,7 +59,7 @@ def test_without_independent_searches_there_is_no_stability(cluster, taps_csv):
         cluster.submit(taps_csv, [2, 3], modes=TAP_MODES, warm_start=alone)
 
 
-@pytest.mark.parametrize("ranks", [[], [4, 0], [4, 257], [4, 2.5], "4,8", range(1, 14)])
+@pytest.mark.parametrize("ranks", [None, [], [4, 0], [4, 257], [4, 2.5], "4,8", range(1, 14)])
 def test_bad_ranks_are_refused(taps_csv, ranks):
     with pytest.raises(InputError, match="--rank"):
         fit(taps_csv, ranks)
@@ -67,3 +67,14 @@ def test_bad_ranks_are_refused(taps_csv, ranks):
 
 def test_the_command_refuses_what_is_no_list_of_numbers(taps_csv, tmp_path):
     assert "8,16,32" in run("fit", taps_csv, "--rank", "8,", "--out", tmp_path / "out", status=2).stderr
+
+
+def test_a_warm_start_gives_the_rank_the_loss_and_the_modes_with_their_values(cluster, tmp_path):
+    cells, counts = events((200, 20, 10), [2000] * 2, 0, spread=0.3)
+    table = {"a": cells[:, 0], "b": cells[:, 1], "c": cells[:, 2], "taps": counts, "note": cells[:, 0] % 2}
+    given = {"modes": ["c", "a", "b"], "value": "taps", "loss": "huber:0.5"}
+    earlier = fit(table, 2, cluster=cluster, time_limit=1, **given)
+    warm = fit(table, cluster=cluster, time_limit=1, warm_start=earlier)
+    assert {name: warm.summary.options[name] for name in ("rank", *given)} == {"rank": 2, **given}
+    other = fit(table, cluster=cluster, time_limit=1, warm_start=earlier, loss="gaussian", count_rows=True)
+    assert (other.summary.loss_name, other.summary.value) == ("gaussian", None)

@@ -21,9 +21,9 @@ _DEMO_RANK = 12
 @p.with_flags
 def fit(
     inputs: p.Inputs,
-    rank: p.Rank,
     out: p.Out,
     flags: p.FitFlags,
+    rank: p.Rank = None,
     nodes: Annotated[
         int | None, Option(help="Of the local cluster. Default: suited to the input and the machine.")
     ] = None,
@@ -61,9 +61,9 @@ def fit(
 @p.with_flags
 def submit(
     inputs: p.Inputs,
-    rank: p.Rank,
     cluster: p.ClusterPath,
     flags: p.FitFlags,
+    rank: p.Rank = None,
     warm_start: p.WarmStart = None,
     upload: p.Upload = None,
     as_json: p.Json = False,

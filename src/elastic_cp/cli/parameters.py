@@ -25,7 +25,7 @@ JobId = Annotated[str, Argument(metavar="JOB", help="The id that `submit` printe
 ResultDir = Annotated[str, Argument(metavar="RESULT_DIR")]
 ClusterPath = Annotated[Path, Option("--cluster", envvar=CLUSTER_VARIABLE, help=CLUSTER_HELP)]
 Rank = Annotated[
-    str,
+    str | None,
     Option(metavar="R[,R...]", help="The number of components, up to 256. Of several, the best predictor."),
 ]
 Out = Annotated[str, Option(help="The result folder, or s3:// prefix, to make.")]
@@ -123,18 +123,21 @@ class InputFlags:
         for name in ("shape", "grid"):
             if values.get(name) is not None:
                 values[name] = _sizes(name, values[name])
+        if values.get("loss") is None:
+            values.pop("loss", None)
         return typing.cast(Options, values)
 
 
 @dataclasses.dataclass(frozen=True)
 class FitFlags(InputFlags):
     loss: Annotated[
-        str,
+        str | None,
         _model(
             help="poisson, gaussian, bernoulli-odds, poisson-log, bernoulli-logit, gamma, rayleigh, "
-            "negative-binomial, beta or huber. A parameter follows a colon, as in huber:0.5."
+            "negative-binomial, beta or huber. A parameter follows a colon, as in huber:0.5. "
+            "Default: the warm start's, or else poisson."
         ),
-    ] = "poisson"
+    ] = None
     ridge: Annotated[float, _model(help="The weight of a penalty on the factors' squares.")] = 0.0
     seed: Annotated[int, _model(help="Of the random start.")] = 0
     time_limit: Annotated[
@@ -149,9 +152,9 @@ class FitFlags(InputFlags):
     owners: Annotated[int | None, _tuning(help="Nodes that share the rows that all workers use.")] = None
 
 
-def ranks(text: str) -> list[int]:
+def ranks(text: str | None) -> list[int] | None:
     try:
-        return [int(number) for number in text.split(",")]
+        return None if text is None else [int(number) for number in text.split(",")]
     except ValueError:
         raise InputError(f"--rank takes a number, or several as in 8,16,32, not {text!r}") from None
 

@@ -71,8 +71,10 @@ _RANGES = {
 }
 
 
-def checked_ranks(given: Ranks) -> list[int]:
+def checked_ranks(given: Ranks | None) -> list[int]:
     """Each once, in rising order."""
+    if given is None:
+        raise InputError("--rank is needed, unless --warm-start gives it")
     is_list = isinstance(given, Iterable) and not isinstance(given, str)
     ranks = {checked(rank, {})["rank"] for rank in cast(Iterable[int], given if is_list else [given])}
     if not 1 <= len(ranks) <= MOST_RANKS:

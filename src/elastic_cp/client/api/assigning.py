@@ -55,6 +55,7 @@ def assign(
             cluster=cluster,
             nodes=nodes,
             warm_start=fixed,
+            loss="poisson",
             upload=upload,
             stall_timeout=stall_timeout,
             on_status=on_status,

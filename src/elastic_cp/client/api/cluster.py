@@ -76,7 +76,7 @@ class Cluster:
     def submit(
         self,
         data: Any,
-        rank: Ranks,
+        rank: Ranks | None = None,
         *,
         warm_start: Result | Location | None = None,
         upload: bool | None = None,
@@ -86,13 +86,15 @@ class Cluster:
 
         Files are sent to the cluster if its nodes cannot see them, or if `upload` says so.
         """
+        earlier = warm_start if isinstance(warm_start, Result | None) else Result(warm_start)
+        if earlier:
+            rank, options = earlier.rank if rank is None else rank, warm.continued(earlier, options)
         *smaller_ranks, largest = checked_ranks(rank)
-        if smaller_ranks and warm_start is not None:
+        if smaller_ranks and earlier:
             raise InputError("a warm start keeps the earlier result's rank, so it cannot try several")
         values = checked(largest, options)
         settings = msgspec.convert(values, Settings)
         loss_named(settings.loss)
-        earlier = warm_start if isinstance(warm_start, Result | None) else Result(warm_start)
         rows = (earlier.modes, warm.rows_of(earlier, settings)) if earlier else None
         with as_paths(data) as paths:
             spec = Spec(

@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 
 def fit(
     data: Any,
-    rank: Ranks,
+    rank: Ranks | None = None,
     out: Location | None = None,
     *,
     cluster: "Cluster | Location | None" = None,
@@ -38,15 +38,16 @@ def fit(
 ) -> "Result":
     """Fits `data` and returns the result, which says whether it converged.
 
-    Of several ranks, each is fitted, and the result is the one that predicts best.
+    Of several ranks, each is fitted, and the result is the one that predicts best. A warm start gives the
+    rank, the modes and the loss, unless they are given.
 
     `data` is a file, folder or glob, or a list of them; a pandas, Polars or Arrow table, or a dict of
     columns; `Coordinates`, or a tuple of its fields; or a pyttb `sptensor`. Without `out`, the result's
     files last as long as the returned object. Raises InputError, Stalled or JobFailed.
     """
     began = time.monotonic()
-    ranks = checked_ranks(rank)
-    grid = checked(ranks[-1], options).get("grid")
+    ranks = None if rank is None and warm_start is not None else checked_ranks(rank)
+    grid = checked(max(ranks or [1]), options).get("grid")
     if cluster is not None and (nodes is not None or work_dir is not None):
         raise InputError(
             "--nodes and --work-dir are for a fit's own cluster, so they cannot go with --cluster"

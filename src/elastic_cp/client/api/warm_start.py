@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from elastic_cp.client.options import Options
 from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.summary import Origin
 from elastic_cp.errors import InputError
@@ -22,6 +23,16 @@ from elastic_cp.tensor.labels import Labels
 
 _NOTE = "warm_start"
 _FETCH_TIMEOUT_S = 30.0
+
+
+def continued(earlier: ResultFolder, options: Options) -> Options:
+    """With the earlier loss and modes where none are given. The modes bring their column of values."""
+    before, taken = earlier.summary.options, Options(loss=earlier.summary.loss_name)
+    if options.get("modes") is None and before.get("modes"):
+        options = options | {"modes": before["modes"]}
+        if not (options.get("value") or options.get("count_rows")):
+            options |= {"value": before.get("value"), "count_rows": before.get("count_rows", False)}
+    return taken | options
 
 
 def rows_of(earlier: ResultFolder, settings: Settings) -> dict[str, EarlierRows]:
