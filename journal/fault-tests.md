@@ -399,3 +399,41 @@ By reading: a killed node is restarted so soon that its followers are refused, a
 ### A silent coordinator that owns no shard
 
 The rules on stalls pass over a silent node that owns no shard. On `8fe5d30` that left out a pause and a kill of the coordinator. Read from the record, those stalls showed after 2.58 and 0.19 s. The rules are unchanged.
+
+## Checks for the search and the one route
+
+The rules on settling counted passes, and went with that stage. Counting the new route's steps would prove nothing, since it ends by a measure. There were three ways to judge its end.
+
+| Way | Catches | Misses | Built |
+|---|---|---|---|
+| Read the controller's memory in the manifest | A verdict without its stage | Any fault of the controller | No |
+| Work out the pace again from the workers' reports, following the last step back through its epochs | A rest that a recovery invented or cut short; a refit without some block | Wrong gauges; the test on groups of slices | Yes, for every loss |
+| Take 30 multiplicative passes on the export, in float64 | Whatever left the fit short | Other losses; a saddle | Yes, for Poisson. They gained 0.07 to 0.11% in four fits, where 1% is allowed. |
+
+The second accepts any window of the last rounds, so it does not repeat the product's choice of one. The third takes 0.3 s a fit, and is cached for the forgeries.
+
+The old scenario struck one job twice. A fit now loses its momentum in a recovery and may rest before it has any again, so each victim gets a job of its own. Four searchers can agree in one
+generation, so the scenario of the search uses two, which need three.
+
+### Replacements that were laxer
+
+| Change | What it let pass | Now |
+|---|---|---|
+| A cancelled job may keep three versions | Any three | The two latest and the best, by name |
+| A repeated version need not follow fresh exchanges | A repeat of any version, declared converged | It must be the best, and follow a rest and a refit |
+| An epoch may start from any earlier epoch's step | A step of a run that the user had restarted; a version with private rows that were never refitted, if their block had not exchanged | Neither |
+| An idle leader may have 17 tasks | One leaked task, where the ledger has no witnesses | 16 there |
+
+The other changes to the fault tests and the simulator since the first release follow a changed promise or a renamed part, and are as strict. The eight rare seeds in `test_seeds.py` draw their faults
+from the list of messages, which has changed, so they need no longer tell the stories that name them.
+
+### A forgery that missed
+
+`a_sweep_during_the_export_of_a_final_version` put a removal just before the end of the job's last export. That is usually the export of the final version. But a background export that began earlier, held
+its version and has let it go can end later, and a removal after its release is allowed. Moving one such export's end by hand reproduced the miss. The rule was right, and the forgery now picks an export without a hold.
+
+### Waiting for what could be made again
+
+Simulator seed 201186 stalled for good: one holder of a model of the search had bad sectors, and the other was cut off. An unreadable copy is kept and listed if it is the last, which is right for a version.
+But the search took it for present, and never began again. Blocks had the same fault. The inventory now names such files. The search does without them, and so does a block whose input every machine sees.
+Other input may be gone for good, so there the job still retries the copy.
