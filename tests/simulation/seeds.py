@@ -8,7 +8,6 @@ from elastic_cp.protocol.core import mesh
 from elastic_cp.protocol.load import shuffler
 from elastic_cp.protocol.nodes import standby
 from tests.simulation import inputs, users
-from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults
 from tests.simulation.world import World, narrow_rows
 
@@ -73,7 +72,7 @@ async def story(world):
     world.note("CALM")
     await faults.stop()
     if cure:
-        await users.eventually(world, lambda _: rest.unfinished(world, without=expendable))
+        await users.all_ended(world, without=expendable)
         world.note("CURED")
         cure()
     await users.until(world, busy.done)

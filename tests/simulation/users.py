@@ -83,6 +83,23 @@ async def until(world, condition, within_s=PATIENCE_S):
     await eventually(world, lambda _: None if condition() else "progress: a wait ran out", within_s)
 
 
+async def all_ended(world, without=None):
+    """The patience is for all but the search, whose generations each take one of the job's periods."""
+
+    def searched_s():
+        return sum(
+            found.standings.generations * record.spec.settings.batch / 1000
+            for record in world.records.values()
+            for found in record.searches.values()
+        )
+
+    earlier_s, began = searched_s(), world.now
+    while (text := rest.unfinished(world, without)) is not None:
+        if world.now > began + PATIENCE_S + max(0.0, searched_s() - earlier_s):
+            raise Violation(f"at {world.now:.3f} s: {text}")
+        await asyncio.sleep(0.25)
+
+
 async def assembled(world):
     await until(world, lambda: len(world.roster.members) == len(rest.running(world)))
 
@@ -92,12 +109,12 @@ async def see_through(world):
     for record in list(world.records.values()):
         if record.uploading:  # Its client lost the ledger, and could not take it back.
             await world.control.delete(record.id)
-    await eventually(world, rest.unfinished)
+    await all_ended(world)
     for record in list(world.records.values()):
         if record.state == "stalled":
             world.counts["outcome: stalled, with every copy of a file gone"] += 1
             await world.control.restart(record.id)
-    await eventually(world, rest.unfinished)
+    await all_ended(world)
     for record in list(world.records.values()):
         world.counts[f"outcome: {'deleted' if record.deleted else record.state}"] += 1
         if record.state in FINISHED:
