@@ -7,6 +7,7 @@ An epoch's first rows are those of the latest version, or those of a later step 
 Only private rows may differ from that step's, and those must be refitted before anything is made of them.
 """
 
+import functools
 from collections import defaultdict
 
 import msgspec
@@ -38,11 +39,12 @@ def check(record, ledger, findings):
         origins[job, version] = origins.get((job, manifest["repeats"]), (job, version))
     stored = {(event["name"], event["checksum"]): event for event in record["stored"]}
 
+    relayed = {event["job"] for event in record["collected"]}
     centers, replays = {}, defaultdict(dict)
     for (job, epoch), events in sorted(epochs.items()):
         if not events["start"]:
             continue
-        replay = Replay(f"job {job}, epoch {epoch}", events, findings)
+        replay = Replay(f"job {job}, epoch {epoch}", events, findings, reordered=job in relayed)
         opening = ledger.opening(job, epoch)
         latest, rank = opening["latest"], events["serve"][0]["rank"]
         fit = (job, opening["run"], rank)
@@ -66,7 +68,9 @@ def check(record, ledger, findings):
 
 
 class Replay:
-    def __init__(self, name, events, findings):
+    def __init__(self, name, events, findings, *, reordered):
+        """Relays add parts up in an order of their own."""
+        self._has_sketch = functools.partial(has_sketch, reordered=reordered)
         self.rows = {event["shard"]: event["rows"] for event in events["start"]}
         self._name, self._events, self._findings = name, events, findings
         self._problem = msgspec.convert(events["serve"][0]["problem"], Problem)
@@ -89,7 +93,7 @@ class Replay:
     def check_start(self, manifest, center):
         rule = "P1 recovery resumes from the latest saved version or a later step"
         for shard, rows in self.rows.items():
-            same = center is not None and has_sketch(center[shard], sketch(rows))
+            same = center is not None and self._has_sketch(center[shard], sketch(rows))
             self._require(same, rule, f"shard {shard} is not as in version {manifest['version']}")
         for block, sequence in self._sequences.items():
             self._require(sequence == manifest["sequences"][block], rule, f"block {block} is at {sequence}")
@@ -102,7 +106,7 @@ class Replay:
             return {
                 s
                 for s, own in self.rows.items()
-                if rows.get(s) is None or not has_sketch(rows[s], sketch(own))
+                if rows.get(s) is None or not self._has_sketch(rows[s], sketch(own))
             }
 
         states = [each.history[self.first_step] for each in earlier if self.first_step in each.history]
@@ -142,7 +146,7 @@ class Replay:
         self._require(dict(enumerate(manifest["sequences"])) == self._sequences, rule, f"{version} miscounts")
         for shard, file in enumerate(manifest["files"].items()):
             found, rows = stored.get(file), self.rows.get(shard)
-            same = found and rows is not None and has_sketch(rows, found["sketch"])
+            same = found and rows is not None and self._has_sketch(rows, found["sketch"])
             same = same and found["sequences"].items() <= self._sequences.items()
             self._require(same, rule, f"{version}, shard {shard}")
         self._require(not self._unfitted, REFITTED, f"{version} has shards {self._unfitted} as they came")
@@ -198,7 +202,7 @@ class Replay:
         for event in self._reads.pop((block, sequence), ()):
             rows = self.rows.get(event["shard"])
             self._require(
-                rows is not None and has_sketch(rows, event["sketch"]),
+                rows is not None and self._has_sketch(rows, event["sketch"]),
                 "P2 rows that are read hold each exchange once",
                 f"shard {event['shard']} after exchange {sequence} of block {block}, at {event['node']}",
             )

@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 NOT_BEGUN = {"generations": 0, "done": False, "models": {}}
+WITHOUT_SEARCH = ("gamma", "rayleigh")
 
 
 def check(record, ledger, findings):
@@ -41,7 +42,8 @@ def _check_starts(record, ledger, findings):
     given = set()
     for serve in record["serve"]:
         job, epoch, rank, rows = (serve[field] for field in ("job", "epoch", "rank", "first_rows"))
-        if not serve["shared"] or (job, epoch) not in from_the_start:
+        is_searched = serve["problem"]["settings"]["loss"] not in WITHOUT_SEARCH
+        if not (is_searched and serve["shared"] and (job, epoch) in from_the_start):
             continue
         done = [search for search in _searches(ledger, job, epoch, rank) if search["done"]]
         winners = [name for search in done for name in search["models"]]
