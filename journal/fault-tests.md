@@ -437,3 +437,35 @@ its version and has let it go can end later, and a removal after its release is 
 Simulator seed 201186 stalled for good: one holder of a model of the search had bad sectors, and the other was cut off. An unreadable copy is kept and listed if it is the last, which is right for a version.
 But the search took it for present, and never began again. Blocks had the same fault. The inventory now names such files. The search does without them, and so does a block whose input every machine sees.
 Other input may be gone for good, so there the job still retries the copy.
+
+### The first long runs
+
+| Run | Outcome |
+|---|---|
+| 256 nodes on 3 vCPUs | Leaders kept changing, and 163 nodes had joined after 150 s. Ended. On 6 vCPUs all joined within a minute. |
+| 256 nodes on 6 vCPUs, seed 3301, ended after 8 minutes | 151,648 reads replayed, with 3,220 sums at relays, 4 epochs resumed from memory, 3 searches resumed and a job of two ranks. No rule broke but the one on coverage. The coordinator was lost several times without a fault, mostly beside the search's 32 trials. |
+| 16 nodes with `--rows`, seed 3302 | 75,702 reads. Two faults of the checker, below. With those mended, the same record broke no rule. |
+
+The new rule on the search's winner did not know that gamma and Rayleigh fits have no search.
+
+Reads of one Poisson and one Gaussian fit missed the replay's 1e-6, in columns that had nearly cancelled: by up to 1e-4 of such a column, and under 3e-9 of its mode's largest. Relays hand parts on in their own order.
+Reversing the order of the parts broke the same tolerance in 3 of that Gaussian fit's 72 merges. It did so in none of the Poisson fit's, where the miss was 1.3e-6 after 34 steps. Copying the relays' order into the replay would have
+tied the checker to the routing. So a job with relays is allowed one float32 rounding of the largest column more.
+
+Simulator seed 210063 ran out of its 180 s while it made steady progress: 105 s of hung reads, then 14 generations of 4 s. A simulated trial takes one of the job's periods, and the limit was set before
+there was a search. It now grows by one period for each generation that is written.
+
+### The first release's last runs
+
+Simulator seeds 0 to 99,999 ran on `a44b1b9`, with 125,700 checked exports, in 6.9 core-hours. None failed.
+
+The 10 separate machines of the run on `8fe5d30` met these faults in 570 s. An eleventh machine ran the clients, and timed each machine's silence by UDP echoes.
+
+| Kind | Faults |
+|---|---|
+| Power loss | One machine, the coordinator's, and all |
+| Kills | Owners, also between the parts of an exchange; the coordinator, also at a commit |
+| Pauses | An owner, the coordinator or etcd's leader for 8 s; the machine with both of the last two, during delayed exports; a machine for 30 s; two ledger hosts together, of which the coordinator's woke first |
+| Network | One machine cut off, and three; a one-way cut in each direction; a cut between two machines alone |
+| Clocks | A day ahead, and an hour behind |
+| Disks | Slow, full (one, and nine), old, wiped and corrupt; all but the last under etcd too |
