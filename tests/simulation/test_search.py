@@ -1,17 +1,20 @@
-"""A failure in the search costs one generation at most."""
+"""A failure in the search costs the lost searchers' trials, and a time limit cuts trials short."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.search import searching
-from tests.simulation import users
+from tests.simulation import counting, users
 from tests.simulation.scenarios import finished, followers, holders, play, reply, request, written
 from tests.simulation.world import World
 
 GRID = (2, 1, 1)
 """Two searchers need three generations at least."""
+BLOCKS = 6
+TRIAL_MS = 8000
 
 
 async def after_a_generation(world):
@@ -73,3 +76,70 @@ def test_a_search_that_forgets_its_generations_is_caught(plant):
 
     with pytest.raises(AssertionError, match="run again"):
         test_a_failure_in_the_search_costs_one_generation_at_most("the node", request("RunTrial"))
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("victim", ["follower", "coordinator"])
+def test_survivors_keep_their_samples_and_their_trials(victim, fault, monkeypatch):
+    trials, run = [], counting.Searcher.run
+
+    def noted(self, trial, parent, stopped):
+        trials.append((self, trial))
+        return run(self, trial, parent, stopped)
+
+    monkeypatch.setattr(counting.Searcher, "run", noted)
+
+    async def story(world):
+        job = await users.submit(world, exchanges=1, period_ms=TRIAL_MS, grid=(BLOCKS, 1, 1))
+        await world.when(request("RunTrial"))
+        began = world.now
+        await asyncio.sleep(1)
+        lost = world.leader if victim == "coordinator" else followers(world)[0]
+        resume = getattr(lost, fault)()
+        await world.when(written(lambda record: record.searches))
+        assert world.records[job].epoch > 1 and world.now - began < TRIAL_MS / 1000 + 1
+        await finished(world, job, within_s=200)
+        assert len({each for each, _ in trials}) == BLOCKS
+        assert set(Counter(trial.seed for _, trial in trials).values()) == {1}
+        (resume or lost.start)()
+
+    play(story, World(0, BLOCKS))
+
+
+def test_a_time_limit_stops_the_trials_and_still_gives_a_result(monkeypatch):
+    signals, run = [], counting.Searcher.run
+
+    def noted(self, trial, parent, stopped):
+        signals.append(stopped)
+        return run(self, trial, parent, stopped)
+
+    monkeypatch.setattr(counting.Searcher, "run", noted)
+
+    async def story(world):
+        job = await users.submit(world, period_ms=TRIAL_MS, time_limit_s=3.0)
+        await asyncio.sleep(2.5)
+        assert signals and not any(stopped() for stopped in signals)
+        await asyncio.sleep(1)
+        assert all(stopped() for stopped in signals)
+        record = await finished(world, job)
+        assert record.state == "stopped" and record.version
+        assert record.searches[counting.RANK].standings.generations == 1
+
+    play(story, World(0, 4))
+
+
+def test_the_survivors_search_on_while_a_lost_block_is_brought_back():
+    async def story(world):
+        job = await users.submit(world, exchanges=1, grid=(BLOCKS, 1, 1))
+        await world.when(request("RunTrial"))
+        await asyncio.sleep(0.15)
+        world.wires.delays.append(lambda flight: flight.kind == "Rebuild" and 2.0)
+        rebuilt = world.when(reply("Rebuild"))
+        (lost := followers(world)[0]).kill()
+        await world.when(written(lambda record: record.epoch > 1 and record.searches))
+        assert not rebuilt.done() and world.records[job].state == "stalled"
+        await finished(world, job)
+        assert rebuilt.done()
+        lost.start()
+
+    play(story, World(0, BLOCKS))

@@ -226,34 +226,45 @@ class Coordinator:
         await self._search_and_train(view, writer.record.layout.at_rank(writer.record.rank))
 
     async def _search_and_train(self, view: View, layout: Layout) -> None:
-        """A search needs the blocks, and the owners need what it finds. Otherwise both come back at once."""
+        """The owners need what a search finds. Neither they nor a search under way wait for lost blocks."""
+        is_due, blocks_back = searching.is_due(view, layout), asyncio.Event()
 
         async def resume() -> Start | None:
-            if searching.is_due(view, layout):
+            if is_due or layout.epoch == view.epoch.number:
                 return None
-            return await restoring.serve(view, layout, await resuming.newest(view, layout))
+            start = await restoring.serve(view, layout, await resuming.newest(view, layout))
+            await self._note_resumption(start)
+            return start
 
-        async def fit(start: Start | None) -> None:
-            if start is None and searching.is_due(view, layout):
-                self._writer.enter("search")
-                await searching.search(view, layout)
-            if start is None:
-                start = await restoring.serve(
-                    view, layout, resuming.from_the_ledger(self._writer.record, layout)
-                )
+        async def bring_back() -> None:
+            if layout.epoch != view.epoch.number:
+                await copies.bring_back(view, layout)
+
+        async def fit() -> None:
+            if is_due:
+                await searching.search(view, layout, blocks_back)
+            await blocks_back.wait()
+            start = resumed or await restoring.serve(
+                view, layout, resuming.from_the_ledger(self._writer.record, layout)
+            )
             self._writer.enter("train")
             await self._train(view, layout, start)
 
-        start = None
-        if layout.epoch != view.epoch.number:
-            _, start = await both(copies.bring_back(view, layout), resume())
-        if start is not None:
-            await self._note_resumption(start)
-        view.go_on("running")
-        self._stalls.reset()
-        self._missed.clear()
-        self._blind = Blind()
-        await first(fit(start), every([copies.copy_blocks(view, layout), asyncio.Future()]))
+        async def tend_blocks() -> None:
+            nonlocal resumed
+            _, resumed = await both(bring_back(), resume())
+            view.go_on("running")
+            self._stalls.reset()
+            self._missed.clear()
+            self._blind = Blind()
+            if is_due:
+                self._writer.enter("search")
+            blocks_back.set()
+            await copies.copy_blocks(view, layout)
+            await asyncio.Future()
+
+        resumed: Start | None = None
+        await first(fit(), tend_blocks())
 
     async def _note_resumption(self, start: Start) -> None:
         """Steps that outlive their epoch are progress. That is written down before the job would rest."""

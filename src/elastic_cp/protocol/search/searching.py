@@ -40,20 +40,23 @@ def starting_rows(view: View) -> Folder | None:
     return found.models[0] if found.models else warm.rows if warm else None
 
 
-async def search(view: View, layout: Layout) -> None:
-    """For every rank that is yet to be trained. A team that has ended one search takes the next."""
+async def search(view: View, layout: Layout, blocks_back: asyncio.Event) -> None:
+    """For every rank that is yet to be trained. A team that has ended one search takes the next.
+
+    Only a searcher that has yet to gather its samples waits for `blocks_back`.
+    """
     record = view.writer.record
     due = [rank for rank in record.ranks if rank >= record.rank and not _found(view, rank).standings.done]
     waiting = iter(due)
 
     async def work(team: list[int]) -> None:
         for rank in waiting:
-            await _search(view, layout.at_rank(rank), team)
+            await _search(view, layout.at_rank(rank), team, blocks_back)
 
     await every(map(work, teams.choose(view, due)))
 
 
-async def _search(view: View, layout: Layout, searchers: list[int]) -> None:
+async def _search(view: View, layout: Layout, searchers: list[int], blocks_back: asyncio.Event) -> None:
     rank, nodes = layout.problem.settings.rank, [view.blocks[block] for block in searchers]
     quorum, found = Quorum(len(searchers), GRACE), _found(view, rank)
 
@@ -63,7 +66,7 @@ async def _search(view: View, layout: Layout, searchers: list[int]) -> None:
         return replace(record, searches=record.searches | {rank: found}, waited_in=waited_in)
 
     while True:
-        found = await _generation(view, layout, searchers, quorum, found)
+        found = await _generation(view, layout, searchers, quorum, found, blocks_back)
         if found.standings.done or _time_left_s(view) == 0:
             break
         await view.writer.write(commit)
@@ -109,17 +112,19 @@ async def _stability(view: View, node: Member, found: Found) -> tuple[float, ...
 
 
 async def _generation(
-    view: View, layout: Layout, searchers: list[int], quorum: Quorum, found: Found
+    view: View, layout: Layout, searchers: list[int], quorum: Quorum, found: Found, blocks_back: asyncio.Event
 ) -> Found:
     standings, warm = found.standings, view.writer.record.warm_start
     trials = _trials(view, layout, searchers, standings)
 
-    def run(block: int, trial: Trial) -> Awaitable[float]:
+    async def run(block: int, trial: Trial) -> float:
+        if layout.problem.settings.rank not in view.opened[view.blocks[block]].trials:
+            await blocks_back.wait()
         parent = found.models[trial.parent] if trial.parent is not None else warm.rows if warm else None
         located = view.inventory.locate(parent, 0) if parent else None
         setting = _setting(view, layout, block)
         request = m.RunTrial(view.epoch, standings.generations, trial, located, setting, _time_left_s(view))
-        return view.call(view.blocks[block], request)
+        return await view.call(view.blocks[block], request)
 
     running = [run(block, trial) for block, trial in zip(searchers, trials, strict=True)]
     if warm and not found.models:

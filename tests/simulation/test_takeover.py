@@ -1,0 +1,61 @@
+"""A process that has ended is not waited for, and nobody waits twice for a silent one."""
+
+import asyncio
+
+import pytest
+
+from elastic_cp.protocol.jobs import coordinator
+from tests.simulation import users
+from tests.simulation.scenarios import followers, play, request, role, scenario, training, written
+from tests.simulation.world import World
+
+
+async def seconds_to_recover(world, job):
+    began, epoch = world.now, world.records[job].epoch
+    await world.when(written(lambda record: record.epoch > epoch and record.state == "running"))
+    return world.now - began
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("victim", "fault", "limit_s"),
+    [("coordinator", "kill", 0.75), ("owner", "kill", 0.6), ("coordinator", "lose_power", 5.5)],
+)
+def test_the_job_soon_runs_again(victim, fault, limit_s, seed):
+    async def story(world):
+        job = await training(world, exchanges=40, period_ms=100)
+        lost = world.leader if victim == "coordinator" else await role(world, victim)
+        getattr(lost, fault)()
+        assert await seconds_to_recover(world, job) < limit_s
+        lost.start()
+
+    play(story, World(seed, 6))
+
+
+@scenario(machines=6)
+async def test_a_node_whose_firewall_refuses_for_every_peer_takes_the_lease_once(world):
+    await asyncio.sleep(2)
+    walled, term, arrive = followers(world)[0], world.lease.term, world.wires._arrive
+
+    def refuse(flight, sent_at):
+        if walled in (flight.caller.place, flight.callee):
+            world.wires._fail(flight, "connection refused", gone=True)
+        else:
+            arrive(flight, sent_at)
+
+    world.wires._arrive = refuse
+    await asyncio.sleep(200)
+    assert world.leader is not walled and world.lease.term <= term + 2
+    del world.wires._arrive
+
+
+@scenario(machines=24)
+async def test_a_job_that_holds_up_no_other_does_not_rest(world):
+    job = await users.submit(world, exchanges=2, period_ms=3000, grid=(4, 1, 1))
+    await world.when(request("Work"))
+    for victim in followers(world)[: coordinator.MOST_FRUITLESS_EPOCHS + 3]:
+        await asyncio.sleep(1)
+        victim.kill()
+        assert await seconds_to_recover(world, job) < 2
+        victim.start()
+    assert world.records[job].fruitless_epochs > coordinator.MOST_FRUITLESS_EPOCHS
