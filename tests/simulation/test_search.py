@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from elastic_cp.protocol.load import copies
 from elastic_cp.protocol.search import searching
 from tests.simulation import counting, users
 from tests.simulation.scenarios import finished, followers, holders, play, reply, request, written
@@ -70,9 +71,9 @@ def test_a_search_whose_models_are_lost_begins_again(flaw):
 
 def test_a_search_that_forgets_its_generations_is_caught(plant):
     @plant(searching, "search")
-    async def forgetful(search, view, layout):
+    async def forgetful(search, view, *more):
         view.writer.record = replace(view.writer.record, searches={})
-        await search(view, layout)
+        await search(view, *more)
 
     with pytest.raises(AssertionError, match="run again"):
         test_a_failure_in_the_search_costs_one_generation_at_most("the node", request("RunTrial"))
@@ -128,18 +129,24 @@ def test_a_time_limit_stops_the_trials_and_still_gives_a_result(monkeypatch):
     play(story, World(0, 4))
 
 
-def test_the_survivors_search_on_while_a_lost_block_is_brought_back():
+def test_the_survivors_search_on_while_a_lost_block_is_brought_back(monkeypatch):
+    back, bring_back = [], copies.bring_back
+
+    async def slowly(view, layout):
+        await asyncio.sleep(2)
+        back.append(await bring_back(view, layout))
+
+    monkeypatch.setattr(copies, "bring_back", slowly)
+
     async def story(world):
         job = await users.submit(world, exchanges=1, grid=(BLOCKS, 1, 1))
         await world.when(request("RunTrial"))
         await asyncio.sleep(0.15)
-        world.wires.delays.append(lambda flight: flight.kind == "Rebuild" and 2.0)
-        rebuilt = world.when(reply("Rebuild"))
         (lost := followers(world)[0]).kill()
         await world.when(written(lambda record: record.epoch > 1 and record.searches))
-        assert not rebuilt.done() and world.records[job].state == "stalled"
+        assert not back and world.records[job].state == "stalled"
         await finished(world, job)
-        assert rebuilt.done()
+        assert back
         lost.start()
 
     play(story, World(0, BLOCKS))

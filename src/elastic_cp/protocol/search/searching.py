@@ -66,7 +66,7 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
         return replace(record, searches=record.searches | {rank: found}, waited_in=waited_in)
 
     while True:
-        found = await _generation(view, layout, searchers, quorum, found, blocks_back)
+        found = await _generation(view, layout, searchers, quorum, blocks_back, found)
         if found.standings.done or _time_left_s(view) == 0:
             break
         await view.writer.write(commit)
@@ -112,7 +112,7 @@ async def _stability(view: View, node: Member, found: Found) -> tuple[float, ...
 
 
 async def _generation(
-    view: View, layout: Layout, searchers: list[int], quorum: Quorum, found: Found, blocks_back: asyncio.Event
+    view: View, layout: Layout, searchers: list[int], quorum: Quorum, blocks_back: asyncio.Event, found: Found
 ) -> Found:
     standings, warm = found.standings, view.writer.record.warm_start
     trials = _trials(view, layout, searchers, standings)
