@@ -23,6 +23,7 @@ from elastic_cp import Cluster, verify
 from elastic_cp.cluster import parent
 from elastic_cp.cluster.launch import Launch, NodePlan, Plan
 from elastic_cp.cluster.setup import init
+from elastic_cp.model.search import tournament
 
 OWNERS = 4
 """Every worker connects to each, and all those handshakes share this machine's cores."""
@@ -123,4 +124,5 @@ if __name__ == "__main__":
         main()
     else:  # Started by `Launch`, as the nodes' parent.
         socket.gethostname = lambda: f"host-{os.getpid()}"
+        tournament.MOST_SEARCHERS = len(os.sched_getaffinity(0))  # Each would have a core of its own.
         parent.main()

@@ -228,6 +228,7 @@ class Coordinator:
     async def _search_and_train(self, view: View, layout: Layout) -> None:
         """The owners need what a search finds. Neither they nor a search under way wait for lost blocks."""
         is_due, blocks_back = searching.is_due(view, layout), asyncio.Event()
+        resumed: Start | None = None
 
         async def resume() -> Start | None:
             if is_due or layout.epoch == view.epoch.number:
@@ -263,7 +264,6 @@ class Coordinator:
             await copies.copy_blocks(view, layout)
             await asyncio.Future()
 
-        resumed: Start | None = None
         await first(fit(), tend_blocks())
 
     async def _note_resumption(self, start: Start) -> None:
