@@ -445,6 +445,7 @@ Other input may be gone for good, so there the job still retries the copy.
 | 256 nodes on 3 vCPUs | Leaders kept changing, and 163 nodes had joined after 150 s. Ended. On 6 vCPUs all joined within a minute. |
 | 256 nodes on 6 vCPUs, seed 3301, ended after 8 minutes | 151,648 reads replayed, with 3,220 sums at relays, 4 epochs resumed from memory, 3 searches resumed and a job of two ranks. No rule broke but the one on coverage. The coordinator was lost several times without a fault, mostly beside the search's 32 trials. |
 | 16 nodes with `--rows`, seed 3302 | 75,702 reads. Two faults of the checker, below. With those mended, the same record broke no rule. |
+| 8 nodes with `--local`, seed 3303, held to 330 s | One loss had yet to recover. Private rows were refitted in an epoch that ended before all its workers began, and the next epoch rightly kept them. The checker passed over such an epoch, and now reads it. |
 
 The new rule on the search's winner did not know that gamma and Rayleigh fits have no search.
 

@@ -117,6 +117,9 @@ class Replay:
         rule = "P1 recovery resumes from the latest saved version or a later step"
         self._require(found, rule, f"no earlier epoch had these shared rows at step {self.first_step}")
         self._findings.seen["epochs resumed from memory"] += 1
+        # An epoch that ended before all its workers began may still have refitted some private rows.
+        begun = [differing(rows) for rows, sequences in states if sequences.items() < self._sequences.items()]
+        found += [shards for shards in begun if found and not shards & shared]
         self._unfitted = min(found, key=len, default=set())
 
     def steps(self):
