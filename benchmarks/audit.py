@@ -1,26 +1,58 @@
-"""Holds a Poisson result against a longer run from it, slice by slice, in float64 NumPy."""
+"""Whether "converged" was right: what 200 more synchronous passes of EM gain from a Poisson result.
 
+The passes have no momentum, no stopping rule and none of the product's code. They need a C compiler.
+"""
+
+import ctypes
+import subprocess
+import tempfile
 from pathlib import Path
 
 import numpy as np
 from peer_scoring import LOG_GUARD, Model, Problem
 
-from elastic_cp import Result
-
+PASSES = 200
 GROUPS = 512
+LIFT = 1e-3
+"""Of a row's mean, added to each of its counts at the start, since EM cannot raise an entry from zero."""
+LEAST_COUNT = 1e-30
+"""Keeps products away from denormal numbers, which are slow."""
+
+
+def audit(problem: Problem, model: Model, passes: int = PASSES) -> dict[str, float]:
+    return gains_between(problem, model, more_passes(problem, model, passes))
+
+
+def more_passes(problem: Problem, model: Model, passes: int) -> Model:
+    """From columns that sum to 1."""
+    split = _compiled(len(problem.shape), len(model.weights))
+    firsts = np.cumsum([0, *problem.shape[:-1]])
+    places = np.ascontiguousarray(problem.coords + firsts, np.int32)
+    counts = np.vstack(model.factors) * model.weights
+    counts += LIFT * counts.mean(axis=1, keepdims=True)
+    for _ in range(passes):
+        rows, counts = counts, np.full(counts.shape, LEAST_COUNT)
+        for factor in np.split(rows, firsts[1:])[1:]:
+            factor /= factor.sum(axis=0)
+        split(ctypes.c_int64(len(places)), places.ctypes, problem.values.ctypes, rows.ctypes, counts.ctypes)
+    factors = np.split(counts, firsts[1:])
+    return Model(factors[0].sum(axis=0), [factor / factor.sum(axis=0) for factor in factors])
+
+
+def _compiled(modes: int, rank: int):
+    with tempfile.TemporaryDirectory() as folder:
+        library, source = Path(folder, "audit.so"), Path(__file__).with_suffix(".c")
+        flags = "-O3 -march=native -fassociative-math -fno-signed-zeros -fno-trapping-math -shared -fPIC"
+        subprocess.run(
+            ["cc", *flags.split(), f"-DMODES={modes}", f"-DRANK={rank}", source, "-o", library], check=True
+        )
+        return ctypes.CDLL(str(library)).split
 
 
 def slice_losses(problem: Problem, model: Model, mode: int) -> np.ndarray:
     others = np.prod([rows.sum(axis=0) for axis, rows in enumerate(model.factors) if axis != mode], axis=0)
     logs = problem.values * np.log(model.at(problem.coords) + LOG_GUARD)
     return model.factors[mode] @ (model.weights * others) - np.bincount(problem.coords[:, mode], logs)
-
-
-def further_gains(data: Path, result: Path, longer: Path) -> dict[str, float]:
-    """What `longer` gains, as a part of what `result` had gained over the null model."""
-    problem = Problem(data, "poisson")
-    models = (problem.read_export(folder, Result(folder).weights) for folder in (result, longer))
-    return gains_between(problem, *models)
 
 
 def gains_between(problem: Problem, before: Model, after: Model) -> dict[str, float]:
@@ -39,11 +71,11 @@ def gains_by_group(
     def gain(slices: np.ndarray) -> float:
         return float((before - after)[slices].sum() / abs((null - before)[slices].sum()))
 
-    every = np.arange(len(null))
+    every, groups = np.arange(len(null)), min(GROUPS, len(null))
     by_activity = np.argsort(activity, kind="stable")
     return {
         "overall": gain(every),
-        "worst_512th_by_label": max(map(gain, np.array_split(every, GROUPS))),
-        "worst_512th_by_activity": max(map(gain, np.array_split(by_activity, GROUPS))),
+        "worst_512th_by_label": max(map(gain, np.array_split(every, groups))),
+        "worst_512th_by_activity": max(map(gain, np.array_split(by_activity, groups))),
         "quietest_tenth": gain(by_activity[: len(every) // 10]),
     }

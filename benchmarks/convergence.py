@@ -1,240 +1,260 @@
-"""Measures shortfalls against the recorded `sync` fits, on local clusters of node processes.
+"""Measures what docs/convergence.md reports: Poisson fits on local clusters, with default settings.
 
-    python benchmarks/convergence.py DATA [CASE ...] [--seeds N] [--only TEXT]
+    python benchmarks/convergence.py DATA CASE ... [--seeds 3] [--only TEXT]
 
-DATA holds the tensors of references.json, each in a folder of that name; the file says how to make them.
-Prints one JSON line of medians for each measurement. The case `references` is run only when named: it
-rewrites an entry of references.json if, and only if, it finds a better fit.
+Tensors are made in DATA when they are first needed. Each run adds a line to DATA/runs.jsonl, and each row of a
+case prints its runs' medians and ranges. `audit` also takes any DATA/extra/NAME: a folder of Parquet files with
+a column for each mode, and then the counts.
 """
 
 import argparse
 import json
+import os
 import statistics
-import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-from audit import further_gains
-from job import timed_fit
-from rig import Rig, cost_to_reach, traced_fit
+import tensors
+from audit import audit
+from peer_scoring import Problem
+from rig import Rig, Running
+from scipy.optimize import linear_sum_assignment
 
 from elastic_cp import Result
+from elastic_cp.tensor.generate import generate
+from elastic_cp.tensor.neighbourhoods import CHANGES
+from elastic_cp.tensor.standin import PATTERNS, StandIn
 
-REFERENCES = Path(__file__).with_name("references.json")
-SHORTFALL = 0.01
-REFERENCE_PASSES = 200
-NODES = 16
-STANDIN = "standin-30m"
-SMALL_STANDIN = "standin-3m"
-"""For grids that replicate the riders' rows, where a round of exchanges moves 160 MB even at this size."""
-SAME_BATCH = 11_000
-"""About what `elastic` chooses on the stand-in with 16 workers."""
-NAIVE_EXCHANGES = 20
-LONGEST_S = 120
+SEED = 711
+"""Of the tensors. Nothing was tuned on it, and nothing should be."""
+RIDERS, STATIONS, ROWS = 40_000, 1200, 3_000_000
+CORES = len(os.sched_getaffinity(0))
+HARD = {"kind": "neighbourhoods"}
+GENERATED = {
+    "stand-in": {},
+    "stand-in-next": {"week": 1},
+    "hard": HARD,
+    "hard-next": HARD | {"week": 1},
+    **{change: HARD | {"week": 1, "changes": [change]} for change in CHANGES},
+}
+CONTENDERS = {
+    "elastic": {},
+    "pull 0": {"pull": 0.0},
+    "average": {"method": "average"},
+    "sync": {"method": "sync"},
+    "tied": {"method": "tied"},
+}
+STRAGGLERS = Rig(20, slowdown=2, slow_tenth=20, same_start=True)
+CONDITIONS = {
+    "equal, stand-in": (Rig(16, same_start=True), "stand-in", {}),
+    "equal, hard": (Rig(16, same_start=True), "hard", {}),
+    "equal, large": (Rig(16, same_start=True), "large", {}),
+    "stragglers": (STRAGGLERS, "hard", {}),
+    "skew": (
+        Rig(128, slowdown=16, same_start=True),
+        "stand-in",
+        {"grid": [8, 16, 1, 1], "partition": "ranges"},
+    ),
+    "links": (Rig(16, mbit_s=100, same_start=True), "hard", {}),  # Last, since it leaves the host's network.
+}
+TIME_LIMIT_S = 40
+"""For the methods, with the search."""
 
 
-def references() -> dict[str, dict]:
-    return json.loads(REFERENCES.read_text())["tensors"]
+class Bench:
+    def __init__(self, folder: Path, seeds: int, only: str) -> None:
+        self.folder, self.seeds, self._only = folder, range(100, 100 + seeds), only
 
+    def wants(self, row: str) -> bool:
+        return any(text in row for text in self._only.split("|"))
 
-def median(runs: list[dict], key: str) -> float:
-    return statistics.median(run[key] for run in runs)
+    def tensor(self, name: str) -> Path:
+        path = self.folder / name
+        if path.exists():
+            return path
+        if name in GENERATED:
+            generate(path, RIDERS, STATIONS, seed=SEED, **GENERATED[name])
+        elif name == "large":
+            generate(path, 10 * RIDERS, STATIONS, seed=SEED, **HARD)
+        else:
+            path.mkdir()
+            tensors.write_tensor(tensors.IN_MEMORY[name](ROWS, SEED), path)
+        return path
 
+    def out(self, row: str, seed: int) -> Path:
+        return self.folder / "results" / f"{row.replace('/', '-')}, {seed}"
 
-class Referee:
-    def __init__(self, args: argparse.Namespace) -> None:
-        self.data, self.seeds, self.scratch, self.only = args.data, range(args.seeds), args.scratch, args.only
+    def fits(self, running: Running, row: str, tensor: str, **options) -> list[dict]:
+        return [self.fit(running, row, tensor, seed, **options) for seed in self.seeds]
 
-    def wanted(self, names: list[str]) -> list[str]:
-        return [name for name in names if any(text in name for text in self.only)]
+    def fit(self, running: Running, row: str, tensor: str, seed: int, **options) -> dict:
+        self.out(row, seed).parent.mkdir(exist_ok=True)
+        run = running.fit(self.tensor(tensor), self.out(row, seed), seed=seed, **options)
+        return {"row": row, "tensor": tensor, "seed": seed, **run}
 
-    def fits(self, cluster, tensor: str, **options) -> list[dict]:
-        options["loss"] = references()[tensor]["loss_name"]
-        return [traced_fit(cluster, self.data / tensor, seed=seed, **options) for seed in self.seeds]
+    def audited(self, runs: list[dict]) -> list[dict]:
+        problem = Problem(self.tensor(runs[0]["tensor"]), "poisson")
 
-    def show(self, case: str, tensor: str, runs: list[dict], **more) -> None:
-        best = references()[tensor]["fit"]
-        shortfalls = [round(100 * (1 - run["fit"] / best), 2) for run in runs]
-        line = {
-            "case": case,
-            "tensor": tensor,
-            **more,
-            "fit": round(median(runs, "fit"), 4),
-            "shortfall_percent": statistics.median(shortfalls),
-            "shortfalls": shortfalls,
-            "converged": sum(run["converged"] for run in runs),
-            "failures": [run["failures"] for run in runs if run["failures"]],
-            "seconds": median(runs, "seconds"),
-            "exchanges": median(runs, "exchanges"),
-        }
-        if "curve" in runs[0]:
-            each = [cost_to_reach(run, (1 - SHORTFALL) * best) for run in runs]
-            costs = np.median(each, axis=0).round(2)
-            reached = dict(zip(("seconds", "exchanges", "bytes"), costs.tolist(), strict=True))
-            line["to_1_percent"] = reached if np.isfinite(costs).all() else None
-            line["seconds_to_1_percent"] = [round(s, 2) if np.isfinite(s) else None for s, *_ in each]
-            line["exchange_share"] = round(median(runs, "exchange_share"), 2)
-        print(json.dumps(line), flush=True)
+        def with_gains(run: dict) -> dict:
+            out = self.out(run["row"], run["seed"])
+            return run | audit(problem, problem.read_export(out, Result(out).weights))
 
-    def compare(self, case: str, rig: Rig, contenders: list[dict], tensor: str = STANDIN, **shared) -> None:
-        if not self.wanted([f"{case} {tensor}"]):
-            return
-        with rig.cluster(self.scratch) as cluster:
-            first, runs = None, [[] for _ in contenders]
-            # Contenders take turns, so that other work on the machine slows them alike.
-            for seed in self.seeds:
-                for own, options in zip(runs, contenders, strict=True):
-                    options = {"time_limit": LONGEST_S, "seed": seed, "like": first} | shared | options
-                    own.append(traced_fit(cluster, self.data / tensor, **options))
-                    first = first or own[0]
-        for own, options in zip(runs, contenders, strict=True):
-            self.show(case, tensor, own, **options)
+        with ThreadPoolExecutor(CORES) as pool:
+            return list(pool.map(with_gains, runs))
 
-    def references(self) -> None:
-        with Rig(NODES, exchanges=REFERENCE_PASSES).cluster(self.scratch) as cluster:
-            for tensor in self.wanted(list(references())):
-                runs = self.fits(cluster, tensor, method="sync")
-                found = {"fit": median(runs, "fit"), "loss": median(runs, "loss")}
-                found["fits"] = sorted(round(run["fit"], 4) for run in runs)
-                print(json.dumps({"case": "references", "tensor": tensor, **found}), flush=True)
-                record = json.loads(REFERENCES.read_text())
-                if len(runs) >= 5 and found["fit"] > record["tensors"][tensor]["fit"]:
-                    record["tensors"][tensor] |= found | {"source": f"{REFERENCE_PASSES} passes of sync"}
-                    REFERENCES.write_text(json.dumps(record, indent=2) + "\n")
-
-    def defaults(self) -> None:
-        """The command as a user types it. The first seed's loss is recomputed from the export."""
-        for tensor in self.wanted([name for name in references() if not name.endswith("next")]):
-            options = ["--nodes", str(NODES), "--loss", references()[tensor]["loss_name"]]
-            runs = [
-                timed_fit(
-                    self.data / tensor,
-                    [*options, "--seed", str(seed)],
-                    verify=seed == 0,
-                    scratch=self.scratch,
+    def report(self, runs: list[dict]) -> None:
+        with (self.folder / "runs.jsonl").open("a") as file:
+            file.writelines(json.dumps(run) + "\n" for run in runs)
+        for row in dict.fromkeys(run["row"] for run in runs):
+            same = [run for run in runs if run["row"] == row]
+            columns = {key: [run[key] for run in same] for key in same[0] if isinstance(same[0][key], float)}
+            print(f"{row}: {sum(run['converged'] for run in same)} of {len(same)} converged;", end="")
+            columns["barriers"] = [run["barriers"] for run in same]
+            for key, values in columns.items():
+                print(
+                    f" {key} {statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})", end=""
                 )
-                for seed in self.seeds
+            print(flush=True)
+
+
+def audits(bench: Bench) -> None:
+    """Each with `sync` on the default grid, as the reference of its shortfall."""
+    extra = [f"extra/{path.name}" for path in sorted(bench.folder.glob("extra/*"))]
+    kinds = ["stand-in", "hard", "commuters", "heavy-label", "three-large", "few-trips", *extra]
+    rows = {name: (Rig(16), name, {}) for name in kinds} | {
+        "stragglers": (STRAGGLERS, "hard", {}),
+        "grid": (Rig(16), "hard", {"grid": [64, 8, 1, 1]}),
+        "rank 256": (Rig(CORES), "hard", {"rank": 256}),
+    }
+    for row, (rig, tensor, options) in rows.items():
+        if bench.wants(row):
+            with rig.running(bench.folder) as running:
+                runs = bench.fits(running, row, tensor, **options)
+                if row == tensor or "rank" in options:
+                    bench.report(bench.fits(running, f"{row}, sync", tensor, method="sync", **options))
+            bench.report(bench.audited(runs))
+
+
+def planted(bench: Bench) -> None:
+    """`cosine` is the least, over planted components and shared modes, after the best matching."""
+    standin, draws = StandIn(RIDERS, STATIONS, SEED), np.random.default_rng(0)
+    patterns = np.repeat(np.arange(PATTERNS, dtype=np.int32), 100_000)
+    stations = np.zeros((STATIONS, PATTERNS))
+    np.add.at(stations, (standin._station_lottery.draw(patterns, draws), patterns), 1)
+    truths = {
+        "stand-in": {"station": stations},
+        "skewed-few-trips": _few_trips(bench.folder / "skewed-few-trips"),
+    }
+    with Rig(CORES).running(bench.folder) as running:
+        for name, truth in truths.items():
+            if bench.wants(name):
+                runs = bench.fits(running, f"planted {name}", name, rank=truth["station"].shape[1])
+                outs = (Result(bench.out(run["row"], run["seed"])) for run in runs)
+                bench.report([run | _matched(out, truth) for run, out in zip(runs, outs, strict=True)])
+
+
+def _few_trips(path: Path) -> dict[str, np.ndarray]:
+    """Ten equal components, and 10 million trips by 3 million riders, of whom a few are busy."""
+    rng = np.random.default_rng(SEED)
+    sizes = {"rider": 3_000_000, "station": 500, "hour": 168}
+    truth = {mode: rng.gamma(0.3, 1, (size, 10)) + 1e-12 for mode, size in sizes.items()}
+    truth["rider"] *= (rng.permutation(sizes["rider"]) + 1.0)[:, None] ** -0.3
+    if not path.exists():
+        path.mkdir()
+        trips = {
+            mode: np.concatenate([rng.choice(len(rows), 1_000_000, p=each / each.sum()) for each in rows.T])
+            for mode, rows in truth.items()
+        }
+        tensors.write_tensor(tensors.summed(trips), path)
+    del truth["rider"]
+    return truth
+
+
+def _matched(result: Result, truth: dict[str, np.ndarray]) -> dict[str, float]:
+    def unit(rows: np.ndarray) -> np.ndarray:
+        return rows / np.linalg.norm(rows, axis=0)
+
+    by_mode = [
+        unit(rows[result.labels(mode).to_numpy()]).T @ unit(result.matrix(mode))
+        for mode, rows in truth.items()
+    ]
+    cosines = np.min(by_mode, axis=0)
+    return {"cosine": float(cosines[linear_sum_assignment(cosines, maximize=True)].min())}
+
+
+def warm(bench: Bench) -> None:
+    weeks = {"stand-in-next": "stand-in", **dict.fromkeys(["hard-next", *CHANGES], "hard")}
+    weeks = {tensor: before for tensor, before in weeks.items() if bench.wants(tensor)}
+    with Rig(16).running(bench.folder) as running:
+        for before in set(weeks.values()):
+            bench.fits(running, f"last {before}", before)
+        for tensor, before in weeks.items():
+            bench.report(bench.fits(running, f"{tensor}, cold", tensor))
+            runs = [
+                bench.fit(
+                    running, f"{tensor}, warm", tensor, seed, warm_start=bench.out(f"last {before}", seed)
+                )
+                for seed in bench.seeds
             ]
-            self.show("defaults", tensor, runs)
-
-    def grid(self) -> None:
-        self.compare("grid 64x8x1x1", Rig(NODES), [{}], SMALL_STANDIN, grid=[64, 8, 1, 1])
-
-    def drift(self) -> None:
-        self.compare("drift", Rig(512), [{}], period=1000, batch=256)
-
-    def naive_drift(self) -> None:
-        """The rules as published: private rows are kept, and `tied` has the paper's pull."""
-        contenders = [{"method": "average"}, {"method": "tied", "pull": 0.9 / 512}]
-        rig = Rig(512, exchanges=NAIVE_EXCHANGES, naive=True)
-        self.compare("naive drift", rig, contenders, period=1000, batch=256, time_limit=None)
-
-    def skew(self) -> None:
-        """Workers are slowed until computing takes most of a round, and a heavy block cannot use idle cores.
-
-        Baselines with a given batch do equal work on every block, and so do not wait for the heavy ones.
-        """
-        options = {"grid": [8, 16, 1, 1], "partition": "ranges"}
-        baselines = [{"method": "average"}, {"method": "sync"}]
-        even = [{"method": "sync", "batch": 60_000}, {"method": "average", "period": 8, "batch": 8000}]
-        contenders = [{"method": "elastic"}, *({**each, "time_limit": 12} for each in baselines + even)]
-        self.compare("skew", Rig(128, slowdown=32), contenders, SMALL_STANDIN, **options)
-        baselines.append({"method": "sync", "batch": 600_000})
-        contenders = [{"method": "elastic"}, *({**each, "time_limit": 40} for each in baselines)]
-        self.compare("skew", Rig(128, slowdown=16), contenders, **options)
-
-    def workers(self) -> None:
-        for count in (64, 512):
-            self.compare(f"{count} workers", Rig(count), [{"method": "elastic"}, {"method": "average"}])
-
-    def stragglers(self) -> None:
-        contenders = [{"method": method} for method in ("elastic", "average", "sync")]
-        self.compare("stragglers", Rig(20, slow_tenth=20), contenders)
-
-    def exchanges(self) -> None:
-        contenders = [{"method": method} for method in ("elastic", "average", "sync")]
-        self.compare("fast links", Rig(NODES), contenders)
-        self.compare("100 Mbit/s", Rig(NODES, mbit_s=100), contenders, time_limit=14)
-
-    def batches(self) -> None:
-        """Whether `sync` would do better with a given mini-batch than with the one that it chooses."""
-        contenders = [{"method": "sync", "batch": batch} for batch in (None, 470_000, 120_000, SAME_BATCH)]
-        self.compare("sync's batch", Rig(NODES), contenders, time_limit=8)
-        self.compare("sync's batch, 100 Mbit/s", Rig(NODES, mbit_s=100), contenders[2:3], time_limit=14)
-
-    def probes(self) -> None:
-        """Checks the curves' estimates against the exact fits of runs that are cut short."""
-        for method in ("elastic", "sync"):
-            with Rig(NODES).cluster(self.scratch) as cluster:
-                curve = traced_fit(cluster, self.data / STANDIN, method=method)["curve"]
-            _, exchanges, _, estimate = next(row for row in curve if row[3] >= 0.98 * curve[-1][3])
-            with Rig(NODES, exchanges=round(exchanges)).cluster(self.scratch) as cluster:
-                cut = traced_fit(cluster, self.data / STANDIN, method=method)
-            line = {"method": method, "probe": [exchanges, estimate], "exact": [cut["exchanges"], cut["fit"]]}
-            print(json.dumps({"case": "probes", **line}), flush=True)
-
-    def warm(self) -> None:
-        following, runs = f"{STANDIN}-next", []
-        with (
-            Rig(NODES).cluster(self.scratch) as cluster,
-            tempfile.TemporaryDirectory(dir=self.scratch) as work,
-        ):
-            self.show("cold", following, self.fits(cluster, following))
-            old, new = Path(work, "old"), Path(work, "new")
-            for seed in self.seeds:
-                traced_fit(cluster, self.data / STANDIN, old, seed=seed)
-                run = traced_fit(cluster, self.data / following, new, seed=seed, warm_start=old)
-                runs.append(run | mean_cosines(Result(old), Result(new)))
-            cosines = {mode: round(median(runs, mode), 3) for mode in Result(new).modes}
-        self.show("warm", following, runs, cosines=cosines)
-
-    def audit(self) -> None:
-        """200 more passes of `sync` from each seed's export."""
-        poisson = [name for name, entry in references().items() if entry["loss_name"] == "poisson"]
-        for tensor in self.wanted([name for name in poisson if not name.endswith("next")]):
-            for seed in self.seeds:
-                line = {"case": "audit", "tensor": tensor, "seed": seed}
-                print(json.dumps(line | self.audited(self.data / tensor, seed)), flush=True)
-
-    def audited(self, data: Path, seed: int) -> dict:
-        with tempfile.TemporaryDirectory(dir=self.scratch) as work:
-            result, longer = Path(work, "result"), Path(work, "longer")
-            with Rig(NODES).cluster(self.scratch) as cluster:
-                run = traced_fit(cluster, data, result, seed=seed)
-            with Rig(NODES, exchanges=REFERENCE_PASSES).cluster(self.scratch) as cluster:
-                traced_fit(cluster, data, longer, method="sync", warm_start=result)
-            gains = {name: round(100 * x, 2) for name, x in further_gains(data, result, longer).items()}
-        return {key: run[key] for key in ("converged", "fit", "exchanges")} | {"gain_percent": gains}
+            bench.report(bench.audited([run | {"marked": float(len(run["changed"]))} for run in runs]))
 
 
-def mean_cosines(old: Result, new: Result) -> dict[str, float]:
-    """For each mode, between same-numbered components, over the labels that both results have."""
-    means = {}
-    for mode in old.modes:
-        labels = [result.labels(mode).to_numpy() for result in (old, new)]
-        _, old_rows, new_rows = np.intersect1d(*labels, return_indices=True)
-        left, right = old.matrix(mode)[old_rows].astype(float), new.matrix(mode)[new_rows].astype(float)
-        lengths = np.linalg.norm(left, axis=0) * np.linalg.norm(right, axis=0)
-        means[mode] = float(np.mean((left * right).sum(axis=0) / lengths))
-    return means
+def methods(bench: Bench) -> None:
+    """The methods take turns, so that a change in the machine's load touches all."""
+    for condition, (rig, tensor, options) in CONDITIONS.items():
+        rows = {f"{condition}, {name}": each | options for name, each in CONTENDERS.items()}
+        if rows := {row: each for row, each in rows.items() if bench.wants(row)}:
+            with rig.running(bench.folder) as running:
+                bench.report(
+                    [
+                        bench.fit(running, row, tensor, seed, time_limit=TIME_LIMIT_S, **each)
+                        for seed in bench.seeds
+                        for row, each in rows.items()
+                    ]
+                )
+
+
+def long_period(bench: Bench) -> None:
+    with Rig(512).running(bench.folder) as running:
+        for row, options in {"long period": {}, "long period, pull 0": {"pull": 0.0}}.items():
+            if bench.wants(row):
+                options |= {"grid": [512, 1, 1, 1], "period": 1000, "batch": 256, "time_limit": 100}
+                bench.report(bench.fits(running, row, "hard", **options))
+
+
+def slow_node(bench: Bench) -> None:
+    """Every node is capped, so that the cores which the others leave idle cannot help the slow one."""
+    part, runs = 0.85 * CORES / 32, []
+    for seed in bench.seeds:
+        for row, slow in {"no slow node": None, "slow node": seed * 11 % 32}.items():
+            cores = tuple(part / 5 if node == slow else part for node in range(32))
+            with Rig(32, cores=cores).running(bench.folder) as running:
+                runs.append(bench.fit(running, row, "hard", seed))
+    bench.report(runs)
+
+
+CASES = {
+    "audit": audits,
+    "planted": planted,
+    "warm": warm,
+    "long-period": long_period,
+    "slow-node": slow_node,
+    "methods": methods,
+}
 
 
 def main() -> None:
-    usual = ["defaults", "exchanges", "batches", "probes", "stragglers", "skew", "warm", "grid", "drift"]
-    usual += ["naive_drift", "workers", "audit"]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("data", type=Path)
-    parser.add_argument("cases", nargs="*", help=f"of references, {', '.join(usual)}")
-    parser.add_argument("--seeds", type=int, default=5)
-    parser.add_argument(
-        "--only", nargs="+", default=[""], help="only tensors with one of these in their name"
-    )
-    parser.add_argument("--scratch", type=Path, help="where clusters and results go")
-    args = parser.parse_intermixed_args()
-    if unknown := set(args.cases) - {"references", *usual}:
-        parser.error(f"there is no case {min(unknown)}")
-    for case in args.cases or usual:
-        getattr(Referee(args), case)()
+    parser.add_argument("cases", nargs="+", choices=CASES)
+    parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--only", default="", help="the rows whose names have this text, or one of A|B")
+    args = parser.parse_args()
+    args.data.mkdir(parents=True, exist_ok=True)
+    for name, case in CASES.items():
+        if name in args.cases:
+            case(Bench(args.data.absolute(), args.seeds, args.only))
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Local clusters with slow links, slow workers or a fixed number of exchanges, and fits traced on them.
+"""Local clusters with slow links, slow workers or slow nodes, and fits that are traced on them.
 
 The product has no hook for any of this. Run as a script, this file is the nodes' entry point, and wraps the
 ordinary node. Slow links need Linux, iproute2 and the right to make network namespaces (root, or
@@ -8,29 +8,32 @@ ordinary node. Slow links need Linux, iproute2 and the right to make network nam
 import contextlib
 import ctypes
 import dataclasses
+import hashlib
 import ipaddress
 import json
-import math
 import os
-import statistics
+import signal
 import subprocess
 import sys
+import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from elastic_cp.cluster import local, node_process, parent
 from elastic_cp.model.control.controller import Controller
-from elastic_cp.model.control.stationarity import Progress
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.node import Node
 
-RANK = 32
-POLL_S = 0.015
 HUB = ipaddress.ip_address("172.29.0.1")
 CLONE_NEWNET = 0x40000000
+TICK_S = 0.002
+"""How often capped nodes are paused or woken."""
+NEAR_THE_END = 1e-3
 
 
 @dataclasses.dataclass(frozen=True)
@@ -42,76 +45,91 @@ class Rig:
     """Every worker's training and scoring take at least this many times their CPU time."""
     slow_tenth: float = 1
     """A further factor for every tenth worker."""
-    exchanges: int | None = None
-    """Jobs ignore their stopping rule, and stop after this many exchanges and the final refit."""
+    cores: tuple[float, ...] = ()
+    """The part of a core that each node's whole process may use."""
+    same_start: bool = False
+    """Every job searches, but then trains from what the first job with its seed has found."""
 
     @contextlib.contextmanager
-    def cluster(self, scratch: Path | None = None) -> Iterator:
+    def running(self, scratch: Path | None = None) -> Iterator["Running"]:
         from elastic_cp import Cluster
 
-        entry = (os.path.abspath(__file__), json.dumps(dataclasses.asdict(self)))
         if self.mbit_s:
             _become_hub()
-        with local.temporary(self.nodes, scratch, entry=entry) as folder, Cluster(folder) as cluster:
+        with contextlib.ExitStack() as stack:
+            notes = stack.enter_context(tempfile.TemporaryDirectory(dir=scratch))
+            entry = (os.path.abspath(__file__), json.dumps(dataclasses.asdict(self)), notes)
+            folder = stack.enter_context(local.temporary(self.nodes, scratch, entry=entry))
+            cluster = stack.enter_context(Cluster(folder))
             cluster.wait_for_nodes()
-            yield cluster
+            if self.cores:
+                pids = {node.id: node.pid for node in cluster.nodes()}
+                stack.enter_context(_capped({pids[f"node-{n}"]: part for n, part in enumerate(self.cores)}))
+            yield Running(cluster, Path(notes))
 
 
-def traced_fit(cluster, data: Path, out: Path | None = None, *, like: dict | None = None, **options) -> dict:
-    """Runs one job. Its `curve` has rows of seconds, exchanges, bytes and fit; seconds leave loading out.
+class Running:
+    def __init__(self, cluster, notes: Path) -> None:
+        self._cluster, self._gauges = cluster, notes / "gauges"
 
-    The last row is the final version, whose fit is exact. The others are the job's live probes: the loss on a
-    fixed sample of slices, shifted so that the last probe agrees with the final version. A probe is reported
-    one exchange after the center that it measures was made, and is dated by that center. A run that is cut
-    short may have moved since its last probe, so it takes the shift of `like`, a run on the same blocks.
-    """
-    job = cluster.submit(data, RANK, **options)
-    began, spent, probes, shares = None, [], [], []
-    while not (status := job.status()).ended:
-        if began is None and status.phase in ("train", "save"):
-            began = time.monotonic()
-        if began is not None and not (spent and spent[-1][1] == status.exchanges):
-            spent.append((time.monotonic() - began, status.exchanges, status.bytes_exchanged))
-        loss = status.controller.get("probe_loss")
-        if loss is not None and status.exchanges > 1 and not (probes and probes[-1][-1] == loss):
-            probes.append((*next(row for row in spent if row[1] >= status.exchanges - 1), loss))
-        if "pass_seconds" in (measured := status.controller):
-            period_s = measured["period_passes"] * measured["pass_seconds"]
-            shares.append(measured["exchange_seconds"] / (measured["exchange_seconds"] + period_s))
-        time.sleep(POLL_S)
-    job.wait()
-    versions = job.versions()
-    final = versions[-1]
-    failures = [event.text for event in job.logs() if event.kind == "failure" or "diverged" in event.text]
-    if out is not None:
-        job.export(out, overwrite=True)
-    record = job._record()
-    deviance = record.layout.baseline.null - record.layout.baseline.saturated
-    job.delete()
-    converged = status.state == "converged"
-    shift = final.fit + probes[-1][-1] / deviance if probes else 0.0
-    if like is not None and not converged:
-        shift = like["shift"]
-    curve = [[*costs, shift - loss / deviance] for *costs, loss in probes]
-    curve.append([final.seconds, final.exchanges, final.bytes_exchanged, final.fit])
-    return {
-        "converged": converged,
-        "fit": final.fit,
-        "loss": final.loss,
-        "load_seconds": round(sum(record.seconds.values()) - record.fit_seconds, 2),
-        "seconds": round(final.seconds, 2),
-        "exchanges": round(final.exchanges, 1),
-        "bytes": final.bytes_exchanged,
-        "exchange_share": round(statistics.median(shares or [0]), 3),  # Of a round, as the job measures it.
-        "failures": failures,
-        "shift": shift,
-        "curve": [[round(number, 5) for number in row] for row in curve],
-    }
+    def fit(self, data: Path, out: Path, rank: int = 32, **options) -> dict:
+        """Runs one job, from its submission to its export."""
+        self._gauges.write_text("")
+        began = time.monotonic()
+        job = self._cluster.submit(data, rank, **options)
+        summary = job.finish(out, overwrite=True).summary
+        ended = time.monotonic()
+        job.delete()
+        phases = summary.phase_seconds
+        gauges = np.array([line.split() for line in self._gauges.read_text().splitlines()], float)
+        near_at = gauges[np.argmax(gauges[:, 1] >= (1 - NEAR_THE_END) * gauges[-1, 1]), 0]
+        return {
+            "converged": summary.converged,
+            "fit": summary.fit,
+            "exchanges": summary.global_exchanges,
+            "barriers": summary.barriers,
+            "seconds": ended - began,
+            "load_s": summary.seconds["load"],
+            "search_s": phases.get("search", 0.0),
+            "after_search_s": phases["train"] + phases.get("save", 0.0),
+            "tail": (ended - near_at) / (ended - began),
+            "idle_tail": (gauges[-1, 0] - near_at) / (ended - began),
+            "versions": [version.fit for version in summary.history],
+            "similarities": summary.similarities,
+            "changed": summary.changed_components,
+            "events": [e.text for e in summary.events if e.kind == "failure" or "going back" in e.text],
+        }
 
 
-def cost_to_reach(run: dict, fit: float) -> list[float]:
-    """Seconds, exchanges and bytes at the first point of a run with this fit; infinite if there is none."""
-    return next((row[:3] for row in run["curve"] if row[3] >= fit), [math.inf] * 3)
+@contextlib.contextmanager
+def _capped(cores: dict[int, float]) -> Iterator[None]:
+    """Pauses each of these processes whenever it has used more than its part of a core."""
+    done = threading.Event()
+
+    def used(pid: int) -> float:
+        return time.clock_gettime(~pid << 3 | 2)  # Linux's clock_getcpuclockid.
+
+    def govern() -> None:
+        allowed, paused, before = {pid: used(pid) for pid in cores}, set(), time.monotonic()
+        while not done.wait(TICK_S):
+            now = time.monotonic()
+            for pid, part in cores.items():
+                spent = used(pid)
+                allowed[pid] = min(allowed[pid], spent + part * TICK_S) + part * (now - before)
+                if (spent > allowed[pid]) != (pid in paused):
+                    paused ^= {pid}
+                    os.kill(pid, signal.SIGSTOP if pid in paused else signal.SIGCONT)
+            before = now
+        for pid in paused:
+            os.kill(pid, signal.SIGCONT)
+
+    governor = threading.Thread(target=govern)
+    governor.start()
+    try:
+        yield
+    finally:
+        done.set()
+        governor.join()
 
 
 def _enter_new_network() -> None:
@@ -182,31 +200,47 @@ class SlowReplica:
             return self._replica.score(factors)
 
 
-def _stopping_after(exchanges: int) -> type[Controller]:
-    assert hasattr(Progress, "settled")
-    Progress.settled = lambda *_: False
+def _noting_gauges(path: Path) -> type[Controller]:
+    class Noting(Controller):
+        """Writes when each gauged center was made, and what it gains on the null model."""
 
-    class Counting(Controller):
-        taken = 0
+        def __init__(self, *args) -> None:
+            super().__init__(*args)
+            self.gains, self.made_at = {}, time.monotonic()
 
         def step(self, reports, now):
-            self.taken += len(reports)
-            if self.taken >= exchanges * self._problem.blocks:
-                self.stop()
+            gains = {block: r.gauge.null - r.gauge.loss for block, r in reports.items() if r.gauge}
+            self.gains |= gains
+            if gains:
+                with path.open("a") as file:
+                    print(self.made_at, sum(self.gains.values()), file=file)
+            self.made_at = time.monotonic()
             return super().step(reports, now)
 
-    return Counting
+    return Noting
 
 
-def _serve(rig: Rig) -> None:
+def _serve(rig: Rig, notes: Path) -> None:
     def make_replica(problem, index, block, margins):
         replica = GENERALIZED_CP.make_replica(problem, index, block, margins)
         slowdown = rig.slowdown * (rig.slow_tenth if index % 10 == 9 else 1)
         return replica if slowdown == 1 else SlowReplica(replica, slowdown)
 
-    numerics = dataclasses.replace(GENERALIZED_CP, make_replica=make_replica)
-    if rig.exchanges:
-        numerics = dataclasses.replace(numerics, make_controller=_stopping_after(rig.exchanges))
+    def initial_rows(problem, mode, margins, hashes, earlier):
+        if rig.same_start and earlier is not None:
+            labels = hashlib.sha256(hashes.tobytes()).hexdigest()
+            first = notes / f"{problem.totals.nnz}-{problem.settings.seed}-{mode}-{labels}.npy"
+            if not first.exists():
+                np.save(first, earlier)
+            earlier = np.load(first)
+        return GENERALIZED_CP.initial_rows(problem, mode, margins, hashes, earlier)
+
+    numerics = dataclasses.replace(
+        GENERALIZED_CP,
+        make_replica=make_replica,
+        initial_rows=initial_rows,
+        make_controller=_noting_gauges(notes / "gauges"),
+    )
     if rig.mbit_s:
         run = node_process.run
 
@@ -217,7 +251,9 @@ def _serve(rig: Rig) -> None:
         node_process.run = run_behind_link
 
     def make_node(host):
-        if rig.mbit_s:  # As on real machines: more owners, and blocks are copied in the background.
+        if (
+            rig.mbit_s or rig.cores
+        ):  # As on real machines: more owners and searchers, and blocks are copied in the background.
             host = dataclasses.replace(host, me=msgspec.structs.replace(host.me, host=host.me.machine))
         return Node(host, numerics)
 
@@ -225,4 +261,4 @@ def _serve(rig: Rig) -> None:
 
 
 if __name__ == "__main__":
-    _serve(Rig(**json.loads(sys.argv[1])))
+    _serve(Rig(**json.loads(sys.argv[1])), Path(sys.argv[2]))

@@ -2,7 +2,7 @@
 
 `elastic` is judged against `sync`, so a slow allreduce would flatter it. The aim was at most twice the time of MPI's or
 Gloo's over TCP. It is met against Gloo. Against Open MPI we take about twice as long at 1.56 MB, and **4 to 6 times as
-long at 176 kB**. The current figures are in [convergence](../docs/convergence.md#the-exchange-against-mpi-and-gloo).
+long at 176 kB**. The figures are [at the end](#the-last-figures).
 
 ## Measuring
 
@@ -132,3 +132,28 @@ was not measured again. By extrapolation, MPI's allreduce would have shortened t
 
 So the default `sync` is no straw man, and counts of exchanges and bytes do not depend on the gap at all. But on fast
 links, a `sync` with the right mini-batch and MPI's allreduce would tie with `elastic`.
+
+## The last figures
+
+`benchmarks/allreduce.py` and `allreduce_peer.py` run on commit `55dcf9d`. `benchmarks/exchange.py` times today's exchange.
+
+Median milliseconds for one allreduce of the shared rows (1,200 or 12,000 stations) over loopback TCP, without TLS on any side.
+Open MPI polls while it waits (yielding where it shares a core), with each process pinned. Gloo and `sync` sleep. The time of `sync` includes the
+coordinator's step and the handover to the training thread, and saving goes on meanwhile.
+
+| Processes on cores | Payload | `sync` | Open MPI | Ratio | Gloo | Ratio |
+|---|---|---|---|---|---|---|
+| 4 on 4 | 176 kB | 1.6 | 0.33 | **4.8** | 1.7 | 0.92 |
+| 4 on 4 | 1.56 MB | 4.2 | 2.2 | 1.93 | 4.1 | 1.0 |
+| 8 on 4 | 176 kB | 2.8 | 0.65 | **4.3** | 10.3 | 0.27 |
+| 8 on 4 | 1.56 MB | 10.4 | 5.3 | 1.95 | 11.9 | 0.87 |
+| 16 on 4 | 176 kB | 5.7 | 1.5 | **3.9** | 50.6 | 0.11 |
+| 16 on 4 | 1.56 MB | 18.3 | 10.2 | 1.8 | 53.3 | 0.34 |
+| 8 on 8 | 176 kB | 1.8 | 0.36 | **5.0** | 3.9 | 0.46 |
+| 8 on 8 | 1.56 MB | 5.0 | 2.6 | 1.92 | 6.5 | 0.77 |
+| 16 on 16 | 176 kB | 2.7 | 0.49 | **5.5** | 13.9 | 0.19 |
+| 16 on 16 | 1.56 MB | 8.6 | 4.3 (see below) | **2.0** | 13.7 | 0.63 |
+
+These figures date from commit `5913101`. The machine was busy, and single runs differed by up to about twice. Rows on 4 cores are medians of 3 or 8 alternating runs. The
+other rows are each program's best of 1 to 3 runs; the worst ratio within one run was 7.7, with 16 processes and 176 kB. Other work
+disturbed Open MPI in every run of the last row (7 to 53 ms), so its figure is from a quiet run on 24 cores, timed from a barrier.
