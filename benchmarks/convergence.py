@@ -43,13 +43,13 @@ CONTENDERS = {
     "pull 0": {"pull": 0.0},
     "average": {"method": "average"},
     "sync": {"method": "sync"},
-    "tied": {"method": "tied"},
+    "tied": {"method": "tied", "time_limit": 10},
 }
+EQUAL = Rig(16, same_start=True)
 STRAGGLERS = Rig(20, slowdown=2, slow_tenth=20, same_start=True)
 CONDITIONS = {
-    "equal, stand-in": (Rig(16, same_start=True), "stand-in", {}),
-    "equal, hard": (Rig(16, same_start=True), "hard", {}),
-    "equal, large": (Rig(16, same_start=True), "large", {}),
+    "equal, stand-in": (EQUAL, "stand-in", {}),
+    "equal, hard": (EQUAL, "hard", {}),
     "stragglers": (STRAGGLERS, "hard", {}),
     "skew": (
         Rig(128, slowdown=16, same_start=True),
@@ -58,8 +58,6 @@ CONDITIONS = {
     ),
     "links": (Rig(16, mbit_s=100, same_start=True), "hard", {}),  # Last, since it leaves the host's network.
 }
-TIME_LIMIT_S = 40
-"""For the methods, with the search."""
 
 
 class Bench:
@@ -75,8 +73,6 @@ class Bench:
             return path
         if name in GENERATED:
             generate(path, RIDERS, STATIONS, seed=SEED, **GENERATED[name])
-        elif name == "large":
-            generate(path, 10 * RIDERS, STATIONS, seed=SEED, **HARD)
         else:
             path.mkdir()
             tensors.write_tensor(tensors.IN_MEMORY[name](ROWS, SEED), path)
@@ -119,13 +115,13 @@ class Bench:
 
 
 def audits(bench: Bench) -> None:
-    """Each with `sync` on the default grid, as the reference of its shortfall."""
+    """`sync` from the same start is the reference of a shortfall. For the grid it is that of `hard`."""
     extra = [f"extra/{path.name}" for path in sorted(bench.folder.glob("extra/*"))]
     kinds = ["stand-in", "hard", "commuters", "heavy-label", "three-large", "few-trips", *extra]
-    rows = {name: (Rig(16), name, {}) for name in kinds} | {
+    rows = {name: (EQUAL, name, {}) for name in kinds} | {
         "stragglers": (STRAGGLERS, "hard", {}),
-        "grid": (Rig(16), "hard", {"grid": [64, 8, 1, 1]}),
-        "rank 256": (Rig(CORES), "hard", {"rank": 256}),
+        "grid": (EQUAL, "hard", {"grid": [64, 8, 1, 1]}),
+        "rank 256": (Rig(CORES, same_start=True), "hard", {"rank": 256}),
     }
     for row, (rig, tensor, options) in rows.items():
         if bench.wants(row):
@@ -208,7 +204,7 @@ def methods(bench: Bench) -> None:
             with rig.running(bench.folder) as running:
                 bench.report(
                     [
-                        bench.fit(running, row, tensor, seed, time_limit=TIME_LIMIT_S, **each)
+                        bench.fit(running, row, tensor, seed, **each)
                         for seed in bench.seeds
                         for row, each in rows.items()
                     ]

@@ -28,6 +28,7 @@ from elastic_cp.cluster import local, node_process, parent
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.search import searching
 
 HUB = ipaddress.ip_address("172.29.0.1")
 CLONE_NEWNET = 0x40000000
@@ -48,7 +49,7 @@ class Rig:
     cores: tuple[float, ...] = ()
     """The part of a core that each node's whole process may use."""
     same_start: bool = False
-    """Every job searches, but then trains from what the first job with its seed has found."""
+    """Only the first job with a tensor and a seed searches. Later ones train from what it has found."""
 
     @contextlib.contextmanager
     def running(self, scratch: Path | None = None) -> Iterator["Running"]:
@@ -226,15 +227,20 @@ def _serve(rig: Rig, notes: Path) -> None:
         slowdown = rig.slowdown * (rig.slow_tenth if index % 10 == 9 else 1)
         return replica if slowdown == 1 else SlowReplica(replica, slowdown)
 
+    def start_of(problem) -> Path:
+        return notes / f"{problem.totals.nnz}-{problem.settings.seed}"
+
     def initial_rows(problem, mode, margins, hashes, earlier):
-        if rig.same_start and earlier is not None:
-            labels = hashlib.sha256(hashes.tobytes()).hexdigest()
-            first = notes / f"{problem.totals.nnz}-{problem.settings.seed}-{mode}-{labels}.npy"
-            if not first.exists():
-                np.save(first, earlier)
-            earlier = np.load(first)
+        if rig.same_start and mode != problem.slice_mode:
+            start_of(problem).mkdir(exist_ok=True)
+            found = start_of(problem) / f"{mode}-{hashlib.sha256(hashes.tobytes()).hexdigest()}.npy"
+            if earlier is not None:
+                np.save(found, earlier)
+            earlier = np.load(found)
         return GENERALIZED_CP.initial_rows(problem, mode, margins, hashes, earlier)
 
+    is_due = searching.is_due
+    searching.is_due = lambda view, layout: is_due(view, layout) and not start_of(layout.problem).exists()
     numerics = dataclasses.replace(
         GENERALIZED_CP,
         make_replica=make_replica,
