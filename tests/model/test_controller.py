@@ -112,6 +112,11 @@ def test_divergence_is_caught_and_never_saved(bad):
     assert decision.verdict is Verdict.DIVERGED and not decision.may_save
 
 
+def test_averaging_starts_at_a_precise_step_unless_its_period_is_given():
+    assert controller_for(method="average").plan.step == 1 / 16
+    assert controller_for(method="average", period=2).plan.step == 1
+
+
 def test_a_setback_shortens_the_steps():
     assert controller_for(setbacks=2).plan.caution == 0.25
 

@@ -53,6 +53,8 @@ PULL = (0.5, 10.0, 1000.0)
 TIED_RATE = 0.9
 """Zhang, Choromanska and LeCun's pull ("Deep learning with elastic averaging SGD", 2015) is this over the
 number of workers."""
+AVERAGE_STEP = 1 / 16
+"""The largest at which a pass of `average` is precise. Coming down to it takes a third more exchanges."""
 MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
 LEAST_MASS = 1e-9
@@ -83,6 +85,8 @@ class Controller:
     def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
         self._problem, self._settings = problem, problem.settings
         self._memory = _recall(memory)
+        if self._settings.method == "average" and self._settings.is_poisson and not self._settings.period:
+            self._memory.step = min(self._memory.step, AVERAGE_STEP)
         self._quorum = Quorum(problem.blocks, GRACE)
         self._gauges = Stationarity(problem)
         self._mass: Array | None = None
