@@ -2,9 +2,9 @@
 
     python benchmarks/convergence.py DATA CASE ... [--seeds 3] [--only TEXT]
 
-Tensors are made in DATA when they are first needed. Each run adds a line to DATA/runs.jsonl, and each row of a
-case prints its runs' medians and ranges. `audit` also takes any DATA/extra/NAME: a folder of Parquet files with
-a column for each mode, and then the counts.
+Tensors are made in DATA when they are first needed. Each run adds a line to DATA/runs.jsonl, and each row of
+a case prints its runs' medians and ranges. `audit` also takes any DATA/extra/NAME: a folder of Parquet files
+with a column for each mode, and then the counts.
 """
 
 import argparse

@@ -103,7 +103,7 @@ A warm start had never been audited from a result that does not fit. From the fi
 wrong**, with up to 1.35% overall and 103% on a 512th. It has no search, so it now settles too. The weekly fit must not pay for that: next week's tensor gains
 0.02% after the first round, and one with a single changed component 1.5%. The first round is left out, since three new stations of 60 gained 1.2% in it.
 
-On the tests' planted tensor, 6 of 200 baseline fits had 13 to 20% to gain, and now none has 0.3%. [Convergence](../docs/convergence.md) has the audits on
+On the tests' planted tensor, 6 of 200 baseline fits had 13 to 20% to gain, and now none has 0.3%. The docs of commit `55dcf9d` have the audits on
 new seeds and tensors, and the price: the baselines take longer to their own stop.
 
 ## Saddles: the search is not enough

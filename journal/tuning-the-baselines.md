@@ -37,3 +37,17 @@ is its default. On commuters it ends 0.2% lower than with two passes.
 Single runs with 64 and 512 workers had shown `elastic` taking up to 1.5 times as long as `average`. Both cross the line
 within a few exchanges, close to where they first level off, so one seed's optimum or one exchange decides such a ratio:
 with 512 workers, `average` took from 2.3 s to never. [Matching](matching.md) raises the level at which `elastic` arrives.
+
+## The first step of `average`, after the rebuild
+
+`average` may stop only once it is precise, which with a period of one pass means a step of 1/16. It began at 1, and waited for four plateaus.
+Exchanges to its own stop, from the same searched start (8 nodes, 20,000 riders, tensor seed 5, two seeds each):
+
+| First step | Stand-in | Hard | Fits on the hard tensor |
+|---|---|---|---|
+| 1 | 17, 17 | 72, 84 | 0.44757, 0.44703 |
+| 1/4 | 13, 13 | 61, 61 | 0.44756, 0.44706 |
+| 1/16 | 12, 9 | 48, 56 | 0.44758, 0.44707 |
+
+So it begins at 1/16 for the Poisson loss. With a given `--period` it still begins at 1, since a short period is precise already.
+`sync` and `tied` were not tuned again.
