@@ -1,5 +1,7 @@
 # Leaving a poor Gaussian optimum
 
+[Overgrowing](every-loss.md#overgrowing-in-place-of-redrawing) has replaced this search. `experiments/gaussian_tangles.py` runs at commit 55dcf9d.
+
 On the `signed` tensor, five `sync` seeds ended between 0.639 and 0.678, and `elastic`'s worst was 1.8% below their
 median. The tensor has 48 planted components, so a fit of rank 32 keeps whichever its start meets, weak ones among them.
 

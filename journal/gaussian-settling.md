@@ -1,5 +1,7 @@
 # Ending a Gaussian fit
 
+[One stopping rule](every-loss.md) has replaced settling and its trials. `experiments/gaussian_tangles.py` runs at commit 55dcf9d.
+
 "Converged" allows 25% more on any 512th of the slices, and the whole loss cannot show that. Near an optimum it changes with the square of the
 shared rows' error, and a group's loss with the error itself. So a fit ends with passes of `sync`, until no group is still gaining. Fits are at rank 32,
 in one process. "Wrong" is by the audit of `benchmarks/every_loss.py`.

@@ -84,6 +84,8 @@ Today's audit gains 1.76% and 1.06% from the two older results, and at most 0.55
 
 ## Shared slices are not cured
 
+[Tilts](every-loss.md#tilts-for-shared-slices) have since cured them, except under `tied`.
+
 Where blocks share slices, a block's Newton step would follow its own part of the slice, so those grids keep the old steps.
-`experiments/general_losses.py ... no-pools` runs them anywhere. On the grid 4×2×1 the logit "converges" at 0.373 after 617 exchanges, where private slices reach 0.392, and the audit's
+`experiments/general_losses.py ... short-shared-steps` runs them. On the grid 4×2×1 the logit "converges" at 0.373 after 617 exchanges, where private slices reach 0.392, and the audit's
 pooled passes gain 5.7%. A momentum of 0.8 or 0.9 at short steps ended at 0.367 to 0.372.
