@@ -8,6 +8,7 @@ from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.losses import NAMES, loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.solvers import steps
+from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.units import unit_of
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import boxes, congruence, events, fitted, full, partitioned, planted, total_loss
@@ -184,3 +185,12 @@ def test_the_gauge_tells_the_loss_over_every_cell(name, listed, monkeypatch):
     assert gauged == pytest.approx(total_loss(name, data, job.factors()), rel=1e-5 if listed else 0.02)
     for gauge in gauges:
         assert gauge.groups.sum(axis=1) == pytest.approx(gauge.null - gauge.loss)
+
+
+def test_momentum_does_not_carry_the_scale_of_a_shared_column():
+    tensor = partitioned(planted("bernoulli-odds", SHAPE, 3)[1], (1, 1, 1))
+    problem = tensor.problem(Settings(rank=3, loss="bernoulli-odds"))
+    kind = steps_for(problem, 0, tensor.blocks[0], tensor.block_margins(0))
+    rows = np.random.default_rng(0).uniform(1, 2, (24, 3)).astype(np.float32)
+    assert kind.extrapolate(rows, rows / 1.5, 0.9) == pytest.approx(rows, rel=1e-5)
+    assert kind.extrapolate_slices(rows, rows / 1.5, 0.9) == pytest.approx(1.45 * rows, rel=1e-5)

@@ -158,6 +158,11 @@ class MultiplicativeSteps(Steps):
         return np.asarray(np.maximum(moved, least))
 
     def extrapolate(self, rows: Array, before: Array, part: float) -> Array:
+        """Each column keeps its sum. The loss does not hold a scale that the slices make up for."""
+        ahead = self.extrapolate_slices(rows, before, part)
+        return np.asarray(ahead * _narrow((column_sums(rows) + TINY) / (column_sums(ahead) + TINY)))
+
+    def extrapolate_slices(self, rows: Array, before: Array, part: float) -> Array:
         growth = np.clip(rows / (before + TINY), 1 / 2, 2)
         return np.asarray(rows * (1 + part * (growth - 1)))
 
