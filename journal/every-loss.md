@@ -68,6 +68,10 @@ A visit takes a private row only part of the way, so the rows lagged and pulled 
 
 That momentum made one "converged" wrong, on a tensor that was not tuned on. A `rayleigh` fit swung over its top, three plateaus in a row halved the step and emptied the window, and one flat round ended it with 3.7% to gain.
 Now a long fit keeps most of its window when the step is halved, and the losses without sampled zeros drop their momentum at a small rise. That seed went from 0.643 to 0.667.
+And `beta:1.5` on a tiny tensor ended after 13 exchanges on one flat round, 1.1% short, so sampled losses have a window of at least three rounds.
+
+An audit that *lost* 12% showed another fault. Under `bernoulli-odds`, momentum carried the shared columns' scale on, to 1e13 within 160 passes. Extrapolated columns now keep their sums. The same audit then
+loses 0.01%, and one on a larger tensor 0.3%. Some entries still grow slowly, and we have not found why.
 
 ## Tilts for shared slices
 
@@ -103,4 +107,6 @@ A floor of a whole row was stable too, and several times as slow.
 ## What is not cured
 
 - Fits of under 30 exchanges spend a quarter to a half of their training within 0.1% of their end. The rule extrapolates the present pace over 200 passes, where the audits find a tenth of that.
-- RANK256
+- At rank 256, `gaussian` converged after 509 exchanges on `three-large` and 785 on `commuters` (0.3 million nonzeros), and 829 on `signed` (a million). On `signed` of 0.3 million it had not after 800:
+  200 spare components chase stray entries, and a group is 4 slices. None was audited.
+- With 3 searchers, the trials that only confirm the best model take longer than training. `bernoulli-odds` and `negative-binomial` then take 1.6 to 1.7 times the release's time, for 0.5% more fit.

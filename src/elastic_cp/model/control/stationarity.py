@@ -25,6 +25,8 @@ QUIET_GROUP = {True: 1e-10, False: 1e-6}
 SHORT_FIT = 5
 """Rounds. The window is a third of those beyond them."""
 LONGEST_WINDOW = 100
+LEAST_NOISY_WINDOW = 3
+"""Where steps sample their zeros, one round may be flat by chance, and cannot show its own error."""
 STALE = 0.25
 """Rounds, as a mean over the nonzeros. Blocks that are further behind would pin the center where it is."""
 NEARLY_AT_REST = 3.0
@@ -54,6 +56,8 @@ class Stationarity:
         self._travelled = 0.0
         self._first_loss = self._least_loss = np.inf
         self._count = 0
+        is_sampled = not (problem.settings.is_poisson or loss_of(problem).quadratic)
+        self._least_window = LEAST_NOISY_WINDOW if is_sampled else 1
         self._paces: list[float] = []
         self._is_exact = problem.settings.is_poisson
 
@@ -95,7 +99,7 @@ class Stationarity:
 
     @property
     def window(self) -> int:
-        return min(max(1, (self._count - SHORT_FIT) // 3), LONGEST_WINDOW)
+        return min(max(self._least_window, (self._count - SHORT_FIT) // 3), LONGEST_WINDOW)
 
     def restart(self) -> None:
         """Forgets the rounds so far, when those to come will take steps of another size."""
