@@ -31,7 +31,7 @@ survey, since the nodes start before anything is read. The other nodes still rea
 their pass is unchanged (15.5 and 15.2 ns a nonzero).
 
 **Mini-batches** make a lone block's replica imprecise, so the controller halves its step again and again. With no other block to spare exchanges for,
-plain EM with momentum gets as far. Four times as many mini-batches took 87 and 46 exchanges.
+plain EM with momentum gets as far. Four times as many mini-batches took 87 and 46 exchanges. After the stop, 200 more synchronous passes gained 0.21% and 0.07%; groups of slices were not checked.
 
 **The search** gains little here. On `wide-two`, training from random rows ends at 0.1882, from one trial at 0.1889 to 0.1894, and from 22 at 0.1897. On 20
 million nonzeros, a memory four times as long cost twice the time and gave the same fit (0.15702 and 0.15696), so it stays capped.
@@ -62,11 +62,13 @@ it would add 230 MB to a trial on `wide-three`, to be summed after every 400,000
 - A pass on 8 threads is only 2 to 3 times as fast as on one, and so over twice its limit. Sorting the nonzeros by each mode would let a thread own its rows,
   for 12 more bytes a nonzero and mode.
 - With one block there is no other worker's memory to resume from, so losing its node goes back to the latest version.
+- With so few trials the seed matters more. On 20 million nonzeros a whole fit ended at 0.1558, where another seed's single trial led to 0.1570.
+  On `three-large`, 12 trials in 2 blocks gave 0.1706 and 0.1704, and 43 in 8 blocks 0.1704, for twice the CPU time.
 - Sums are taken in no fixed order, so runs with one seed differ by rounding.
 - Other losses, and one-core machines, still keep a replica on every node. Sparse proposals were not tried.
 
 ## The peers' settings
 
 ALTO was built with GCC and OpenBLAS for this processor, in float32 with 64-bit indices, specialised for ranks 24 and 32, and computing products on the fly. Its kappa was
-lowered to 1e-6, and a call to its own export was added, since it writes no model. 100 iterations with one inner step fit better than 50 with two:
+lowered to 1e-6, subnormal numbers were flushed (31 s in one run before, 22 to 27 s after), and a call to its own export was added, since it writes no model. 100 iterations with one inner step fit better than 50 with two:
 0.1859 against 0.1843, and 0.1224 against 0.1222. SPLATT had 32-bit indices, float64 and `--csf all`. Both are timed without writing their models.

@@ -76,7 +76,8 @@ static TARGET void rebuild_mode(struct state *s, int m, int is_first, float keep
     const int64_t size = s->first_row[m + 1] - s->first_row[m];
     struct mode mode = {.is_first = is_first, .keep = keep, .add = add, .least = s->row_floor / sqrt(size),
                         .even = (s->smoothing[m] + 1e-12) / size, .power = s->powers[m]};
-    struct sweep sweep = {s->annealing ? fold : pull, &mode, s->first_row[m], s->first_row[m + 1], RUN_ROWS, size * s->width, NULL};
+    struct sweep sweep = {s->annealing ? fold : pull, &mode, s->first_row[m], s->first_row[m + 1], RUN_ROWS,
+                          size * s->width, NULL};
     double sums[MOST_WIDTH], all = 0;
     share_out(s, &sweep, sums);
     if (s->annealing) {

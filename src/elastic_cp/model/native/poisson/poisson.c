@@ -42,7 +42,8 @@ void poisson_unspill(struct state *s) {
 
 static struct sweep over_slices(const struct state *s, work *work, const void *details, int64_t first, int64_t end) {
     const int64_t entries = s->starts[end] - s->starts[first];
-    return (struct sweep){work, details, first, end, 1 + RUN_ENTRIES * (end - first) / (entries + 1), entries * s->width, NULL};
+    const int64_t run = 1 + RUN_ENTRIES * (end - first) / (entries + 1);
+    return (struct sweep){work, details, first, end, run, entries * s->width, NULL};
 }
 
 /* The end of the fewest slices from the cursor that hold `entries` nonzeros, or of all of them.

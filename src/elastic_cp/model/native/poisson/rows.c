@@ -25,7 +25,8 @@ static void add_up(struct state *s, const void *details, int64_t first, int64_t 
         for (int64_t r = 0; r < s->width; r++) sums[r] += x->rows[row * x->stride + r];
 }
 
-void poisson_column_sums(const float *rows, int64_t stride, int64_t count, int64_t rank, int64_t threads, double *sums) {
+void poisson_column_sums(const float *rows, int64_t stride, int64_t count, int64_t rank, int64_t threads,
+                         double *sums) {
     over_rows(add_up, &(struct term){rows, NULL, stride}, count, rank, threads, sums);
 }
 
