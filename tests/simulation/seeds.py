@@ -63,8 +63,10 @@ async def story(world):
     # Listing waits for a machine that may hold input files, so such a cluster cannot do without one.
     can_do_without = expendable and not world.input_holders
     cure = faults.afflict(draw.uniform(0, stormy_s)) if can_do_without and draw.random() < 0.4 else None
-    people = [_analyst(world, draw, 0.0, stormy_s)]
-    people += [_analyst(world, draw, stormy_s / 2, stormy_s) for _ in range(draw.choice((0, 0, 0, 1, 2)))]
+    later = draw.choice((0, 0, 0, 1, 2))
+    # A seed has three fits at most, as jobs or as ranks, since all must end within one patience.
+    people = [_analyst(world, draw, 0.0, stormy_s, ranks=3 - later if world.seed % 5 == 4 else 1)]
+    people += [_analyst(world, draw, stormy_s / 2, stormy_s) for _ in range(later)]
     if draw.random() < 0.2 and not cure:
         people.append(_operator(world, draw, expendable, stormy_s))
     busy = asyncio.gather(*people)
@@ -80,7 +82,7 @@ async def story(world):
     await users.see_through(world)
 
 
-async def _analyst(world, draw, start_within_s, stormy_s):
+async def _analyst(world, draw, start_within_s, stormy_s, ranks=1):
     control = world.control
     await asyncio.sleep(draw.uniform(0, start_within_s))
     exchanges = draw.randint(2, 8)
@@ -96,9 +98,7 @@ async def _analyst(world, draw, start_within_s, stormy_s):
             owners=draw.choice((None, None, 1, 3)),
             time_limit_s=draw.uniform(0, stormy_s) if draw.random() < 0.1 else None,
         )
-        if world.seed % 5 == 4 and not options["warm"]:
-            options |= {"ranks": 2 + exchanges % 2, "period_ms": options["period_ms"] // 2}
-        job = await users.submit(world, **options)
+        job = await users.submit(world, ranks=1 if options["warm"] else ranks, **options)
     except ElasticError:
         world.counts["requests refused"] += 1
         return
