@@ -20,9 +20,10 @@ The best rank is committed again by an epoch of its own, even if it is the last.
 One trap: the coordinator remembered in memory that a fit had earned `converged` and needed only a refit. Carried into the next rank, that would have ended it untrained. It is now kept by rank.
 
 A search uses at most 32 nodes, and reaches its budget of 96 trials in 6 generations with 16. So the searchers are divided only into teams of 16 or more. That is covered in the simulator, and was not timed.
-Otherwise a rank is searched as it would be alone: on 3 million nonzeros all three fits were those of separate jobs to four digits, and so was rank 32's on 297 million.
+Otherwise a rank is searched as it would be alone: on 3 million nonzeros and on 297 million, all three fits were those of separate jobs to four digits.
 
 What it costs: no version exists until every search has ended, the disks keep a version for each rank, and on a few nodes the only time saved is that of loading and exporting.
+On the large tensor that should be about 20 s of 93, and 5 s were measured: fitting took 75 s against 59 s for the separate jobs. Each ran once on a busy machine, and the gap is not explained.
 
 ## Stability
 
