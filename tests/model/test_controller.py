@@ -39,6 +39,13 @@ def run(controller, report_at, steps=300, blocks=lambda step: range(BLOCKS)):
     return Verdict.CONTINUE, steps
 
 
+def test_a_fit_that_is_out_of_time_before_it_trains_refits_its_private_rows_once():
+    controller = controller_for(loss="gaussian")
+    controller.stop()
+    assert controller.plan.refit
+    assert run(controller, lambda _: report()) == (Verdict.STOPPED, 1)
+
+
 def test_a_flat_loss_converges_at_once():
     assert run(controller_for(), lambda _: report()) == (Verdict.CONVERGED, 3)
 

@@ -117,7 +117,8 @@ class Controller:
         if not all(map(_is_finite, reports.values())):
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
-        if done.final:
+        # Out of time in START, whose refit of private rows is the one that FINISH would make.
+        if done.final or (self._stopping and done.refit and self._problem.has_private_slices):
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
             return Decision(rule=rule, plan=done, verdict=verdict)
         self._quorum.close({block: report.entries for block, report in reports.items()}, now)

@@ -56,14 +56,17 @@ class RestartingSearcher:
         factors = self._first_rows(None if trial.heat else parent, np.random.default_rng(trial.seed))
         replica, gain = GeneralReplica(self._problem, 0, self._block, self._margins), -math.inf
         for count, step in enumerate(STEPS, 1):
-            plan = Plan(step=step, momentum=MOMENTUM * (count > 2), gauge=count == len(STEPS))
+            is_last = count == len(STEPS) or stopped()
+            plan = Plan(step=step, momentum=MOMENTUM * (count > 2), gauge=is_last)
             proposals, report = replica.train(plan, factors, stopped)
-            if stopped() or not report.finite:
+            if not report.finite:
                 break
             factors = [
                 rows if new is None else new.rows for rows, new in zip(factors, proposals, strict=True)
             ]
-            gain = report.gauge.null - report.gauge.loss if report.gauge else gain
+            if report.gauge:
+                gain = report.gauge.null - report.gauge.loss
+                break
         del factors[self._block.slice_mode]
         return gain, [rows / (np.linalg.norm(rows, axis=0) + np.float32(1e-30)) for rows in factors]
 
