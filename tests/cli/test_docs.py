@@ -95,7 +95,9 @@ def follow_the_weekly_script(desk, page):
 def test_the_python_page(desk):
     names = {}
     exec("".join(blocks("python.md", "python")), names)
-    assert names["expected"][0] > 0 and names["next_week"].summary.warm_start
+    assert names["expected"][0] >= 0 and names["next_week"].summary.warm_start
+    commuter = {"card": ["C000300"], "station": ["Mill Lane"], "hour-of-week": [8], "fare": ["pass"]}
+    assert names["result"].predict(commuter)[0] > 0
 
 
 def test_the_reference_names_every_command_option_and_field():
