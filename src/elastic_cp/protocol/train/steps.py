@@ -136,7 +136,9 @@ class Steps:
                 raise Diverged
             final = decision.verdict is not Verdict.CONTINUE
             self._unfitted -= reports.keys()
-            pin = final or (decision.may_save and not self._unfitted and wants_pin())
+            # A save just before the last step would only hold that up, and then be replaced.
+            is_worth_saving = decision.may_save and not (self._unfitted or decision.plan.final)
+            pin = final or (is_worth_saving and wants_pin())
             self._seal(sorted(reports), decision, pin=pin, final=final)
             if pin:
                 memory = self._controller.memory()
