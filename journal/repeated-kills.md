@@ -38,6 +38,9 @@ On 297 million nonzeros and three cores, a new epoch began about 0.1 s after a n
 another: the load took 65 s, and copies were not complete for over a minute more. When tests then shared the cores, refits of private rows outlasted the gap too. They piled up until no worker had the shared rows, and with no version saved the training began again.
 Only copies made during the shuffle would mend the first (resuming-a-load.md has their cost).
 
+On six cores the job ended, at 2.75 times its clean time. The load grew by 2 s and the search by 2 s, but recoveries took 23 s and training 17 s more. So what is left is bringing back and refitting large blocks.
+A pair of runs with 32 nodes on those cores had not ended after 125 s.
+
 ## Left as it was
 
 Survivors wait in training while an owner is paused. They cannot read its rows, and steps taken without them would be dropped at the recovery, as the period under way is.
