@@ -54,7 +54,7 @@ def _nonnegative_rows(
 ) -> Array:
     rank = problem.settings.rank
     if mode == problem.slice_mode:
-        return np.full((len(margins), rank), (margins / rank).astype(np.float32)[:, None])
+        return np.repeat((margins / rank).astype(np.float32)[:, None], rank, axis=1)
     shares = (margins / problem.totals.absolute).astype(np.float32)[:, None]
     if earlier is not None:
         known = np.where(np.isnan(earlier), shares, earlier)
