@@ -107,7 +107,10 @@ def test_passes_of_sync_on_several_blocks_leave_an_optimum_where_it_is(grid, rid
     """A large damping stands for components so alike that a small one decides their steps."""
     data = planted("gaussian", (16, 10, 10), 4)[1] + 2
     settings = {"rank": 3, "loss": "gaussian", "ridge": ridge, "method": "sync"}
-    optimum = after_passes(fitted(data, (1, 1, 1), **settings), 300).factors()
+    alone = fitted(data, (1, 1, 1), **settings)
+    squares = np.square(full(alone.factors()) - data).sum()
+    optimum = after_passes(alone, 300).factors()
+    assert np.square(full(optimum) - data).sum() == pytest.approx(squares, rel=1e-4)
     monkeypatch.setattr(ExactGaussianSteps, "damping", damping)
     tensor = partitioned(data, grid)
     job = Job(tensor, Settings(**settings), entry_s=1e-5)

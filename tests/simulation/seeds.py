@@ -65,8 +65,11 @@ async def story(world):
     cure = faults.afflict(draw.uniform(0, stormy_s)) if can_do_without and draw.random() < 0.4 else None
     later = draw.choice((0, 0, 0, 1, 2))
     # A seed has three fits at most, as jobs or as ranks, since all must end within one patience.
-    people = [_analyst(world, draw, 0.0, stormy_s, ranks=3 - later if world.seed % 5 == 4 else 1)]
-    people += [_analyst(world, draw, stormy_s / 2, stormy_s) for _ in range(later)]
+    ranks = [1] * (1 + later)
+    if world.seed % 5 == 4:
+        ranks[world.seed // 5 % len(ranks)] = 3 - later
+    people = [_analyst(world, draw, 0.0, stormy_s, ranks[0])]
+    people += [_analyst(world, draw, stormy_s / 2, stormy_s, each) for each in ranks[1:]]
     if draw.random() < 0.2 and not cure:
         people.append(_operator(world, draw, expendable, stormy_s))
     busy = asyncio.gather(*people)
@@ -82,7 +85,7 @@ async def story(world):
     await users.see_through(world)
 
 
-async def _analyst(world, draw, start_within_s, stormy_s, ranks=1):
+async def _analyst(world, draw, start_within_s, stormy_s, ranks):
     control = world.control
     await asyncio.sleep(draw.uniform(0, start_within_s))
     exchanges = draw.randint(2, 8)
