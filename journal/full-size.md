@@ -83,7 +83,7 @@ was wrong: without all of those, a fit would gain about a tenth. Within a visit,
 The kernel's figures are the least of seven passes over 3 million nonzeros, on a busy machine. The runs' gain on a whole fit was not measured by itself.
 They help only where riders keep to few stations and one fare, which the hard generator assumes; the threshold of 8 lies between the two kinds and was not tuned.
 
-The generator's threads do not fill 32 cores: one process took about 4 minutes for a week. Thirty-two processes with `--part`, with the sorted draws, made two weeks in less.
+The generator's threads do not fill 32 cores: installing and making one week in one process took 340 s. Installing and making two weeks, by 32 processes with `--part` and with the sorted draws, took 292 s.
 
 A fresh VM misleads. Its first full-size fit spent 16.4 s in the shuffle, with 12 of 32 cores in the OS, where later ones take 11 to 12 s. The host probably
 maps each page at its first touch, so the comparison wrote 100 GB once before its first run.
