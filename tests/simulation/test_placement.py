@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from elastic_cp.protocol.core.placement import keepers, place_blocks
+from elastic_cp.protocol.core.placement import keepers, place_blocks, spared
 from elastic_cp.protocol.core.ports import Member
 
 
@@ -55,3 +55,17 @@ def test_a_lost_nodes_block_goes_to_a_holder_of_its_copy():
     after = place_blocks(9, nodes[:-1], in_memory, on_disk)
     assert after[:-1] == nodes[:-1]
     assert after[-1] in on_disk[8]
+
+
+def test_the_coordinator_of_a_large_cluster_keeps_only_a_block_that_has_no_stored_copy():
+    nodes = cluster(120, 1)
+    first, second = nodes[7], nodes[8]
+    assert spared(nodes[:100], first) is None
+    blocks = place_blocks(119, nodes, {}, {}, spared(nodes, first))
+    assert set(blocks) == set(nodes) - {first}
+
+    left = [node for node in nodes if node != first]
+    in_memory = {block: [node] for block, node in enumerate(blocks)}
+    assert place_blocks(119, left, in_memory, {}, spared(left, second)) == blocks
+    after = place_blocks(119, left, in_memory, in_memory, spared(left, second))
+    assert [old for old, new in zip(blocks, after, strict=True) if old != new] == [second]

@@ -12,6 +12,7 @@ from elastic_cp.tensor.grid import Sharding
 
 STAND_IN_KEEPERS = 3
 ROWS_PER_SMALLEST_BLOCK = 5_000
+MOST_HOSTS_UNSPARED = 100
 
 
 def share_a_host(members: Sequence[Member]) -> bool:
@@ -80,19 +81,28 @@ def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int, mesh:
     return min(mesh.width - 1 if relayed else len(workers), max(2, min(blocks, wanted)))
 
 
+def spared(workers: Sequence[Member], coordinator: Member) -> Member | None:
+    """The worker that is given no block, where that costs the others under 1%.
+
+    Heartbeats and calls take most of a coordinator's core there, so every barrier would wait for its block.
+    """
+    return coordinator if len({node.host for node in workers}) > MOST_HOSTS_UNSPARED else None
+
+
 def place_blocks(
     count: int,
     workers: Sequence[Member],
     in_memory: Mapping[int, Sequence[Member]],
     on_disk: Mapping[int, Sequence[Member]],
+    spare: Member | None = None,
 ) -> list[Member]:
     """Evens the load, preferring a node that has the block in memory, then one that has it on disk.
 
     A block without a stored copy stays where it is, since moving it would mean reading all the input again.
     """
-    order = spread(workers)
+    order = [node for node in spread(workers) if node != spare]
     placed: dict[int, Member] = {}
-    usable = set(order)
+    usable = set(workers)
     for block in range(count):
         if not on_disk.get(block) and (hosts := [n for n in in_memory.get(block, ()) if n in usable]):
             placed[block] = hosts[0]

@@ -168,6 +168,7 @@ class View:
         self.generation = cluster.members.generation
         self.members = cluster.members.usable()
         self.workers = [member for member in self.members if member.works]
+        self.spared = placement.spared(self.workers, cluster.host.me)
         self.mesh = cluster.members.mesh()
         self.by_id = {member.id: member for member in self.members}
         self.blind = blind

@@ -353,7 +353,8 @@ class Coordinator:
             usable, layout = members.usable(), self._writer.record.layout
             if any(map(members.roster.is_drained, view.members)):
                 return len({member.machine for member in usable}) >= 2
-            best = math.ceil(len(view.blocks) / max(1, sum(member.works for member in usable)))
+            takers = sum(member.works and member != view.spared for member in usable)
+            best = math.ceil(len(view.blocks) / max(1, takers))
             movable = layout is not None and layout.blocks is not None and UNSAVED not in layout.blocks.files
             return movable and len(usable) > len(view.members) and best < max(Counter(view.blocks).values())
 

@@ -36,7 +36,7 @@ def place_blocks(view: View, layout: Layout) -> None:
             held[block].append(node)
     for block, nodes in shuffling.drafted(view)[layout.grid].items():
         held.setdefault(block, list(nodes))
-    view.blocks = placement.place_blocks(layout.grid.blocks, view.workers, held, _holders(view))
+    view.blocks = placement.place_blocks(layout.grid.blocks, view.workers, held, _holders(view), view.spared)
     if reason := room.memory_shortage(view, layout.memory):
         raise Stall(f"too few nodes are left for the job: {reason}")
     view.place_shards(layout.sharding)

@@ -128,7 +128,7 @@ def _resume(view: View, inputs: Inputs) -> Grid | None:
     )
     if grid is not None:
         held = {block: list(nodes) for block, nodes in drafted[grid].items()}
-        view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {})
+        view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {}, view.spared)
         room.check_room(view, [needs.least_memory(_rows(inputs), grid, view.spec.settings)] * grid.blocks, ())
     return grid
 
@@ -154,7 +154,7 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     if not surveys:
         raise _no_entries(inputs)
     merged = merge_surveys(surveys)
-    by_host, threads = list(Counter(node.host for node in view.workers).values()), 1
+    by_host, threads = list(Counter(node.host for node in view.workers if node != view.spared).values()), 1
     if spec.grid is None and spec.assigns is None:
         threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
     blocks = placement.block_count(sum(nodes // threads for nodes in by_host), rows)
@@ -164,7 +164,7 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     if spec.assigns is not None:
         is_assigned = [mode.name == spec.assigns for mode in inputs.schema.modes]
         grid = Grid(tuple(blocks if each else 1 for each in is_assigned), is_assigned.index(True))
-    view.blocks = placement.place_blocks(grid.blocks, view.workers, {}, {})
+    view.blocks = placement.place_blocks(grid.blocks, view.workers, {}, {}, view.spared)
     # Only the labels that were seen are certain. The check is repeated once all are counted.
     sizes = estimate_sizes(merged, merged.rows)
     memory = needs.block_memory(needs.average_extent(merged, sizes, rows, grid), grid, spec.settings)
