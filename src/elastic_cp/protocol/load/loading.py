@@ -154,13 +154,18 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     if not surveys:
         raise _no_entries(inputs)
     merged = merge_surveys(surveys)
-    by_host, threads = list(Counter(node.host for node in view.workers if node != view.spared).values()), 1
+    by_host, threads = list(Counter(node.host for node in view.workers).values()), 1
     if spec.grid is None and spec.assigns is None:
         threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
     blocks = placement.block_count(sum(nodes // threads for nodes in by_host), rows)
     grid = choose_grid(
         merged, rows, inputs.schema, blocks, spec.settings.rank, spec.grid, spec.partition, threads
     )
+    # Other grids keep their count, since one block fewer may leave no good way to factorise it.
+    if view.spared and not spec.grid and grid.counts[grid.slice_mode] == len(view.workers):
+        blocks -= 1
+        counts = tuple(min(count, blocks) for count in grid.counts)
+        grid = choose_grid(merged, rows, inputs.schema, blocks, spec.settings.rank, counts, spec.partition)
     if spec.assigns is not None:
         is_assigned = [mode.name == spec.assigns for mode in inputs.schema.modes]
         grid = Grid(tuple(blocks if each else 1 for each in is_assigned), is_assigned.index(True))
