@@ -30,7 +30,7 @@ LEAST_NOISY_WINDOW = 3
 STALE = 0.25
 """Rounds, as a mean over the nonzeros. Blocks that are further behind would pin the center where it is."""
 NEARLY_AT_REST = 3.0
-"""A pace within so many times the limit may be judged by how it is falling."""
+"""A group's pace within so many times the limit may be judged by how it is falling."""
 DYING_AWAY = 0.6
 DIVERGENCE = 0.5
 
@@ -59,6 +59,7 @@ class Stationarity:
         is_sampled = not (problem.settings.is_poisson or loss_of(problem).quadratic)
         self._least_window = LEAST_NOISY_WINDOW if is_sampled else 1
         self._paces: list[float] = []
+        self._overall_pace = np.inf
         self._is_exact = problem.settings.is_poisson
 
     def record(self, reports: Mapping[int, Report], gauged: bool) -> None:
@@ -119,7 +120,8 @@ class Stationarity:
             # The first passes' gains die away geometrically, and only the pace that is left will be kept up.
             fall, earlier_fall = self._paces[-2] - pace, self._paces[-3] - self._paces[-2]
             if 0 < fall < DYING_AWAY * earlier_fall < np.inf:
-                return max(0.0, pace - fall**2 / (earlier_fall - fall))  # Aitken's extrapolation
+                levelled = pace - fall**2 / (earlier_fall - fall)  # Aitken's extrapolation
+                return max(self._overall_pace, levelled)
         return pace
 
     def _pace(self) -> float:
@@ -132,6 +134,7 @@ class Stationarity:
         _, travelled, losses, groups = map(np.array, zip(*self.rounds[first:], strict=True))
         loss_slope, doubt = _slopes(travelled, losses[:, None])
         overall = (abs(loss_slope[0]) + 2 * doubt[0]) / self.explained / OVERALL_GAIN
+        self._overall_pace = float(HORIZON * overall)
         groups = groups.reshape(len(groups), -1)
         rounding = self._quiet * self.explained / groups.shape[1]
         gains = _slopes(travelled, groups)[0] - rounding / np.ptp(travelled)
