@@ -47,9 +47,12 @@ async def bring_back(view: View, layout: Layout) -> None:
     wanted: dict[Member, dict[int, m.Located | None]] = {node: {} for node in view.members}
     lost, on_disk = [], _holders(view)
     if (folder := layout.blocks) and view.inventory.unreadable:
-        sources = (await fixed_inputs(view)).sources
+        sources, uploads = (await fixed_inputs(view)).sources, view.writer.record.uploads
+        has_uploads = all(
+            view.inventory.of(each.name) and each.name not in view.inventory.unreadable for each in uploads
+        )
         # Any other input may be gone for good, and then an unreadable copy is the last hope.
-        if all(source.machines is None and source.upload is None for source in sources):
+        if has_uploads and all(source.machines is None for source in sources):
             on_disk = {
                 block: each for block, each in on_disk.items() if view.inventory.can_read(folder, block)
             }
