@@ -41,6 +41,8 @@ RARE = {
     "a machine that keeps crashing is not offered the lease": 94689,
     "a node that meets its cuts one at a time is blamed for them": 13050,
     "a leader that keeps crashing does not win the lease back on a slow ledger": 78862,
+    "a holder of a search's model is wiped before the second copy is durable": 308397,
+    "a block that no disk can read is rebuilt from uploaded input": 303129,
 }
 
 

@@ -266,10 +266,11 @@ class View:
         rows = {row: mesh.row(row) for row in range(mesh.height) if row != me.row}
         return {node: mesh.at(row, me.column) or nodes[0] for row, nodes in rows.items() for node in nodes}
 
-    async def confirm(self) -> None:
+    async def confirm(self, holders: set[str] | None = None) -> None:
         """A restart voids a node's acknowledgements, so this comes between them and their commit."""
         confirm = m.Confirm(self.epoch)
-        await self.each(self.members, lambda _: confirm)
+        asked = [member for member in self.members if holders is None or member.id in holders]
+        await self.each(asked, lambda _: confirm)
 
     def place_shards(self, sharding: Sharding) -> None:
         self.sharding = sharding

@@ -156,6 +156,7 @@ async def _generation(
     compared = at_random[:: math.ceil(len(at_random) / stability.MOST_COMPARED) or 1]
     wanted = sorted({*compared, *(each.searcher for each in winners if each.searcher is not None)})
     kept = dict(zip(wanted, await every(map(keep, wanted)), strict=True))
+    await view.confirm({holder for folder in kept.values() for holder in folder.files[0].holders})
     independent = tuple(kept[searcher] for searcher in compared) or found.independent
     return Found(standings, tuple(map(model, winners)), independent)
 
