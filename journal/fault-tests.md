@@ -456,6 +456,34 @@ tied the checker to the routing. So a job with relays is allowed one float32 rou
 Simulator seed 210063 ran out of its 180 s while it made steady progress: 105 s of hung reads, then 14 generations of 4 s. A simulated trial takes one of the job's periods, and the limit was set before
 there was a search. It now grows by one period for each generation that is written.
 
+### A second check
+
+Each ran once on `eb1e84a`, side by side on one host. Both long runs had `--gap 3 --seed 2`, and every loss and method recovered.
+
+| Run | Faults | Reads replayed | Losses recomputed | Slowest stall | Broken |
+|---|---|---|---|---|---|
+| 16 nodes with `--rows`, 12 vCPUs | 34, of 24 kinds | 155,562 | 146 | 4.0 s | "A fit converges only at rest", in 1 of 28 |
+| 8 nodes with `--local`, 8 vCPUs | 38, of 18 kinds | 79,480 | 132 | 4.1 s | None |
+| Simulator seeds 300000 to 309999 | | | | | Three seeds |
+
+| Case | Cause | Fix |
+|---|---|---|
+| Not at rest | A Poisson fit converged after 8.8 passes, at 2.1 times the limit on its pace. That is within the range where the pace was extrapolated. | `dcf3757` requires the measured pace. The long run was not repeated on it. |
+| Seed 308397 | A holder of a search's model was wiped after it acknowledged, and still counted. Only versions and dictionaries had their holders confirmed. | A generation confirms its holders too. |
+| Seed 303129 | A block's last copy was unreadable. The job retried it for good, although its uploaded input had sound copies. | Uploads that can be read count as input to rebuild from. |
+| Seed 301114 | The job ran out of time while it made progress. A returning machine gets no work or copies during a search, so three ranks' 57 generations had two machines, one with a slow disk. Given more time, it converged 12 s later. | **Open.** The limit is unchanged. |
+
+With the two fixes, the simulator's suite and seeds 310000 to 313999 passed. Not covered: separate machines, real power loss, and more than 16 nodes, so also the coordinator without a block.
+
+The replaced tests were read again too.
+
+| Replacement | Finding |
+|---|---|
+| The resting job's set-up waited for `Open` | Laxer. The tenth epoch survived, so the job never rested, and all 10 cases passed with `51ea8da` undone. That epoch is now killed too, and one case fails with the bug. Before the faster takeover, all 5 did. |
+| Three fits a seed at most | The nine fits were too many for a fixed limit: seed 1054 was making progress. But only the first job could still have several ranks. Now any can. No seed has two such jobs. |
+| A Gaussian optimum is polished before it is compared | Convergence never promised cells to 1e-3, and they moved by 4e-3. But nothing tied the reference to the fit. Its squared error must now agree to 1e-4. |
+| A period more for each generation; one rounding more with relays | Both old limits were wrong. Each allowance is bounded, and only for its cause. |
+
 ### The first release's last runs
 
 Simulator seeds 0 to 99,999 ran on `a44b1b9`, with 125,700 checked exports, in 6.9 core-hours. None failed.
