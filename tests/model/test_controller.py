@@ -149,3 +149,13 @@ def test_a_recovery_keeps_the_verdict_that_was_reached():
     run(controller, lambda _: report(), steps=2)
     assert controller.stage is Stage.FINISH
     assert run(controller_for(controller.memory()), lambda _: report()) == (Verdict.CONVERGED, 1)
+
+
+def test_an_overall_pace_that_is_only_heading_for_rest_is_not_yet_rest():
+    gains = [5e-5 * pace for pace in (40, 8, 2.5, 1.2, 0.5, 0.5)]
+    explained = 1 + np.cumsum([0, *gains])
+    controller = controller_for()
+    for step, each in enumerate(explained[:6]):
+        assert controller.stage is Stage.TRAIN
+        controller.step(dict.fromkeys(range(BLOCKS), report(each)), float(step))
+    assert controller.stage is Stage.FINISH
