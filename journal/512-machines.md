@@ -1,6 +1,6 @@
 # The full tensor on 512 machines
 
-Today's figures are in docs/performance.md. This is what we looked at, changed and left. All but the last section comes from one cluster in 45 minutes, on
+Today's figures are in docs/performance.md, and [coordinator-load.md](coordinator-load.md) continues this entry. This is what we looked at, changed and left. All but the last section comes from one cluster in 45 minutes, on
 VMs whose speed drifted: the same shuffle took 7 s in the first quarter of an hour and 10 to 12 s later. So single runs of two
 versions of the code cannot be compared by their totals, and we judged changes by the coordinator's timeline of steps.
 

@@ -66,6 +66,8 @@ exchanging and waiting, so hiding could save 35% of a round at most. It lost, an
 - The range of the loss in the window, as a guard against luck, kept small `beta` fits going for over 1,000 passes. A fitted slope with two standard errors ends them. Those fits also had too few drawn zeros; a small tensor now draws 16,000.
 - A pace kept up for 200 passes is a harsh test while it is still halving with each exchange. On 64 machines it took 14 and 17 exchanges. With Aitken's estimate of where the pace levels off, 9 to 11.
   It is used only within three times the limit, and only while each fall is under 0.6 of the one before. Without that last condition, a constant pace passed.
+  At first it applied to the overall pace too. The fault checker recomputes that pace, and twice found a "converged" fit above the limit, once by 2.1 times, although further passes gained
+  only 0.15% in the case that we audited. It now applies to the groups alone. On 512 machines that cost about two exchanges: 11 and 12, where nine runs had taken 9 or 10.
 - A stride under momentum counts as 1 + momentum times the one before. Without that, the test would be four times stricter than its definition.
 
 `tied`, `average` and short periods rest where their bias balances their progress, which no pace can show. So a replica says whether it is precise, and each plateau halves the step until it is. That replaces the trial of 200 passes.
