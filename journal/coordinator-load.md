@@ -26,7 +26,7 @@ spans can be compared, and totals only under one coordinator.
 |---|---|---|
 | None | A | |
 | No save begins just before the last step | B, and the first and last runs with failures | In the first run such a save held the last step up by 2 s, and was then replaced. Training and saving took 10.7, 6.9 and 11.3 s before, and 6.4 to 7.6 s after, but under another coordinator. |
-| The coordinator of over 100 hosts gets no block | C | The slowest copy of a block fell from 8.7 to 2.9 s, and the slowest final save of a shard to 0.2 s, from 0.7 to 2.8. Under C, loading and the search took 52 s in the one run before, and 34 to 46 s in six runs after. |
+| The coordinator of over 100 hosts gets no block | C | The slowest copy of a block fell from 8.7 to 2.9 s, and the slowest final save of a shard to 0.2 s, from 0.3 to 2.8. Under C, loading and the search took 52 s in the one run before, and 33 to 46 s in six runs after. |
 | The overall pace is [never extrapolated](training.md) | C, last row | A loss of about two exchanges. |
 
 Sparing the coordinator costs each other block 0.2%. Only a grid with private rows drops a block, since 511 or 127 factorise badly. Any other grid puts two blocks on one node,
