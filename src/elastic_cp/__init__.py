@@ -19,10 +19,11 @@ if TYPE_CHECKING:
     from elastic_cp.client.api.job import Job
     from elastic_cp.client.api.result import Result
     from elastic_cp.client.options import Options
-    from elastic_cp.client.status import JobFailed, Stalled, Status
+    from elastic_cp.client.status import JobFailed, Status
     from elastic_cp.client.tables import Coordinates
     from elastic_cp.client.verify.verification import Verification, verify
     from elastic_cp.client.verify.verification_in_parts import save_part, verify_parts
+    from elastic_cp.errors import Stalled
     from elastic_cp.tensor.generate import generate
 
 _HOMES = {
@@ -33,7 +34,7 @@ _HOMES = {
     "JobFailed": "client.status",
     "Options": "client.options",
     "Result": "client.api.result",
-    "Stalled": "client.status",
+    "Stalled": "errors",
     "Status": "client.status",
     "Verification": "client.verify.verification",
     "assign": "client.api.assigning",

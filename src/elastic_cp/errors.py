@@ -3,6 +3,8 @@
 import os
 import re
 
+STALL_TIMEOUT_S = 600.0
+
 
 class ElasticError(Exception):
     """A failure whose message is complete without a traceback."""
@@ -10,6 +12,10 @@ class ElasticError(Exception):
 
 class InputError(ElasticError):
     """Bad input or usage. The message names the file, the place and the cause, where there is one."""
+
+
+class Stalled(ElasticError):
+    """A job or a server stood still for longer than the caller would wait."""
 
 
 def require_local(path: str | os.PathLike[str]) -> None:

@@ -1,10 +1,14 @@
 """An S3 server of the tests' own, on loopback."""
 
 import contextlib
+import http.client
+import http.server
 import os
 import socket
 import subprocess
 import sys
+import threading
+import time
 
 import boto3
 import pyarrow as pa
@@ -67,3 +71,54 @@ def loopback_bucket(folder):
         finally:
             server.kill()
             server.wait()
+
+
+@contextlib.contextmanager
+def proxy(trouble, start, *, for_s, tls=None):
+    """Before the bucket. From the first request whose head has `start` in it, it throttles or hangs up.
+
+    Yields a list that gets the time of that request.
+    """
+    behind, began = os.environ["AWS_ENDPOINT_URL"].removeprefix("http://"), []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def pass_on(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            while self.headers.get("Transfer-Encoding") and (size := int(self.rfile.readline(), 16)):
+                body += self.rfile.read(size + 2)[:-2]
+            del self.headers["Transfer-Encoding"], self.headers["Expect"]
+            if not began and start in f"{self.requestline}{self.headers}":
+                began.append(time.monotonic())
+            self.close_connection = True
+            if not began or time.monotonic() > began[0] + for_s:
+                with contextlib.closing(http.client.HTTPConnection(behind)) as server:
+                    server.request(self.command, self.path, body, dict(self.headers))
+                    answer = server.getresponse()
+                    self.answer(answer.status, answer.getheaders(), answer.read())
+            elif trouble == "throttle":
+                body = b"<Error><Code>SlowDown</Code></Error>"
+                self.answer(503, [("Content-Length", len(body)), ("Connection", "close")], body)
+
+        def answer(self, status, headers, body):
+            self.send_response_only(status)
+            for header in headers:
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(b"" if self.command == "HEAD" else body)
+
+        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = pass_on
+
+    with (
+        http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as front,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        if tls:
+            front.socket = tls.wrap_socket(front.socket, server_side=True)
+        patch.setenv("AWS_ENDPOINT_URL", f"http{'s' * bool(tls)}://127.0.0.1:{front.server_port}")
+        threading.Thread(target=front.serve_forever).start()
+        try:
+            yield began
+        finally:
+            front.shutdown()

@@ -1,10 +1,15 @@
 """Input and results in S3, on a server of the tests' own on loopback."""
 
 import gzip
+import json
+import math
 import random
+import ssl
 import subprocess
 import sys
+import tempfile
 import threading
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.csv
@@ -12,9 +17,10 @@ import pytest
 
 from elastic_cp import Cluster, ElasticError, InputError, Result, fit, inspect, objects, verify
 from elastic_cp.client.results import remote
+from elastic_cp.cluster.setup import init
 from elastic_cp.protocol.access import rendering
 from elastic_cp.tensor.input.files import list_files, whole_content
-from tests.cli.buckets import loopback_bucket
+from tests.cli.buckets import loopback_bucket, proxy
 from tests.cli.running import MODES, TAP_MODES, run, run_json, taps
 from tests.cli.sites import three_machines
 from tests.cluster.waiting import eventually
@@ -127,17 +133,24 @@ def publish(url, job, parts, overwrite=True):
 
 
 def published(bucket, prefix):
-    """The job whose result is there, which must be whole, or None."""
+    """The job whose result a reader gets, which must be whole, or None."""
+    with tempfile.TemporaryDirectory() as folder:
+        try:
+            remote.Mirror(f"s3://lake/{prefix}", Path(folder)).fetch("factors/a")
+        except InputError:
+            return None
+        summary = json.loads(Path(folder, "result.json").read_text())
+        whole = [summary["job"]] * int(summary["software_version"])
+        assert [path.read_text() for path in Path(folder).glob("factors/a/*")] == whole
     keys = [key for key in bucket.keys(prefix) if not key.startswith(".")]
-    if "result.json" not in keys:
-        return None
-    _, _, _, parts, _, _, _, job, *_ = objects.get(f"s3://lake/{prefix}/result.json").decode().split('"')
-    found = [objects.get(f"s3://lake/{prefix}/{key}").decode() for key in keys if key != "result.json"]
-    assert found == [job] * int(parts)
-    return job
+    if "result.json" in keys:  # What another program sees.
+        assert [
+            objects.get(f"s3://lake/{prefix}/{key}").decode() for key in keys if key != "result.json"
+        ] == whole
+    return summary["job"]
 
 
-def test_a_result_is_whole_or_absent_wherever_its_export_fails(bucket, monkeypatch):
+def test_a_result_is_whole_wherever_its_export_fails(bucket, monkeypatch):
     seen = []
     for failing in range(100):
         publish("s3://lake/whole", "old", 3)
@@ -159,7 +172,8 @@ def test_a_result_is_whole_or_absent_wherever_its_export_fails(bucket, monkeypat
                 break
             except ElasticError:
                 seen.append(published(bucket, "whole"))
-    assert list(dict.fromkeys([*seen, published(bucket, "whole")])) == ["old", None, "new"]
+    assert list(dict.fromkeys([*seen, published(bucket, "whole")])) == ["old", "new"]
+    publish("s3://lake/whole", "new", 2)
     assert len(bucket.keys("whole")) == 3
 
 
@@ -193,6 +207,70 @@ def test_nothing_else_is_replaced(bucket):
     with pytest.raises(InputError, match=r"holds factors/mine\.txt"):
         publish("s3://lake/kept", "new", 1)
     assert len(bucket.keys("kept")) == 3
+
+
+@pytest.mark.parametrize("has_result", [False, True])
+@pytest.mark.parametrize("name", ["previous/taps-2024.parquet", "factors/b/part-000000.parquet"])
+def test_an_object_that_is_only_named_like_a_part_is_never_deleted(bucket, name, has_result):
+    prefix = f"alike/{name[0]}{has_result}"
+    if has_result:
+        publish(f"s3://lake/{prefix}", "old", 1)
+    bucket.put(f"{prefix}/{name}", b"mine")
+    with pytest.raises(InputError, match=f"holds {name}"):
+        publish(f"s3://lake/{prefix}", "new", 1)
+    assert name in bucket.keys(prefix)
+
+
+def test_an_export_leaves_one_inside_its_prefix_alone(bucket):
+    with remote.staged("s3://lake/outer/inner", False) as folder:
+        objects.put(f"{remote.hidden_prefix('s3://lake/outer/inner', folder)}/result/part", b"rows")
+        with pytest.raises(InputError, match="holds inner/"):
+            publish("s3://lake/outer", "outer", 1)
+    assert bucket.keys("outer") == ["inner/_SUCCESS", "inner/part"]
+
+
+def test_an_export_whose_parts_were_deleted_fails(bucket):
+    with pytest.raises(ElasticError, match="deleted the parts"), remote.staged("s3://lake/gone", False):
+        objects.delete_under("s3://lake/gone")
+
+
+@pytest.mark.parametrize("trouble", ["throttle", "outage"])
+@pytest.mark.parametrize("start", ["GET /lake/rough/taps", "/result/", "x-amz-copy-source"])
+def test_a_fit_waits_out_a_server_in_trouble(bucket, trouble, start):
+    data, out = bucket.put("rough/taps.parquet", taps()), f"s3://lake/calm/{trouble}{len(start)}"
+    with proxy(trouble, start, for_s=6) as troubled:
+        run("fit", data, *MODES, "--rank", 2, "--out", out)
+    assert troubled and verify(Result(out), data).agrees
+
+
+def test_a_fit_that_cannot_be_written_is_kept_and_blocks_no_later_export(bucket, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    data, out = bucket.put("lost/taps.parquet", taps()), "s3://lake/lost-fit"
+    command = ("fit", data, *MODES, "--rank", 2, "--out", out, "--overwrite")
+    earlier = run_json(*command)["job"]
+    with proxy("outage", "x-amz-copy-source", for_s=math.inf):
+        complaint = run(*command, "--stall-timeout", 3, status=4).stderr
+    kept = Result(complaint.rpartition("is kept in ")[2].strip())
+    assert verify(kept, data).agrees and Result(out).summary.job == kept.summary.job != earlier
+    assert verify(Result(out), data).agrees
+    assert run_json(*command)["job"] == Result(out).summary.job
+    assert not [key for key in bucket.keys("lost-fit") if key.startswith(".")]
+
+
+def test_the_authority_in_aws_ca_bundle_is_trusted(bucket, tmp_path, monkeypatch):
+    data, keys = bucket.put("tls/taps.csv", TABLE), init(tmp_path / "cluster.json", ["127.0.0.1"], []).keys
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(keys.certificate, keys.private_key)
+    with proxy("outage", "never", for_s=0, tls=tls):
+        assert "60" in run("inspect", data, status=2).stderr
+        monkeypatch.setenv("AWS_CA_BUNDLE", str(keys.authority))
+        assert run_json("inspect", data)["rows"] == 2
+
+
+def test_a_key_with_two_slashes_is_named(bucket):
+    bucket.put("slashes/a.csv", TABLE)
+    bucket.put("slashes//b.csv", TABLE + b"r,s\n")
+    assert "slashes//b.csv" in run("inspect", "s3://lake/slashes", status=2).stderr
 
 
 def test_a_reader_notices_a_replacement(bucket, tmp_path):

@@ -72,10 +72,13 @@ def test_a_standing_cut_off_anywhere_counts_as_a_lost_one(tmp_path):
         assert founding.load(tmp_path) == standing
 
 
-def test_a_standing_from_before_witnesses_is_read_and_a_later_format_is_refused(tmp_path):
+@pytest.mark.parametrize("more", ["", ', "resumed": [2, [3, 40]], "witnesses": [["host:7400", true]]'])
+def test_the_standings_of_earlier_releases_are_read_and_a_later_format_is_refused(tmp_path, more):
     path = tmp_path / "standing.json"
-    path.write_text('{"format": 1, "mark": "a", "founding": ["a", "b"], "is_blank": false}')
+    path.write_text('{"format": 1, "mark": "a", "founding": ["a", "b"], "is_blank": false' + more + "}")
+    (tmp_path / ".writing-left").touch()
     assert founding.load(tmp_path) == Standing(1, "a", ("a", "b"), is_blank=False)
+    assert list(tmp_path.iterdir()) == [path]
     path.write_text('{"format": 2}')
     with pytest.raises(InputError, match="has format 2"):
         founding.load(tmp_path)

@@ -1,15 +1,20 @@
-"""How real etcd members start again, on three machines with no witness. `tests/faults` has some."""
+"""How real etcd members start again. `test_restart_rules.py` explores the rules themselves."""
 
 import os
 import random
 import shutil
+import subprocess
+import sys
 
 import pytest
 import uvloop
 
+from elastic_cp import Cluster
 from elastic_cp.cluster import etcd_log, founding
+from elastic_cp.cluster.etcd_log import Position
 from elastic_cp.cluster.operating import resume_ledger
-from elastic_cp.protocol.core.ports import Position
+from elastic_cp.errors import ElasticError
+from elastic_cp.protocol.access import control
 from tests.cluster.machines import Machines
 from tests.cluster.test_machines import count_up, member_id
 from tests.cluster.waiting import eventually
@@ -57,6 +62,121 @@ def test_after_the_operators_word_the_log_that_was_left_out_never_votes(cluster)
     cluster[1].start()
     assert member_id(cluster, 1) != left_out and (cluster[1].data_dir / "etcd.old").exists()
     cluster[0].kill()
+    assert count_up(cluster) == 3
+
+
+def resume(cluster, lose_history=False):
+    uvloop.run(resume_ledger(cluster.config, lose_history=lose_history))
+
+
+def restart(machine):
+    machine.kill()
+    machine.start()
+
+
+def miss_two_restarts(cluster):
+    """Leaves the second machine running alone. It has counted to 3, and the first to 1."""
+    count_up(cluster)
+    cluster[0].kill()
+    for machine in (cluster[2], cluster[1]):
+        restart(machine)
+        eventually(lambda machine=machine: machine.log().endswith(f"no answer from {cluster[0].address}\n"))
+        resume(cluster)
+        count_up(cluster)
+    cluster[2].kill()
+
+
+def test_a_host_that_missed_two_restarts_makes_a_majority_again(cluster):
+    miss_two_restarts(cluster)
+    cluster[0].start()
+    eventually(lambda: cluster[0].log().endswith(f"no answer from {cluster[2].address}\n"))
+    resume(cluster)
+    assert count_up(cluster) == 4
+    cluster.wait_ready()
+
+
+def test_a_newcomer_that_restarts_as_it_joins_does_no_harm(cluster):
+    miss_two_restarts(cluster)
+    cluster[2].wipe()
+    for machine in (cluster[0], cluster[2]):
+        machine.log_path.unlink()
+        machine.start()
+    eventually(lambda: "to join" in cluster[2].log())
+    resume(cluster)
+    cluster[2].kill()
+    cluster[2].wipe()
+    cluster[2].log_path.unlink()
+    cluster[2].start()
+    eventually(lambda: "joining the ledger" in cluster[2].log())
+    restart(cluster[2])
+    assert count_up(cluster) == 4
+    cluster.wait_ready()
+    cluster[1].kill()
+    assert count_up(cluster) == 5
+
+
+def test_an_old_disk_stops_no_sound_member_and_a_later_loss_is_survived(cluster):
+    old, running, lagging = cluster
+    count_up(cluster)
+    old.pause()
+    shutil.copytree(old.data_dir, backup := old.data_dir.with_name("backup"))
+    old.resume()
+    lagging.kill()
+    assert count_up(cluster, 10) == 11
+    old.kill()
+    old.wipe()
+    backup.rename(old.data_dir)
+    lagging.start()
+    old.start()
+    assert count_up(cluster) == 12
+    cluster.wait_ready()
+    assert not any((machine.data_dir / "etcd.old").exists() for machine in (running, lagging))
+    lagging.kill()
+    assert count_up(cluster) == 13
+
+
+def test_a_rolling_restart_needs_no_operator_and_keeps_every_member(cluster):
+    for count, machine in enumerate(cluster, 1):
+        restart(machine)
+        assert count_up(cluster) == count
+        cluster.wait_ready()
+    assert not any((machine.data_dir / "etcd.old").exists() for machine in cluster)
+
+
+@pytest.mark.parametrize("present", [1, 2])
+def test_status_says_who_is_awaited_and_its_advice_keeps_the_last_write(cluster, monkeypatch, present):
+    leader = cluster.leader()
+    count_up(cluster, 5)
+    for machine in cluster:
+        machine.kill()
+    returning = sorted(cluster, key=lambda machine: machine is not leader)
+    for machine in returning[:present]:
+        machine.start()
+        eventually(lambda machine=machine: "may have a newer log" in machine.log())
+    monkeypatch.setattr(control, "LEDGER_PATIENCE_S", 1.0)
+    with Cluster(cluster.path) as client, pytest.raises(ElasticError) as refusal:
+        client.jobs()
+    assert f"{returning[2].address}: no answer" in str(refusal.value)
+    assert ("--lose-history" in str(refusal.value)) == (present == 1)
+    if present == 1:
+        with pytest.raises(ElasticError, match="has not resumed"):
+            resume(cluster)
+    command = str(refusal.value).rpartition("with: elastic-cp ")[2].split()
+    subprocess.run([sys.executable, "-m", "elastic_cp", *command], check=True)
+    assert count_up(cluster) == 6
+
+
+def test_a_member_that_was_paused_while_the_ledger_resumed_joins_anew(cluster):
+    identity = member_id(cluster, 0)
+    count_up(cluster)
+    cluster[0].pause()
+    restart(cluster[1])
+    eventually(lambda: "may have a newer log" in cluster[1].log())
+    resume(cluster)
+    assert count_up(cluster) == 2
+    cluster[0].resume()
+    assert member_id(cluster, 0) != identity
+    cluster[2].kill()
     assert count_up(cluster) == 3
 
 

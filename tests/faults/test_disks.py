@@ -3,7 +3,9 @@
 import contextlib
 
 import pytest
+import uvloop
 
+from elastic_cp.cluster.operating import resume_ledger
 from tests.faults.scenario import scenario
 from tests.faults.testbed import SCRUBBING, until
 
@@ -83,7 +85,7 @@ def test_with_every_holder_of_a_shard_lost_a_job_stalls_and_never_answers(tmp_pa
         assert until(lambda: s.clients.status(job))["version"] > version
 
 
-@pytest.mark.parametrize("machines", [3, 5], ids=["no witness", "witnesses"])
+@pytest.mark.parametrize("machines", [3, 5])
 def test_an_old_disk_and_a_lagging_one_never_take_the_ledger_back(tmp_path, machines):
     with scenario(tmp_path, machines) as s:
         old, newest, lagging = s.bed.machines[:3]
@@ -100,7 +102,7 @@ def test_an_old_disk_and_a_lagging_one_never_take_the_ledger_back(tmp_path, mach
             with s.bed.restored(old, backup):
                 pass
             lagging_is_down.close()
-            why = "older than what the node at" if machines > 3 else "since one may have a newer log"
+            why = "since one may have a newer log"
             assert until(lambda: why in old.log() and why in lagging.log(), 60)
             assert not s.bed.machines.status(0) and not s.bed.machines.status(2)
         status = until(lambda: s.clients.status(job))
@@ -109,11 +111,16 @@ def test_an_old_disk_and_a_lagging_one_never_take_the_ledger_back(tmp_path, mach
         s.bed.mend()
 
 
-def test_after_a_power_cut_witnesses_stand_in_for_a_ledger_host_and_a_submission_waits(tmp_path):
+def test_after_a_power_cut_the_operator_does_without_a_ledger_host_and_nothing_is_lost(tmp_path):
     with scenario(tmp_path) as s:
-        s.finish(s.submit())
+        s.finish(job := s.submit())
         with s.bed.down(s.bed.machines[:1]):
             with s.bed.down(s.bed.machines[1:]):
                 pass
+            assert until(
+                lambda: all("may have a newer log" in each.log() for each in s.bed.machines[1:3]), 60
+            )
+            uvloop.run(resume_ledger(s.bed.machines.config, lose_history=False))
+            assert until(lambda: s.clients.status(job))["state"] == "converged"
             s.finish(s.submit(seed=1, upload=True))
         s.bed.mend()

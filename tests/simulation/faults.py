@@ -9,11 +9,7 @@ from elastic_cp.protocol.core.ports import Request
 from tests.simulation import inputs
 from tests.simulation.network import Weather
 
-REQUESTS = sorted(
-    name
-    for name, kind in Request.kinds.items()
-    if kind.__module__ == messages.__name__ and kind is not messages.AskWitness
-)
+REQUESTS = sorted(name for name, kind in Request.kinds.items() if kind.__module__ == messages.__name__)
 """Not those that other tests define, or a seed would depend on what else has been imported."""
 SHORT_S, MEDIUM_S, LONG_S = 0.3, 5.0, 15.0
 

@@ -26,9 +26,6 @@ class Store:
     def peek(self, key):
         return self.read(key)
 
-    def position(self):
-        return None
-
     def scan(self, prefix):
         return {key: entry for key, entry in self.entries.items() if key.startswith(prefix)}
 
@@ -77,9 +74,6 @@ class Ledger:
 
     async def peek(self, key):
         return await self._request(self._store.peek, key)
-
-    async def position(self):
-        return self._store.position() and await self._request(self._store.position)
 
     async def scan(self, prefix):
         return await self._request(self._store.scan, prefix)

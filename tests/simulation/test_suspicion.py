@@ -6,7 +6,7 @@ from collections import defaultdict
 import pytest
 
 from elastic_cp.client.api.job import status_of
-from elastic_cp.protocol.core.messages import AskWitness
+from elastic_cp.protocol.core.messages import Scrub
 from elastic_cp.protocol.nodes import membership
 from tests.simulation import users
 from tests.simulation.scenarios import followers, play, scenario, training, written
@@ -140,9 +140,9 @@ async def test_a_node_that_is_cut_off_from_the_leader_alone_shows_within_5_secon
 async def test_a_peer_counts_as_unreachable_only_until_a_repeat_gets_through(world):
     """Even if that repeat then waits long for its answer."""
     caller, callee, _ = followers(world)
-    callee.node._handlers[AskWitness] = lambda _: asyncio.sleep(10)
+    callee.node._handlers[Scrub] = lambda _: asyncio.sleep(10)
     mend, peers = world.wires.cut([caller], [callee]), caller.node._peers
-    call = caller.process.create_task(peers.insist(callee.member.address, AskWitness()))
+    call = caller.process.create_task(peers.insist(callee.member.address, Scrub({})))
     await users.until(world, peers.unreachable)
     mend()
     await users.until(world, lambda: not peers.unreachable(), within_s=1)

@@ -14,7 +14,7 @@ import xxhash
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import mesh
 from elastic_cp.protocol.core import registry as registry
-from elastic_cp.protocol.core.ports import Host, Member, Witness
+from elastic_cp.protocol.core.ports import Host, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
 from elastic_cp.protocol.node import Node
 from tests.simulation import counting, inputs
@@ -58,7 +58,6 @@ class Place:
         self.clock_rate, self.wall_skew_s = 1.0, 0.0
         self.process = self.node = self.member = self.threads = None
         self.platter = Platter(world, self)
-        self.witness = Witness()
         self.on_ledger_host = False
         self._world = world
         self._starts = 0
@@ -98,7 +97,7 @@ class Place:
         self.threads = Threads(self, self.process, draw)
         network, ledger = world.ports(self)
         disk = Disk(self.platter, self.process)
-        host = Host(self.member, network, ledger, disk, self.threads, None, self.wall_clock, self.witness)
+        host = Host(self.member, network, ledger, disk, self.threads, None, self.wall_clock)
         self.node = Node(host, counting.numerics(world.center, self.threads.spend))
         world.wires.by_address[self.member.address] = self
         world.note(f"{self} starts")

@@ -9,7 +9,7 @@ import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer, answer_json
 from elastic_cp.cli.watching import watching
-from elastic_cp.client.status import STALL_TIMEOUT_S
+from elastic_cp.errors import STALL_TIMEOUT_S
 
 
 def assign(

@@ -85,10 +85,10 @@ def forget(name: NodeOrMachine, cluster: p.ClusterPath) -> None:
 def resume(
     cluster: p.ClusterPath,
     lose_history: Annotated[
-        bool, Option("--lose-history", help="Even if a node has seen jobs or versions that these hosts lack.")
+        bool, Option("--lose-history", help="Even if most ledger hosts are silent. They must be off.")
     ] = False,
 ) -> None:
-    """Start the ledger without a ledger host that it waits for. Run it on another ledger host."""
+    """Start the ledger without the ledger hosts that it waits for."""
     import asyncio
 
     from elastic_cp.cluster.operating import resume_ledger

@@ -11,7 +11,7 @@ from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, say
 from elastic_cp.cli.watching import announce, watching
 from elastic_cp.client.results.staging import check_destination
-from elastic_cp.client.status import STALL_TIMEOUT_S
+from elastic_cp.errors import STALL_TIMEOUT_S
 
 _DEMO_RIDERS = 20_000
 _DEMO_STATIONS = 120

@@ -10,8 +10,9 @@ import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table, say
 from elastic_cp.cli.watching import announce, status_line, tensor_lines, watching
-from elastic_cp.client.status import STALL_TIMEOUT_S, Node, Status
+from elastic_cp.client.status import Node, Status
 from elastic_cp.client.wording import duration, moment
+from elastic_cp.errors import STALL_TIMEOUT_S
 
 _ONE_HOST = "note: both saved copies are on one host"
 

@@ -8,8 +8,9 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
-from elastic_cp.client.status import OnStatus, Stalled, Status
+from elastic_cp.client.status import OnStatus, Status
 from elastic_cp.client.wording import duration
+from elastic_cp.errors import Stalled
 
 if TYPE_CHECKING:
     from elastic_cp.client.results.summary import Summary

@@ -58,8 +58,14 @@ def working_folder(parent: Path) -> Iterator[Path]:
         yield folder
 
 
-def is_in_scratch(path: str) -> bool:
-    return _NAME.search(path) is not None
+def is_scratch(name: str) -> bool:
+    return _NAME.fullmatch(name) is not None
+
+
+def has_ended(folder: Path) -> bool:
+    """Whether the folder is known to be one that this host made and has removed."""
+    name = _NAME.fullmatch(folder.name)
+    return name is not None and name["host"] == _host() and folder.parent.is_dir() and not folder.exists()
 
 
 def set_aside(path: Path, folder: Path) -> None:
@@ -140,6 +146,8 @@ def _host() -> str:
 
 if __name__ == "__main__":
     if objects.is_url(sys.argv[1]):
-        objects.delete_under(sys.argv[1])
+        from elastic_cp.client.results.remote import discard
+
+        discard(sys.argv[1])
     else:
         _remove(Path(sys.argv[1]))

@@ -7,15 +7,9 @@ import msgspec
 
 from elastic_cp.errors import ElasticError
 
-STALL_TIMEOUT_S = 600.0
-
 
 class JobFailed(ElasticError):
     """The job failed through no fault of its input, or was cancelled."""
-
-
-class Stalled(ElasticError):
-    """The job was stalled for longer than the caller would wait."""
 
 
 class Status(msgspec.Struct, frozen=True, kw_only=True):

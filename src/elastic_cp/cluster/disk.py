@@ -4,7 +4,6 @@ lock        held while a node runs here; contains its Member
 files/      what the protocol stores
 scratch/    files that are being written; emptied at each start
 node.log
-witness.json  how far the ledger is known to have got
 
 Starting again needs no free space, so a node on a full disk still serves its files and deletes old ones.
 """
@@ -71,7 +70,8 @@ class FolderDisk:
         self._tree_lock = threading.Lock()
         """Held while names change, so that a folder which one thread can see is already durable."""
         self._scratch.mkdir(mode=0o700, exist_ok=True)
-        for left in self._scratch.iterdir():
+        # Earlier releases wrote the last two.
+        for left in (*self._scratch.iterdir(), *folder.glob(".writing-*"), folder / "witness.json"):
             with contextlib.suppress(OSError):
                 left.unlink()
         files.make_folder(self._root)

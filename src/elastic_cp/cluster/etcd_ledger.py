@@ -13,7 +13,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Position
+from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 
 ATTEMPT_S = 2.0
 """The first attempt's deadline. Later ones get longer, so that a slow ledger is not taken for a dead one."""
@@ -24,6 +24,7 @@ HEDGES = 3
 PATIENT_ATTEMPT_S = 10.0
 """An attempt that is given up takes its connection with it, and the next costs the member a handshake."""
 PAGE_KEYS = 1024
+PROBE_S = 6.0
 _FAILURES = (aiohttp.ClientError, OSError, ValueError)
 
 
@@ -115,10 +116,6 @@ class EtcdLedger:
         """etcd confirms such reads in batches with its leader, and writes nothing."""
         return _entries(await self.gateway.post_patiently("kv/range", {"key": _stored(key)})).get(key)
 
-    async def position(self) -> Position:
-        status, _ = await self.gateway.post("maintenance/status", {})
-        return Position(int(status.get("raftTerm", 0)), int(status.get("raftIndex", 0)))
-
     async def scan(self, prefix: str) -> dict[str, Entry]:
         # No UTF-8 text contains the byte FF, so it sorts after every key with the prefix.
         start, end = _stored(prefix), _stored(prefix) + b"\xff"
@@ -159,6 +156,15 @@ class EtcdLedger:
         answer = await self.gateway.post_hedged("kv/txn", request)
         found = answer["responses"][0]["response_range"]
         return _entries(found), found.get("more", False)
+
+
+async def serves(ledger: Ledger) -> bool:
+    """Whether it commits an entry now."""
+    try:
+        await asyncio.wait_for(ledger.read("probe"), PROBE_S)
+    except (LedgerUnavailable, TimeoutError):
+        return False
+    return True
 
 
 def _entries(found: dict[str, Any]) -> dict[str, Entry]:

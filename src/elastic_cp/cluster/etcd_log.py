@@ -1,21 +1,36 @@
-"""Where an etcd member's write-ahead log ends. etcd itself says so only once it has voted and serves.
+"""An etcd member's write-ahead log, while etcd cannot be asked. It answers only once it has voted and serves.
 
 A log file is frames of 8 bytes (the length in the low 56 bits, the padding in the next 3) and a protobuf
-record each, and then zeros. Releases 3.4 to 3.6 write the same.
+record each, and then zeros. A record has a type, the running CRC-32C, and data. Releases 3.4 to 3.6 agree.
 """
 
 import contextlib
 import functools
+import os
 import struct
-from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
-from elastic_cp.protocol.core.ports import Position
+import google_crc32c
 
 _FRAME = struct.Struct("<Q")
-_ENTRY, _SNAPSHOT = b"\x08\x02", b"\x08\x05"
-"""How records of these types begin."""
-_DATA_FIELD = 3
+_ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 2, 3, 4, 5
+
+
+class Position(NamedTuple):
+    """Of two logs, the one that ends later has all that the other has committed."""
+
+    term: int
+    entry: int
+
+
+class _Tail(NamedTuple):
+    """A file, up to the first record that a crash has torn."""
+
+    length: int
+    checksum: int
+    last: dict[int, bytes]
+    """By type, the data of the last record."""
 
 
 def has_log(folder: Path) -> bool:
@@ -27,9 +42,35 @@ def end_of(folder: Path) -> Position | None:
     """That of the last entry, or of a later snapshot from the leader. None if the log cannot be read."""
     with contextlib.suppress(OSError):
         for path in reversed(_files(folder)):
-            if end := _end_of_file(path, path.stat().st_mtime_ns):
-                return end
+            last = _tail(path, path.stat().st_mtime_ns).last
+            # A later entry replaces earlier ones, whatever its index. Own snapshots lie behind the end.
+            ends = [
+                Position(fields[2], fields[index])
+                for kind, index in ((_ENTRY, 3), (_SNAPSHOT, 1))
+                if kind in last and (fields := _fields(last[kind])[0])
+            ]
+            if ends:
+                return max(ends)
     return None
+
+
+def commit_all(folder: Path) -> None:
+    """Marks every entry as committed, as a leader with this log would.
+
+    A member may note a commit after the client hears of it, and `--force-new-cluster` drops the rest.
+    """
+    path, end = _files(folder)[-1], end_of(folder)
+    assert end is not None
+    tail = _tail(path, path.stat().st_mtime_ns)
+    term = max(end.term, _fields(tail.last.get(_STATE, b""))[0].get(1, 0))
+    state = _integers(term, 0, end.entry)
+    record = _integers(_STATE, google_crc32c.extend(tail.checksum, state)) + bytes([26, len(state)]) + state
+    padding = -len(record) % 8
+    with open(path, "r+b") as file:
+        file.truncate(file.seek(tail.length))
+        file.write(_FRAME.pack(len(record) | (padding and 0x80 | padding) << 56) + record + bytes(padding))
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def _files(folder: Path) -> list[Path]:
@@ -37,34 +78,20 @@ def _files(folder: Path) -> list[Path]:
 
 
 @functools.lru_cache(maxsize=2)
-def _end_of_file(path: Path, _mtime_ns: int) -> Position | None:
-    records = list(_records(memoryview(path.read_bytes())))
-    # A later entry replaces earlier ones, whatever its index. A member's own snapshots lie behind its end.
-    ends = [_last(records, _ENTRY, term=2, index=3), _last(records, _SNAPSHOT, term=2, index=1)]
-    return max(filter(None, ends), default=None)
+def _tail(path: Path, _mtime_ns: int) -> _Tail:
+    data, offset, checksum, last = path.read_bytes(), 0, 0, {}
+    with contextlib.suppress(LookupError, struct.error):
+        while frame := _FRAME.unpack_from(data, offset)[0]:
+            start, length = offset + _FRAME.size, frame & (1 << 56) - 1
+            integers, strings = _fields(data[start : start + length])
+            kind, said, body = integers[1], integers[2], strings.get(3, b"")
+            if kind != _CHECKSUM and google_crc32c.extend(checksum, body) != said:
+                break
+            offset, checksum, last[kind] = start + length + (frame >> 56 & 7), said, body
+    return _Tail(offset, checksum, last)
 
 
-def _records(data: memoryview) -> Iterator[memoryview]:
-    offset = 0
-    while offset + _FRAME.size <= len(data) and (frame := _FRAME.unpack_from(data, offset)[0]):
-        start, length = offset + _FRAME.size, frame & (1 << 56) - 1
-        if start + length > len(data):
-            return
-        yield data[start : start + length]
-        offset = start + length + (frame >> 56 & 7)
-
-
-def _last(records: list[memoryview], kind: bytes, *, term: int, index: int) -> Position | None:
-    """`term` and `index` are the numbers of those fields. A record that a crash has torn is passed over."""
-    for record in reversed(records):
-        if record[:2] == kind:
-            with contextlib.suppress(LookupError):
-                fields, _ = _fields(_fields(record)[1][_DATA_FIELD])
-                return Position(fields[term], fields[index])
-    return None
-
-
-def _fields(message: memoryview) -> tuple[dict[int, int], dict[int, memoryview]]:
+def _fields(message: bytes) -> tuple[dict[int, int], dict[int, bytes]]:
     """A protobuf message's integers and its strings of bytes, by field."""
     integers, strings, offset = {}, {}, 0
     while offset < len(message):
@@ -77,10 +104,22 @@ def _fields(message: memoryview) -> tuple[dict[int, int], dict[int, memoryview]]
     return integers, strings
 
 
-def _varint(data: memoryview, offset: int) -> tuple[int, int]:
+def _varint(data: bytes, offset: int) -> tuple[int, int]:
     value = 0
     for place in range(10):
         value |= (data[offset + place] & 0x7F) << 7 * place
         if data[offset + place] < 0x80:
             return value & (1 << 64) - 1, offset + place + 1
     raise IndexError("an integer has no end")
+
+
+def _integers(*values: int) -> bytes:
+    """A protobuf message with these as its first fields."""
+    message = bytearray()
+    for field, value in enumerate(values, 1):
+        message.append(field << 3)
+        while value >= 0x80:
+            message.append(value & 0x7F | 0x80)
+            value >>= 7
+        message.append(value)
+    return bytes(message)

@@ -1,9 +1,8 @@
 """Keeps this machine's etcd member running, and replaces it when its data is lost or cannot be used.
 
-with a log      resume when `resuming` allows it
-no log          take part in the founding, or else have the others remove this member and add a new one
-fails at once   after three times, if the others are serving and the program is not at fault, set the data
-                aside and go on with no log
+with a log      vote when `resuming` allows it; if a later generation serves, set the log aside
+no log          take part in the founding, or else join as a learner, which gets a vote once it has caught up
+fails at once   after three times, if the others serve and the program is not at fault, set the log aside
 """
 
 import asyncio
@@ -13,7 +12,7 @@ import logging
 import shutil
 import signal
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Any
 
 import msgspec
@@ -21,43 +20,38 @@ import msgspec
 from elastic_cp.cluster import etcd_log, files, founding, resuming, sockets
 from elastic_cp.cluster.backoff import STEADY_S, Backoff
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.etcd_ledger import EtcdLedger
-from elastic_cp.cluster.etcd_process import EtcdProcess, LedgerHost
+from elastic_cp.cluster.etcd_ledger import EtcdLedger, serves
+from elastic_cp.cluster.etcd_process import EtcdProcess, LedgerHost, ledger_hosts_of
+from elastic_cp.cluster.operating import AskReport, Resume, ask_reports
+from elastic_cp.cluster.resuming import Report
 from elastic_cp.cluster.server import serve
 from elastic_cp.cluster.transport import TcpNetwork
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.ports import LedgerUnavailable, Position
-from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.ports import LedgerUnavailable, Request
 from elastic_cp.protocol.core.tasks import first
 
 FAILURES_BEFORE_REPLACING = 3
-OTHERS_S = 6.0
-NOTES_EVERY_S = 1.0
+RETRY_S = 0.25
+LOOK_EVERY_S = 1.0
 LONGEST_WAIT_S = 4.0
 """Between starts. While this member is out, one more failure may stop the ledger."""
 
 log = logging.getLogger(__name__)
 
 
-def ledger_hosts_of(config: ClusterConfig) -> list[LedgerHost]:
-    addresses = map(sockets.split_address, config.file.ledger_hosts)
-    return [LedgerHost(f"ledger-{number}", *address) for number, address in enumerate(addresses)]
-
-
 class EtcdMember:
     def __init__(self, config: ClusterConfig, etcd: EtcdProcess) -> None:
-        assert config.caller_tls is not None
         self._config = config
         self._etcd = etcd
-        self._hosts = ledger_hosts_of(config)
-        self._other_hosts = [host for host in self._hosts if host != etcd.host]
-        addresses = [host.client_address for host in self._other_hosts]
-        self._others = EtcdLedger(addresses, config.caller_tls) if addresses else None
+        self._me = etcd.host.hostname
+        self._hosts = {host.hostname: host for host in ledger_hosts_of(config)}
+        self._others = [host for host in self._hosts.values() if host != etcd.host]
         self._network = TcpNetwork(config.key, config.caller_tls)
         self._standing = founding.load(etcd.folder)
-        self._own = EtcdLedger([sockets.join_address(etcd.listen, etcd.host.port)], config.caller_tls)
-        gates = {host.hostname: host.gate_address for host in self._hosts}
-        self._gate = resuming.Gate(self, self._network, etcd.host.hostname, gates)
+        self._votes = False
+        """A disk is not swapped under a running process, so this outlasts restarts of etcd alone."""
+        self._complaint = ""
+        self._orders: asyncio.Queue[tuple[Resume, asyncio.Future[bool]]] = asyncio.Queue()
         try:
             etcd.check_ports()
             self._listener = sockets.listen(etcd.listen, etcd.host.founding_port)
@@ -66,38 +60,43 @@ class EtcdMember:
 
     async def run(self) -> None:
         try:
-            async with serve(self._listener, self._gate.answer, self._config.key, self._config.server_tls):
-                await self._supervise()
+            async with serve(self._listener, self._answer, self._config.key, self._config.server_tls):
+                is_alone = False
+                while True:
+                    async with asyncio.TaskGroup() as group:
+                        supervising = group.create_task(self._supervise(is_alone=is_alone))
+                        order, obeyed = await self._orders.get()
+                        supervising.cancel()
+                    obeyed.set_result(self._obey(order))
+                    is_alone = obeyed.result() and order.heir == self._me
         finally:
             await self._network.close()
-            await self._own.close()
-            if self._others is not None:
-                await self._others.close()
 
-    @property
-    def standing(self) -> founding.Standing:
-        return self._standing
+    async def _answer(self, request: Request[Any]) -> Report | founding.Standing | bool:
+        if isinstance(request, Resume):
+            self._orders.put_nowait((request, obeyed := asyncio.get_running_loop().create_future()))
+            return bool(await obeyed)
+        return await self._report() if isinstance(request, AskReport) else self._standing
 
-    def amend(self, **changes: Any) -> None:
-        if (standing := msgspec.structs.replace(self._standing, **changes)) != self._standing:
-            self._take(standing)
-
-    async def log_end(self) -> Position | None:
-        return await asyncio.to_thread(etcd_log.end_of, self._etcd.folder)
-
-    async def others_serve(self) -> bool:
-        """Whether the other members commit without this one."""
-        if self._others is None:
+    def _obey(self, order: Resume) -> bool:
+        """etcd has stopped. A log that has moved since the operator looked shows that the ledger serves."""
+        log.warning("the operator has told the ledger to resume from %s", order.heir)
+        if etcd_log.end_of(self._etcd.folder) != order.log_end:
             return False
         try:
-            await asyncio.wait_for(self._others.read("probe"), OTHERS_S)
-        except (LedgerUnavailable, TimeoutError):
+            if order.heir == self._me:
+                etcd_log.commit_all(self._etcd.folder)
+                self._amend(generation=order.generation, is_learner=False)
+                self._votes = True
+            else:
+                self._set_data_aside()
+        except OSError as error:
+            self._complain(f"the ledger's folder cannot be written: {error}")
             return False
         return True
 
-    async def _supervise(self) -> None:
-        backoff = Backoff(LONGEST_WAIT_S)
-        failures = 0
+    async def _supervise(self, *, is_alone: bool) -> None:
+        backoff, failures = Backoff(LONGEST_WAIT_S), 0
         while True:
             try:
                 self._etcd.check_ports()
@@ -105,8 +104,9 @@ class EtcdMember:
                     self._set_data_aside()
                     failures = 0
                 members, token = await self._prepare()
-                self._gate.votes, started = True, time.monotonic()
-                status = await self._run_until_left_out(members, token)
+                self._votes, self._complaint, started = True, "", time.monotonic()
+                forced, is_alone = is_alone, False
+                status = await self._run(members, token, forced)
                 log.warning("etcd ended with status %d", status)
                 gave_up_at_once = status >= 0 and time.monotonic() - started < STEADY_S
                 failures = failures + 1 if gave_up_at_once else 0
@@ -117,84 +117,152 @@ class EtcdMember:
 
     async def _should_be_replaced(self) -> bool:
         """The data is at fault only if the same program and settings have served, here or on another host."""
-        standings = (self._standing, *await self._ask_others())
-        is_proven = any(standing and standing.served_with == self._etcd.setup for standing in standings)
+        reports = await self._reports()
+        is_proven = any(each.standing.served_with == self._etcd.setup for each in reports.values())
         if etcd_log.has_log(self._etcd.folder) and not is_proven:
-            self._gate.complain(
+            self._complain(
                 f"{self._etcd.program.path} keeps failing, and has served on no ledger host with these"
                 " settings, so the data is kept; go back to the release that ran before"
             )
             return False
-        return await self.others_serve()
+        return await self._others_serve(reports)
 
-    async def _run_until_left_out(self, members: Sequence[LedgerHost], token: str | None) -> int:
-        running = asyncio.create_task(self._etcd.run(members, token))
+    async def _run(self, members: Sequence[LedgerHost], token: str | None, is_alone: bool) -> int:
+        running = asyncio.create_task(self._etcd.run(members, token, is_alone=is_alone))
         try:
-            await first(asyncio.shield(running), self._until_left_out(), self._keep_notes())
+            await first(asyncio.shield(running), self._until_left_out(), self._settle_in())
         finally:
             running.cancel()
             await asyncio.wait([running])
         return -signal.SIGTERM if running.cancelled() else running.result()
 
     async def _until_left_out(self) -> None:
-        """A member that was only paused or cut off when the others resumed never passes the gate."""
-        while True:
-            await asyncio.sleep(NOTES_EVERY_S)
-            with contextlib.suppress(OSError):
-                if await self._gate.is_left_out() and await self.others_serve():
-                    self._gate.votes = False
-                    return
+        """For a member that was only paused or cut off when the operator resumed the ledger."""
+        addresses = [host.gate_address for host in self._others]
+        while self._votes:
+            await asyncio.sleep(LOOK_EVERY_S)
+            standings = await founding.ask_each(self._network, addresses, founding.AskStanding())
+            self._votes = not any(each and each.generation > self._standing.generation for each in standings)
 
-    async def _keep_notes(self) -> None:
-        """Of what the next start will need, when the ledger cannot be asked."""
+    async def _settle_in(self) -> None:
+        """Has a learner promoted, which etcd refuses until it has caught up. Never returns."""
+        own = sockets.join_address(self._etcd.listen, self._etcd.host.port)
         while True:
-            await asyncio.sleep(NOTES_EVERY_S)
+            await asyncio.sleep(RETRY_S)
             with contextlib.suppress(LedgerUnavailable, OSError):
-                witnesses = resuming.choose_witnesses(await Registry(self._own).peek_roster())
-                self.amend(witnesses=witnesses, served_with=self._etcd.setup)
+                async with self._ledger([own]) as ledger:
+                    status = await ledger.gateway.post_patiently("maintenance/status", {})
+                    if not status.get("isLearner"):
+                        await ledger.peek("probe")
+                        self._amend(served_with=self._etcd.setup, is_learner=False)
+                        break
+                async with self._ledger(host.client_address for host in self._others) as others:
+                    me = {"ID": status["header"]["member_id"]}
+                    await others.gateway.post("cluster/member/promote", me)
+        await asyncio.Future()
 
     async def _prepare(self) -> tuple[Sequence[LedgerHost], str | None]:
         """Waits until etcd may start. Returns its fellow members, and the token if it is a founder."""
+        hosts = list(self._hosts.values())
         if etcd_log.has_log(self._etcd.folder):
-            if await self._gate.wait():
-                return self._hosts, None
-            log.warning("the ledger has resumed without the end of this member's log")
+            if self._votes or await first(self._until_others_serve(), self._until_safe()):
+                return hosts, None
+            log.warning("the ledger has resumed without this member")
             self._set_data_aside()
-        self._gate.votes = False
+        self._votes = False
         while True:
-            others = await self._ask_others()
-            marks = founding.my_founding(self._standing, others, is_first=self._etcd.host == self._hosts[0])
-            if marks:
+            reports = await self._reports()
+            others = [reports[h.hostname].standing if h.hostname in reports else None for h in self._others]
+            if marks := founding.my_founding(self._standing, others, is_first=self._etcd.host == hosts[0]):
                 log.info("founding the ledger")
-                self._commit_to(marks)
-                return self._hosts, hashlib.sha256("".join(marks).encode()).hexdigest()
-            if any(other and not other.is_blank for other in others) and await self.others_serve():
-                self.amend(resumed=max(other.resumed for other in others if other))
+                self._amend(founding=marks, is_blank=False)
+                return hosts, hashlib.sha256("".join(marks).encode()).hexdigest()
+            if await self._others_serve(reports):
                 with contextlib.suppress(LedgerUnavailable):
-                    return await self._replace_member(), None
-            self._complain_of(others)
-            await asyncio.sleep(resuming.RETRY_S)
+                    return await self._join(reports), None
+            if all(each.standing.is_blank for each in reports.values()):
+                self._complain(
+                    f"waiting for all the ledger hosts, to found the ledger{self._silent(reports)}"
+                )
+            else:
+                self._complain(
+                    f"waiting for a majority of the ledger's members, to join{self._silent(reports)}"
+                )
+            await asyncio.sleep(RETRY_S)
 
-    async def _ask_others(self) -> list[founding.Standing | None]:
-        addresses = [host.gate_address for host in self._other_hosts]
-        return await founding.ask_each(self._network, addresses, founding.AskStanding())
+    async def _until_others_serve(self) -> bool:
+        """Returns whether this host's log is of their generation."""
+        while not await self._others_serve(reports := await self._reports()):
+            await asyncio.sleep(RETRY_S)
+        return self._me in resuming.current(reports)
 
-    async def _replace_member(self) -> list[LedgerHost]:
+    async def _until_safe(self) -> bool:
+        while True:
+            if silent := self._silent(reports := await self._reports()):
+                self._complain(f"waiting for all the ledger hosts, since one may have a newer log{silent}")
+            elif resuming.may_vote(self._me, reports):
+                return True
+            else:
+                self._complain("waiting for the hosts with newer logs to serve")
+            await asyncio.sleep(RETRY_S)
+
+    async def _others_serve(self, reports: dict[str, Report]) -> bool:
+        """Whether the latest generation commits without this member."""
+        async with self._ledger(self._voting(reports)) as others:
+            return bool(self._voting(reports)) and await serves(others)
+
+    def _voting(self, reports: dict[str, Report]) -> list[str]:
+        voting = [name for name, each in resuming.current(reports).items() if each.votes and name != self._me]
+        return [self._hosts[name].client_address for name in voting]
+
+    async def _join(self, reports: dict[str, Report]) -> list[LedgerHost]:
         """A new identity has cast no votes and acknowledged nothing, so it has nothing to forget."""
-        assert self._others is not None
-        gateway, my_urls = self._others.gateway, [self._etcd.host.peer_url]
         log.warning("this machine has no ledger data; joining the ledger as a new member")
-        self._commit_to(())
-        listing, _ = await gateway.post("cluster/member/list", {})
-        for member in listing["members"]:
-            if member["peerURLs"] == my_urls:
-                await gateway.post("cluster/member/remove", {"ID": member["ID"]})
-        listing, _ = await gateway.post("cluster/member/add", {"peerURLs": my_urls})
+        generation = max(each.standing.generation for each in resuming.current(reports).values())
+        self._amend(founding=(), is_blank=False, is_learner=True, generation=generation)
+        mine, present = self._etcd.host.peer_url, {self._hosts[name].peer_url for name in reports}
+        async with self._ledger(self._voting(reports)) as others:
+            listing, _ = await others.gateway.post("cluster/member/list", {})
+            for member in listing["members"]:
+                (url,) = member["peerURLs"]
+                # etcd takes one learner at a time.
+                if url == mine or (member.get("isLearner") and url not in present):
+                    await others.gateway.post("cluster/member/remove", {"ID": member["ID"]})
+            listing, _ = await others.gateway.post(
+                "cluster/member/add", {"peerURLs": [mine], "isLearner": True}
+            )
         urls = {url for member in listing["members"] for url in member["peerURLs"]}
-        return [host for host in self._hosts if host.peer_url in urls]
+        return [host for host in self._hosts.values() if host.peer_url in urls]
 
-    def _commit_to(self, marks: tuple[str, ...]) -> None:
-        self.amend(founding=marks, is_blank=False)
+    @contextlib.asynccontextmanager
+    async def _ledger(self, addresses: Iterable[str]) -> AsyncIterator[EtcdLedger]:
+        assert self._config.caller_tls is not None
+        ledger = EtcdLedger(list(addresses) or [self._etcd.host.client_address], self._config.caller_tls)
+        try:
+            yield ledger
+        finally:
+            await ledger.close()
+
+    async def _report(self) -> Report:
+        log_end = await asyncio.to_thread(etcd_log.end_of, self._etcd.folder)
+        return Report(self._standing, log_end, self._votes, self._complaint)
+
+    async def _reports(self) -> dict[str, Report]:
+        """Of the hosts that answer, this one included."""
+        return await ask_reports(self._network, self._others) | {self._me: await self._report()}
+
+    def _silent(self, reports: dict[str, Report]) -> str:
+        silent = [name for name in self._hosts if name not in reports]
+        return f"; no answer from {', '.join(silent)}" if silent else ""
+
+    def _complain(self, text: str) -> None:
+        if text != self._complaint:
+            log.warning("%s", text)
+            self._complaint = text
+
+    def _amend(self, **changes: Any) -> None:
+        if (standing := msgspec.structs.replace(self._standing, **changes)) != self._standing:
+            self._take(standing)
 
     def _take(self, standing: founding.Standing) -> None:
         founding.store(self._etcd.folder, standing)
@@ -206,6 +274,7 @@ class EtcdMember:
         # First, since whatever fails later, a host without its log must never pass for the founder it was.
         # On a full disk this raises, and the log, which is not at fault, stays.
         self._take(founding.fresh(is_blank=False))
+        self._votes = False
         log.warning("this member is replaced; its last log is kept in %s", aside)
         if etcd_log.has_log(folder):
             shutil.rmtree(aside, ignore_errors=True)
@@ -213,16 +282,4 @@ class EtcdMember:
         else:
             shutil.rmtree(folder, ignore_errors=True)
         files.sync(folder.parent)
-        self._take(founding.fresh(is_blank=True))
-
-    def _complain_of(self, others: Sequence[founding.Standing | None]) -> None:
-        silent = [
-            host.hostname for host, other in zip(self._other_hosts, others, strict=True) if other is None
-        ]
-        if any(other and not other.is_blank for other in others):
-            complaint = "waiting for a majority of the ledger's members, to join them"
-        else:
-            complaint = "waiting for all the ledger hosts, to found the ledger"
-        if silent:
-            complaint += f"; no answer from {', '.join(silent)}"
-        self._gate.complain(complaint)
+        self._take(founding.fresh(is_blank=False))

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from elastic_cp.cluster import sockets
-from elastic_cp.cluster.config import Keys
+from elastic_cp.cluster.config import ClusterConfig, Keys
 from elastic_cp.errors import InputError
 
 STOP_S = 3.0
@@ -82,6 +82,11 @@ class LedgerHost:
         return sockets.join_address(self.hostname, self.founding_port)
 
 
+def ledger_hosts_of(config: ClusterConfig) -> list[LedgerHost]:
+    addresses = map(sockets.split_address, config.file.ledger_hosts)
+    return [LedgerHost(f"ledger-{number}", *address) for number, address in enumerate(addresses)]
+
+
 @dataclass(frozen=True)
 class EtcdProcess:
     program: Program
@@ -101,11 +106,14 @@ class EtcdProcess:
         for port in (self.host.port, self.host.port + 1):
             sockets.listen(self.listen, port).close()
 
-    async def run(self, members: Sequence[LedgerHost], founding_token: str | None = None) -> int:
-        """Returns the exit status. etcd ignores both arguments once its folder has a log."""
+    async def run(
+        self, members: Sequence[LedgerHost], founding_token: str | None = None, *, is_alone: bool = False
+    ) -> int:
+        """Returns the exit status. Once there is a log only `is_alone` counts, which removes all others."""
         process = await asyncio.create_subprocess_exec(
             self.program.path,
             *(f"--{name}={value}" for name, value in self._flags(members, founding_token).items()),
+            *["--force-new-cluster"] * is_alone,
             stdin=asyncio.subprocess.DEVNULL,
             env=_without_etcd_settings(),
             preexec_fn=_end_with_parent if sys.platform == "linux" else None,

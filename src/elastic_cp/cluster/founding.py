@@ -10,14 +10,14 @@ import logging
 import secrets
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import msgspec
 
 from elastic_cp.cluster import files, json_files
 from elastic_cp.cluster.etcd_log import has_log
 from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.ports import Network, Position, Request
+from elastic_cp.protocol.core.ports import Network, Request
 from elastic_cp.protocol.core.tasks import every
 
 T = TypeVar("T")
@@ -28,19 +28,6 @@ ASK_S = 3.0
 log = logging.getLogger(__name__)
 
 
-class Resumption(NamedTuple):
-    """A start of the ledger that did without some host's log."""
-
-    number: int = 0
-    at: Position = Position(0, 0)
-
-
-class WitnessAt(NamedTuple):
-    address: str
-    vouches: bool
-    """A node on a ledger host shares its member's disk, so its knowing of nothing newer says nothing."""
-
-
 class Standing(msgspec.Struct, frozen=True):
     """What a ledger host knows of the ledger's past. It is stored with etcd's data, and lost with it."""
 
@@ -49,8 +36,10 @@ class Standing(msgspec.Struct, frozen=True):
     founding: tuple[str, ...] = ()
     is_blank: bool = True
     """The host has neither founded nor joined a ledger."""
-    resumed: Resumption = Resumption()
-    witnesses: tuple[WitnessAt, ...] = ()
+    generation: int = 0
+    """Rises when the operator resumes the ledger."""
+    is_learner: bool = False
+    """It has joined, and may have no vote yet."""
     served_with: str = ""
     """The release and settings of etcd with which the member last served."""
 
@@ -66,6 +55,9 @@ def fresh(*, is_blank: bool) -> Standing:
 
 def load(folder: Path) -> Standing:
     """A damaged file is as good as a lost one. Neither that nor a full disk stops the machine."""
+    for unfinished in folder.glob(".writing-*"):
+        with contextlib.suppress(OSError):
+            unfinished.unlink()
     try:
         return json_files.read(folder / "standing.json", Standing, FORMAT)
     except FileNotFoundError:

@@ -2,6 +2,7 @@
 
 import logging
 import logging.handlers
+import math
 import os
 import secrets
 import socket
@@ -13,13 +14,12 @@ from typing import Any, Protocol
 
 import uvloop
 
-from elastic_cp import resources
+from elastic_cp import objects, resources
 from elastic_cp.cluster import disk, sockets
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.launch import NodePlan
 from elastic_cp.cluster.server import serve
 from elastic_cp.cluster.threads import ThreadPools
-from elastic_cp.cluster.witness_file import WitnessFile
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
 
 LOG_BYTES = 2 << 20
@@ -57,6 +57,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
     disk.claim(Path(me.data_dir), me)
     _log_to(Path(me.data_dir, "node.log"))
     sys.setswitchinterval(SWITCH_INTERVAL_S)
+    objects.usual_patience_s, objects.has_answered = math.inf, True
 
     async def main() -> None:
         async with connect(config) as (network, ledger):
@@ -80,7 +81,6 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         wall_clock=time.time,
         cores=resources.cores(),
         release_memory=resources.release_memory,
-        witness=WitnessFile(Path(me.data_dir, "witness.json")),
     )
 
 

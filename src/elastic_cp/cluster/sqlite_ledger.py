@@ -57,9 +57,6 @@ class SqliteLedger:
     async def peek(self, key: str) -> Entry | None:
         return await self.read(key)
 
-    async def position(self) -> None:
-        return None
-
     async def scan(self, prefix: str) -> dict[str, Entry]:
         condition = "key >= ? AND substr(key, 1, length(?)) = ?"
         return await self._off_loop(lambda: self._select(condition, prefix, prefix, prefix))

@@ -14,7 +14,7 @@ from elastic_cp.protocol.core import forwarding
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
 from elastic_cp.protocol.core.peers import Peers, ask
-from elastic_cp.protocol.core.ports import Host, Member, Position, Refused, Request, Unreachable
+from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import every
@@ -139,7 +139,6 @@ class Node:
         self._open_from: dict[str, int] = {}
         self._handlers: dict[type, Handler] = {
             m.Probe: self._probe,
-            m.AskWitness: self._testify,
             m.Greet: self._standby.answer,
             m.GreetUrgently: self._standby.answer,
             m.Open: self._open,
@@ -200,9 +199,6 @@ class Node:
 
     async def _timeline(self, request: m.GetTimeline) -> m.NodeTimeline:
         return m.NodeTimeline(self._host.wall_clock(), self._timelines.spans(request.job))
-
-    async def _testify(self, _: m.AskWitness) -> Position | None:
-        return self._host.witness.position
 
     async def _probe(self, request: m.Probe) -> Member:
         if request.lease is not None:

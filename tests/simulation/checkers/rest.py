@@ -75,8 +75,7 @@ def wanting_copies(world):
 def leaked_tasks(world):
     for place in running(world):
         allowed = IDLE_TASKS["leader" if place is world.leader else "follower"]
-        tells_witnesses = place is world.leader and world.ledger.position() is not None
-        if len(place.process.tasks) > allowed + tells_witnesses:
+        if len(place.process.tasks) > allowed:
             names = Counter(task.get_coro().__qualname__ for task in place.process.tasks)
             return f"leak: {place} is idle, and runs {dict(names)}"
     return None

@@ -14,8 +14,8 @@ from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location
 from elastic_cp.client.results.assignment import write_assignment
 from elastic_cp.client.results.staging import staged
-from elastic_cp.client.status import STALL_TIMEOUT_S, OnStatus
-from elastic_cp.errors import InputError
+from elastic_cp.client.status import OnStatus
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError
 from elastic_cp.model.losses import loss_named
 
 

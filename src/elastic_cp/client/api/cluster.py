@@ -1,6 +1,7 @@
 """A client's connection to a cluster."""
 
 import contextlib
+import functools
 import os
 import weakref
 from collections import defaultdict
@@ -24,6 +25,7 @@ from elastic_cp.errors import InputError, require_local
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.tensor.input.files import local_files
@@ -31,6 +33,12 @@ from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 _JOIN_TIMEOUT_S = 120.0
+
+
+async def _why_waiting(config: ClusterConfig, network: Network) -> list[str]:
+    from elastic_cp.cluster.operating import why_waiting  # aiohttp is slow to import.
+
+    return await why_waiting(config, network)
 
 
 class Cluster:
@@ -45,7 +53,9 @@ class Cluster:
             cleanup.callback(lambda: bridge.run(connection.aclose()))
             self._close = weakref.finalize(self, cleanup.pop_all().close)
         self._bridge, self._run = bridge, bridge.run
-        self._control = Control(network, ledger)
+        self._control = Control(
+            network, ledger, explain=functools.partial(_why_waiting, self.config, network)
+        )
 
     @classmethod
     def up(cls, folder: Location, nodes: int | None = None) -> Self:

@@ -22,7 +22,7 @@ from elastic_cp.client.results.summary import (
     Spread,
     Summary,
 )
-from elastic_cp.client.status import Stalled
+from elastic_cp.errors import InputError, Stalled
 from elastic_cp.model.control.controller import barriers_in
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access import rendering
@@ -69,6 +69,8 @@ async def export_into(
         kept = [name for name in names if name not in omit and name != names[layout.grid.slice_mode]]
         await warm_start.keep_previous(control, record.warm_start, kept, folder)
     inputs = await control.inputs(record)
+    if inputs and not inputs.sources:
+        raise InputError(f"job {job} was deleted during its export")
 
     seconds = {
         "load": sum(record.seconds.get(phase, 0.0) for phase in LOAD_PHASES),

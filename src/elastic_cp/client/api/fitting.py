@@ -11,13 +11,14 @@ from elastic_cp.client.api import sizing
 from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, paths_in
 from elastic_cp.client.results.staging import check_destination, nearest_folder
 from elastic_cp.client.scratch import working_folder
-from elastic_cp.client.status import STALL_TIMEOUT_S, OnStatus
+from elastic_cp.client.status import OnStatus
 from elastic_cp.cluster import local
-from elastic_cp.errors import InputError
+from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
 from elastic_cp.resources import work_folder
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.cluster import Cluster
+    from elastic_cp.client.api.job import Job
     from elastic_cp.client.api.result import Result
 
 
@@ -54,6 +55,7 @@ def fit(
         )
 
     with contextlib.ExitStack() as stack, contextlib.ExitStack() as unless_returned:
+        stack.enter_context(objects.patience(stall_timeout))
         if out is None:
             out = unless_returned.enter_context(working_folder(work_folder())) / "result"
         check_destination(out, overwrite)
@@ -80,8 +82,23 @@ def fit(
             starting.wait()
             cluster.wait_for_nodes()
         job = cluster.submit(data, ranks, warm_start=warm_start, upload=upload, **options)
-        result = job.finish(
-            out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
-        )
+        try:
+            result = job.finish(
+                out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
+            )
+        except (ElasticError, OSError) as error:
+            if not job.has_succeeded:
+                raise
+            where = _rescue(job) if starting else f"on the cluster, as job {job.id}"
+            kind = type(error) if isinstance(error, ElasticError) else ElasticError
+            raise kind(f"{error}. The finished fit is kept {where}") from None
         weakref.finalize(result, unless_returned.pop_all().close)
         return result
+
+
+def _rescue(job: "Job") -> str:
+    """A fit's own cluster is about to go, and its factors with it."""
+    for parent in (Path.cwd(), work_folder()):
+        with contextlib.suppress(ElasticError, OSError):
+            return f"in {job.export(parent / f'result-{job.id}', stall_timeout=0).path}"
+    return "nowhere, since no folder here could take it either"

@@ -8,15 +8,16 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from elastic_cp import objects
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.exporting import events_of, export_into, history_of
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results.staging import check_destination, for_nodes, staged
 from elastic_cp.client.results.summary import Event, SavedVersion
-from elastic_cp.client.status import STALL_TIMEOUT_S, JobFailed, OnStatus, Stalled, Status
+from elastic_cp.client.status import JobFailed, OnStatus, Status
 from elastic_cp.client.wording import duration
-from elastic_cp.errors import InputError
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.protocol.access import tracing
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import keep_connected
@@ -35,6 +36,9 @@ _ROLL_CALL_S = 0.5
 
 class Job:
     """From `Cluster.submit` or `Cluster.job`."""
+
+    has_succeeded = False
+    """Whether `finish` got as far as the export."""
 
     def __init__(self, id: str, cluster: object, control: Control, bridge: Bridge) -> None:
         self.id = id
@@ -103,6 +107,7 @@ class Job:
         check_destination(out, overwrite)
         with self._bridge.meanwhile(keep_connected(self._control)):
             self.wait(stall_timeout=stall_timeout, on_status=on_status)
+        self.has_succeeded = True
         return self.export(
             out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
         )
@@ -130,7 +135,7 @@ class Job:
             if on_status and status:
                 on_status(replace(status, phase="export", phase_done=done / total))
 
-        with staged(out, overwrite) as staging:
+        with objects.patience(stall_timeout), staged(out, overwrite) as staging:
             places = staging, for_nodes(out, staging)
             self._run(
                 export_into(self._control, self.id, version, omit, places, stall_timeout, began, progress)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import DAY_NAMES, DAYS, HOURS_A_DAY, kind_of
-from elastic_cp.client.scratch import is_in_scratch
+from elastic_cp.client.scratch import is_scratch
 
 MOST_NAMES = 14
 
@@ -26,7 +26,7 @@ class Coverage:
 def coverage(result: ResultFolder, shown: list[str]) -> Coverage:
     paths = [file.path for file in result.summary.inputs]
     folder = os.path.commonpath([os.path.dirname(path) for path in paths]) if paths else None
-    if folder is None or is_in_scratch(folder):
+    if folder is None or any(map(is_scratch, folder.split(os.sep))):
         folder, paths = None, []
     # A folder such as `card=123` would name a person.
     hidden = tuple(f"{mode.lower()}=" for mode in result.modes if mode not in shown)

@@ -58,11 +58,17 @@ def strangers(result: Path, modes: list[str], within: Path | None = None) -> Ite
 
 
 def _is_own(path: Path, names: tuple[str, ...], modes: list[str]) -> bool:
-    top, *inner = names
     if path.is_dir():
+        top, *inner = names
         return names in ((FACTORS,), (PREVIOUS,)) or (top == FACTORS and unquote("/".join(inner)) in modes)
-    if not inner:
-        return top == SUMMARY or (top == REPORT and path.is_file() and is_report(path))
-    if top == PREVIOUS:
-        return path.suffix == ".parquet" and unquote(path.stem) in modes
-    return len(inner) == 2 and _PART.fullmatch(path.name) is not None
+    return (path.is_file() and is_report(path)) if names == (REPORT,) else is_own_file(names, modes)
+
+
+def is_own_file(names: tuple[str, ...], modes: list[str]) -> bool:
+    """Whether an export of these modes writes a file at this path within the result."""
+    top, *inner = names
+    if top == PREVIOUS and len(inner) == 1:
+        return inner[0].endswith(".parquet") and unquote(inner[0].removesuffix(".parquet")) in modes
+    if top == FACTORS and len(inner) == 2:
+        return unquote(inner[0]) in modes and _PART.fullmatch(inner[1]) is not None
+    return names == (SUMMARY,)

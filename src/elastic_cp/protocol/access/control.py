@@ -24,7 +24,7 @@ from elastic_cp.protocol.core.records import (
     Roster,
     Spec,
 )
-from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.registry import Explain, Registry
 from elastic_cp.protocol.core.tasks import every, first, now
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
@@ -43,9 +43,15 @@ LARGEST_UPLOAD_BYTES = 1 << 30
 
 
 class Control:
-    def __init__(self, network: Network, ledger: Ledger, wall_clock: Callable[[], float] = time.time) -> None:
+    def __init__(
+        self,
+        network: Network,
+        ledger: Ledger,
+        wall_clock: Callable[[], float] = time.time,
+        explain: Explain | None = None,
+    ) -> None:
         self.network = network
-        self.registry = Registry(ledger, LEDGER_PATIENCE_S)
+        self.registry = Registry(ledger, LEDGER_PATIENCE_S, explain)
         self.wall_clock = wall_clock
 
     async def submit(

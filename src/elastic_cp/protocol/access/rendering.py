@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 
 from elastic_cp import objects
-from elastic_cp.errors import InputError
+from elastic_cp.errors import InputError, Stalled
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core.messages import Render
 from elastic_cp.protocol.core.packing import as_array
@@ -61,7 +61,8 @@ class Renderer:
         def write() -> None:
             search.check_allowed(staging, self._host.data_folders)
             if objects.is_url(staging):
-                _put_staged(staging, path, data)
+                with objects.patience(FIRST_PATIENCE_S / 2):
+                    _put_staged(staging, path, data)
             else:
                 write_staged(Path(staging), path, data)
 
@@ -69,7 +70,7 @@ class Renderer:
             await self._watchdog.watch(
                 lambda _: self._host.threads.mounted(write), extra_s=len(data) / SLOWEST_BYTES_PER_S
             )
-        except (InputError, OSError, Overdue):
+        except (InputError, OSError, Overdue, Stalled):
             return False
         return True
 

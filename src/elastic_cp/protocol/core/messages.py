@@ -16,7 +16,7 @@ from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search.samples import Cut, Excerpt
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.mesh import Mesh
-from elastic_cp.protocol.core.ports import Member, Position, Request
+from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import Lease, Norms, Source, Stored
 from elastic_cp.protocol.core.timeline import TimedSpan
 from elastic_cp.tensor.dictionary import Dictionary, Offer
@@ -71,8 +71,6 @@ class Pulse(msgspec.Struct, frozen=True):
     """How long a silence is taken for a failure at present, if others confirm it. At most a patience."""
     subjects: tuple[Keeper, ...] = ()
     """The nodes that this one is to observe."""
-    position: Position | None = None
-    """Of the ledger, after the latest write to a job's record."""
     deputy: str | None = None
     """The address of the successor that goes first, and keeps its connections with every node open."""
     leader: str | None = None
@@ -96,10 +94,6 @@ class Probe(Request[Member], frozen=True):
     lease: Lease | None = None
     """The caller's, if it leads."""
     urgent = True
-
-
-class AskWitness(Request[Position | None], frozen=True):
-    """From a ledger host that starts: how far does the node know the ledger to have got?"""
 
 
 class Greet(Request[None], frozen=True):

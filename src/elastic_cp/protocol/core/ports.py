@@ -6,8 +6,8 @@ time only through the running event loop. A simulator supplies its own host and 
 
 import typing
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from typing import Any, ClassVar, Generic, NamedTuple, Protocol, TypeVar
+from dataclasses import dataclass
+from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
 import msgspec
 
@@ -66,13 +66,6 @@ class Entry:
     """Positive, and larger after every write of the key."""
 
 
-class Position(NamedTuple):
-    """A place in a replicated ledger's log. Of two logs, the later has all that the other has committed."""
-
-    term: int
-    entry: int
-
-
 class Ledger(Protocol):
     """A linearizable map. Keys are never deleted. Every method may raise LedgerUnavailable."""
 
@@ -80,9 +73,6 @@ class Ledger(Protocol):
 
     async def peek(self, key: str) -> Entry | None:
         """A read that costs the ledger little: one patient attempt, which may in rare cases be stale."""
-
-    async def position(self) -> Position | None:
-        """One that is committed. None if the ledger is not replicated."""
 
     async def scan(self, prefix: str) -> dict[str, Entry]:
         """Like a read of each key with the prefix. They need not be of one moment."""
@@ -124,15 +114,6 @@ class Threads(Protocol):
         """As `compute`, for work in users' folders. It may never end, so it takes no thread from others."""
 
 
-class Witness:
-    """How far a node knows the ledger to have got. A real node's outlasts its process."""
-
-    position: Position | None = None
-
-    def note(self, position: Position) -> None:
-        self.position = position
-
-
 class Member(msgspec.Struct, frozen=True, kw_only=True):
     """One start of one node."""
 
@@ -165,7 +146,6 @@ class Host:
     """The folders under which the node may read input and write exports. None allows all."""
     wall_clock: Callable[[], float]
     """For display and for expiry. No promise depends on it."""
-    witness: Witness = field(default_factory=Witness)
     cores: int = 1024
     """That the host's nodes may use together."""
     release_memory: Callable[[], None] = lambda: None

@@ -4,17 +4,19 @@ import asyncio
 import secrets
 import zlib
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
-from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable, Position
+from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.tasks import now
 
 T = TypeVar("T")
+Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
+"""Gives lines on why the ledger is unavailable."""
 
 FORMAT = 1
 LARGEST_VALUE_BYTES = 1_000_000
@@ -46,7 +48,10 @@ def _lease(entry: Entry | None) -> tuple[Lease | None, int]:
 class Registry:
     """Retries while the ledger is unavailable: for `patience_s`, or without end if that is None."""
 
-    def __init__(self, ledger: Ledger, patience_s: float | None = None) -> None:
+    def __init__(
+        self, ledger: Ledger, patience_s: float | None = None, explain: Explain | None = None
+    ) -> None:
+        self._explain = explain
         self._ledger = ledger
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
@@ -101,14 +106,6 @@ class Registry:
     async def roster(self) -> Roster:
         return await self._read("roster", Roster) or Roster()
 
-    async def peek_roster(self) -> Roster:
-        """One cheap attempt."""
-        entry = await self._ledger.peek("roster")
-        return decode(entry, Roster) if entry else Roster()
-
-    async def position(self) -> Position | None:
-        return await self._retry(self._ledger.position)
-
     async def update_roster(self, change: Callable[[Roster], Roster]) -> Roster:
         """`change` may be applied twice, so it must be idempotent."""
         return await self._swap("roster", Roster, lambda found: change(found or Roster()))
@@ -156,7 +153,8 @@ class Registry:
                         failure = error
                     await asyncio.sleep(RETRY_S)
         except TimeoutError:
-            raise failure from None
+            lines = await self._explain() if self._explain else []
+            raise LedgerUnavailable("\n  ".join([str(failure), *lines])) from None
 
     async def _timed(self, call: Awaitable[T]) -> T:
         began = now()

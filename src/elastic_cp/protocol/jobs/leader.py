@@ -11,7 +11,7 @@ from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Host, Member, Position, Refused, Request, Unreachable
+from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Scope, Signal, every, first, now
@@ -81,12 +81,10 @@ class Leader:
         self._complaints: set[str] = set()
         """What heartbeats have reported as unreachable or missed since the last tick."""
         self._probing: set[Member] = set()
-        self._learned = asyncio.Event()
         self._successors: set[str] = set()
         self._deputy: Member | None = None
         self._one_host = True
         self._repaired_generation = -1
-        self._position: Position | None = None
 
     def defends_lease(self) -> bool:
         """If not, the lease is open to the nodes that cannot reach this one: they may be better placed."""
@@ -99,7 +97,7 @@ class Leader:
             if silent_predecessor is not None:
                 self._members.stop_expecting(silent_predecessor)
             duties = (self._watch, self._keep_roster, self._rescan, self._schedule, self._repair, self._scrub)
-            await every(duty() for duty in (*duties, self._keep_position))
+            await every(duty() for duty in duties)
         finally:
             self._scope.close()
 
@@ -156,7 +154,6 @@ class Leader:
             catalog=f"{self._cluster.term}.{self._catalog}",
             silence_s=members.silence_s,
             subjects=tuple(map(m.Keeper.of, members.subjects_of(heartbeat.member))),
-            position=self._position,
             deputy=self._deputy.address if self._deputy else None,
             leader=None if self._one_host else me.address,
             neighbours=() if self._one_host else tuple(members.mesh().peers(heartbeat.member.address)),
@@ -191,7 +188,6 @@ class Leader:
         if known is not None and known.serial >= record.serial:
             return
         self._records[record.id] = record
-        self._learned.set()
         self._written_at[record.id] = self._members.clock
         seen = self._holds_seen.get(record.id, {})
         self._holds_seen[record.id] = {
@@ -256,17 +252,6 @@ class Leader:
             if generation == self._members.generation:
                 await self._members.changed.wait(RESCAN_EVERY_S)
             await asyncio.sleep(len(alive) / 1000)
-
-    async def _keep_position(self) -> None:
-        """Every node learns it and is then a witness, should the ledger start from old disks."""
-
-        while True:
-            self._learned.clear()
-            if (position := await self._cluster.registry.position()) is None:
-                return
-            self._position = max(position, self._position or position)
-            await asyncio.sleep(TICK_S)
-            await self._learned.wait()
 
     async def _rescan(self) -> None:
         while True:

@@ -121,7 +121,5 @@ class Following:
             self._heard_at = now()
         if pulse.fit_to_lead:
             self.fit_at = now()
-            if pulse.position:  # Even if it is earlier than the last: an operator may give history up.
-                self._host.witness.note(pulse.position)
         if changed:
             self.catalog_changed.notify()

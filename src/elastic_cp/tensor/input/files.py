@@ -202,8 +202,8 @@ def _describe(path: str, root: str, check: Callable[[str], None]) -> InputFile:
 def _opened(path: str) -> Iterator[tuple[int, int, Callable[[int, int], bytes]]]:
     """A size, a time, and `pread`. An object's time is in whole seconds, so a hash of its tag stands in."""
     if objects.is_url(path):
-        with objects.open_object(path) as stream:
-            yield stream.size(), xxhash.xxh3_64_intdigest(stream.metadata()["ETag"]) >> 1, stream.read_at
+        stored = objects.Object(path)
+        yield stored.size, xxhash.xxh3_64_intdigest(stored.tag) >> 1, stored.read_at
         return
     descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
     try:

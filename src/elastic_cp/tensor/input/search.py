@@ -50,8 +50,7 @@ class Search:
         with readable(pattern):
             listed = objects.sizes_under(root)
             if not listed and root == pattern and objects.is_object(root):
-                with objects.open_object(root) as stream:
-                    listed = {root: stream.size()}
+                listed = {root: objects.Object(root).size}
         names: dict[str, set[str]] = defaultdict(set)
         for url in listed:
             while len(url) > len(root):
