@@ -76,7 +76,7 @@ def measure(path: Path, options: InputOptions) -> tuple[float, float, int]:
     """CPU seconds to list the file and find its schema, CPU seconds to read it, and its rows."""
     start = time.process_time()
     (file,) = list_files([str(path)], None)
-    schema = merge_schemas([(file, read_schema(file, options))])
+    schema = merge_schemas([(file, read_schema(file, options))], options)
     opened = time.process_time()
     rows = sum(
         len(batch.values)

@@ -23,7 +23,9 @@ class Read:
 def read(path, loss="poisson", **options):
     options = InputOptions.for_new_job(options)
     files = list_files([str(each) for each in (path if isinstance(path, list) else [path])], None)
-    schema = merge_schemas([(file, schema) for file in files if (schema := read_schema(file, options))])
+    schema = merge_schemas(
+        [(file, schema) for file in files if (schema := read_schema(file, options))], options
+    )
     result = Read(schema, [], 0, sum(file.pieces for file in files))
     for file in files:
         for piece in range(file.pieces):

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input.files import full_hash, list_files, suspected_twins, twins_error
+from elastic_cp.tensor.input.files import full_hash, list_files, refuse_twins, suspected_twins
 from elastic_cp.tensor.input.reading import read_piece, read_schema
 from elastic_cp.tensor.input.search import matches
 from elastic_cp.tensor.source import InputOptions
@@ -74,10 +74,11 @@ def test_twins_are_confirmed_by_their_whole_content(tmp_path):
     write(tmp_path / "unlike.csv", text[:-4] + "x,z\n")
     for name in ("empty1.csv", "empty2.csv"):
         write(tmp_path / name, "a,b\n")
-    ((one, two, packed, unlike),) = suspected_twins(list_files([str(tmp_path)], None))
+    one, two, packed, unlike = suspected_twins(list_files([str(tmp_path)], None))
     assert full_hash(one, None) == full_hash(two, None) == full_hash(packed, None) != full_hash(unlike, None)
     assert one.fingerprint == two.fingerprint
-    assert one.path in str(twins_error(one, two)) and two.path in str(twins_error(one, two))
+    with pytest.raises(InputError, match=f"{one.path} and {two.path}"):
+        refuse_twins({file: full_hash(file, None) for file in (one, two)})
 
 
 @pytest.mark.parametrize("when", ["before", "during"])

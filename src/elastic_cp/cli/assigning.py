@@ -19,18 +19,20 @@ def assign(
         list[str] | None,
         Argument(metavar="[INPUT...]", help="Fit these labels against the result's other modes."),
     ] = None,
+    mode: Annotated[str | None, Option(help="Default: the longest mode that may be people.")] = None,
     nodes: Annotated[int | None, Option(help="Of the local cluster that fits INPUT.")] = None,
     cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
     upload: p.Upload = None,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
 ) -> None:
-    """Write each label of the long mode with its largest component and its expected counts."""
+    """Write each card, or label of another mode, with its components and its expected counts."""
     with watching(cluster) as on_status:
         elastic_cp.assign(
             result_dir,
             inputs or None,
             out=out,
+            mode=mode,
             cluster=cluster,
             nodes=nodes,
             upload=upload,

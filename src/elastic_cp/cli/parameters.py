@@ -92,6 +92,12 @@ class InputFlags:
     exact_labels: Annotated[
         bool, _input("--exact-labels", help="Keep apart labels that are spelled differently, as 7 and 7.0.")
     ] = False
+    strip_zeros: Annotated[
+        bool, _input("--strip-zeros", help="Join labels that differ in leading zeros, as 0451 and 451.")
+    ] = False
+    allow_overlap: Annotated[
+        bool, _input("--allow-overlap", help="Add up files even if they begin with the same entries.")
+    ] = False
     thousands: Annotated[
         str | None, _input(metavar="MARK", help="What groups the digits of values, as in 1,250.")
     ] = None

@@ -1,8 +1,9 @@
 """Commands that write, check and present results."""
 
 import shlex
+import warnings
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 from typer import Option
 
@@ -122,27 +123,39 @@ def anomalies(
     result_dir: p.ResultDir,
     inputs: p.Inputs,
     by: Annotated[str, Option(metavar="MODE,MODE", help="The modes to compare by, such as station,weekday.")],
+    baseline: Annotated[
+        list[str] | None, Option(metavar="RESULT", help="Another earlier week to judge against. Repeatable.")
+    ] = None,
     cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read INPUT.")] = None,
     since: Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The first date to read.")] = None,
     until: Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The last date to read.")] = None,
     as_json: p.Json = False,
 ) -> None:
     """List where INPUT departs from what a result expects, worst first."""
-    from elastic_cp.client.results.modes import kind_of, label_text
+    from elastic_cp.client.results.modes import DAY_NAMES, kind_of, label_text
 
     result, names = elastic_cp.Result(result_dir), by.split(",")
-    with progress_line() as show:
+    with progress_line() as show, warnings.catch_warnings(record=True) as notes:
         show("reading", "reading the input")
-        found = elastic_cp.anomalies(result, inputs, names, cluster=cluster, since=since, until=until)
+        found = elastic_cp.anomalies(
+            result, inputs, names, baselines=baseline or (), cluster=cluster, since=since, until=until
+        )
+    for note in notes:
+        say(str(note.message))
     if as_json:
         answer_json(found)
     elif not found:
         answer("no anomalies")
     else:
         kinds = {name: kind_of(result, name) if name in result.modes else "series" for name in names}
+
+        def cells(labels: dict[str, Any]) -> list[str]:
+            if list(labels) != names:
+                return [f"all of {DAY_NAMES[labels['weekday']]}", *[""] * (len(names) - 1)]
+            return [label_text(label, name, kinds[name]) for name, label in labels.items()]
+
         rows = [
-            [label_text(label, name, kinds[name]) for name, label in each.labels.items()]
-            + [f"{each.observed:,.0f}", f"{each.expected:,.1f}", f"{each.score:.1f}"]
+            [*cells(each.labels), f"{each.observed:,.0f}", f"{each.expected:,.1f}", f"{each.score:.1f}"]
             for each in found[:_MOST_ANOMALIES]
         ]
         answer_table([*map(str.upper, names), "OBSERVED", "EXPECTED", "SCORE"], rows)

@@ -36,6 +36,8 @@ class Options(TypedDict, total=False):
     count_rows: bool
     missing: Sequence[str] | None
     exact_labels: bool
+    strip_zeros: bool
+    allow_overlap: bool
     thousands: Literal[",", ".", " ", "'"] | None
     columns: Sequence[str] | None
     first_index: Literal[0, 1] | None

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.spellings import loosely
@@ -23,24 +24,40 @@ class EarlierRows(msgspec.Struct, frozen=True):
     labels: Labels
     rows: np.ndarray
 
-    def fill(self, rows: Array, labels: Labels) -> None:
-        """Copies the earlier row of each label that has one, also under another type or spelling."""
-        positions = labels.positions_in(self.labels)
-        new = np.flatnonzero(positions < 0)
-        if len(new) and (labels.text is not None or self.labels.text is not None):
-            positions[new] = _loosely(labels.take(new)).positions_in(_loosely(self.labels))
-        rows[positions >= 0] = self.rows[positions[positions >= 0]]
+
+def matched(labels: Labels, known: Labels) -> Array:
+    """The one rule for the labels of another week: each one's position among the known, or -1.
+
+    A label also matches under another type or spelling, unless the known one has an exact match already. So
+    `labels` must be all of a mode's.
+    """
+    if (labels.text is None) != (known.text is None):
+        labels, known = (
+            Labels.from_arrow(each.to_arrow().cast(pa.large_string())) for each in (labels, known)
+        )
+    positions = labels.positions_in(known)
+    if len(new := np.flatnonzero(positions < 0)) and labels.text is not None:
+        keys, known_keys = (Labels.from_arrow(loosely(each.to_arrow())) for each in (labels.take(new), known))
+        loose = keys.positions_in(known_keys)
+        positions[new] = np.where(np.isin(loose, positions), -1, loose)
+    return positions
 
 
-def _loosely(labels: Labels) -> Labels:
-    return Labels.from_arrow(loosely(labels.to_arrow()))
+def require_a_match(mode: str, positions: Array) -> None:
+    """Dates are all new in another week. For any other mode, that is a sign of other codes."""
+    if mode != "date" and len(positions) and positions.max() < 0:
+        raise InputError(
+            f"no label of {mode!r} in the input is in the earlier result; if the labels have been renamed, "
+            "rename them back, or fit the input afresh"
+        )
 
 
 def earlier_rows(earlier: dict[str, EarlierRows], mode: str, labels: Labels, rank: int) -> Array:
     """With a row of NaN for each new label."""
     rows = np.full((len(labels), rank), np.nan, np.float32)
     if known := earlier.get(mode):
-        known.fill(rows, labels)
+        positions = matched(labels, known.labels)
+        rows[positions >= 0] = known.rows[positions[positions >= 0]]
     return rows
 
 

@@ -20,7 +20,9 @@ def packed(labels: Sequence[str]) -> str:
     spelled = as_read(text_array(labels)).to_pylist()
     numbers = [int(label) for label in spelled if re.fullmatch("-?[0-9]+", label)]
     integers = np.array([number for number in numbers if abs(number) < 2**63], np.int64)
-    hashes = np.union1d(Labels.from_strings([*labels, *spelled]).hashes(), Labels(integers).hashes())
+    hashes = np.union1d(
+        Labels.from_strings([*labels, *spelled, *map(str, numbers)]).hashes(), Labels(integers).hashes()
+    )
     return base64.b64encode(hashes.astype("<u8").tobytes()).decode()
 
 

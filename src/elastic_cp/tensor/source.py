@@ -39,6 +39,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     missing: tuple[str, ...] | None = None
     """Replaces MISSING."""
     exact_labels: bool = False
+    strip_zeros: bool = False
+    allow_overlap: bool = False
     thousands: str | None = None
     columns: tuple[str, ...] | None = None
     """The names for delimited text that has no header."""
@@ -50,13 +52,17 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Modes, each with the labels whose rows are left out, as `left_out.packed` gives them."""
     reader_edition: int = 1
     """A job or a result is always read again by the rules that it was made under. Those without this field
-    are of edition 1, and CHANGELOG.md lists what edition 2 reads differently."""
+    are of edition 1, and CHANGELOG.md lists what later editions read differently."""
 
     @staticmethod
     def for_new_job(values: Mapping[str, Any]) -> "InputOptions":
         """`leave_out` maps modes to the labels themselves."""
-        lists = [(mode, left_out.packed(labels)) for mode, labels in (values.get("leave_out") or {}).items()]
-        return msgspec.convert({**values, "leave_out": lists, "reader_edition": 2}, InputOptions)
+        lists = [
+            (mode, left_out.packed(labels))
+            for mode, labels in (values.get("leave_out") or {}).items()
+            if labels
+        ]
+        return msgspec.convert({**values, "leave_out": lists, "reader_edition": 3}, InputOptions)
 
     @property
     def first_edition(self) -> bool:
@@ -97,10 +103,11 @@ class Unrepeated(msgspec.Struct, frozen=True, kw_only=True):
 class Digits(msgspec.Struct, frozen=True):
     """Of the labels that are whole numbers."""
 
-    fewest: int
-    most: int
-    padded: bool
-    """Whether some begin with an idle zero."""
+    padded: tuple[str, ...]
+    """The smallest of those that begin with an idle zero."""
+    plain: tuple[str, ...]
+    """The smallest of the others."""
+    are_all: bool
 
 
 class Evidence(msgspec.Struct, frozen=True, kw_only=True):
@@ -153,6 +160,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """Why one file's defaults are probably not what the user means. `merge_schemas` refuses with it."""
     opening: str | None = None
     """A hash of one file's first entries, which is the same in any format."""
+    opening_is_long: bool = False
+    """So many that no other file begins with them by chance."""
 
     def mode_called(self, name: str) -> Mode | None:
         """By its own name or its column's, in any case."""

@@ -56,6 +56,10 @@ def with_whole_numbers(column: pa.Array) -> pa.Array:
     return _by_word(column, respell) if may_hold_floats(column) else column
 
 
+def without_idle_zeros(column: pa.Array) -> pa.Array:
+    return _by_word(column, lambda words: pc.replace_substring_regex(words, r"^0+([0-9]+)$", r"\1"))
+
+
 def as_read(texts: pa.Array) -> pa.Array:
     """The labels that the readers make of these texts."""
     return with_whole_numbers(tidied(texts))
@@ -89,9 +93,8 @@ def same_number(fractions: Iterable[str]) -> tuple[str, str] | None:
 
 def loosely(texts: pa.Array) -> pa.Array:
     """A key for labels that are probably one id: it also ignores case, idle zeros and a UUID's dashes."""
-    keys = pc.utf8_lower(as_read(texts.cast(pa.string())))
+    keys = pc.utf8_lower(without_idle_zeros(as_read(texts.cast(pa.string()))))
     for spelling, meaning in (
-        (r"^0+([0-9]+)$", r"\1"),
         (r"^(-?[0-9]+\.[0-9]*[1-9])0+$", r"\1"),
         (r"^(\w{8})-(\w{4})-(\w{4})-(\w{4})-(\w{12})$", r"\1\2\3\4\5"),
     ):

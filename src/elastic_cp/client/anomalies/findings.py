@@ -1,7 +1,9 @@
 """Lays a margin of the input beside a result's, and lists the cells that are far apart."""
 
 import functools
-from collections.abc import Sequence
+import math
+import warnings
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -9,19 +11,25 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.client.anomalies.scores import least_score, scores
+from elastic_cp.client.anomalies.scores import DAYS, day_scores, least_score, scores, week_scores
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import DAYS, HOURS_A_DAY, HOURS_A_WEEK, kind_of
+from elastic_cp.client.results.modes import DAY_NAMES, HOURS_A_WEEK, kind_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.margins import Margin, check_size
+from elastic_cp.tensor.factor_files import require_a_match
+from elastic_cp.tensor.margins import MOST_CELLS, Margin, check_size
 
 WEEKDAY = "weekday"
 
 
+class DaysLeftOut(UserWarning):
+    """The input has nothing on some days, which are therefore not judged."""
+
+
 class Anomaly(msgspec.Struct, frozen=True):
     labels: dict[str, Any]
+    """Of a day that is unusual as a whole, only `weekday`."""
     observed: float
     expected: float
     score: float
@@ -31,11 +39,11 @@ class Anomaly(msgspec.Struct, frozen=True):
 @dataclass(frozen=True)
 class _Axis:
     labels: list[Any]
-    rows: Array
-    """The result's, and zeros for labels that it does not know."""
+    """The result's, and then those that only the input has."""
     places: Array
     """Of the input's labels."""
-    is_week: bool = False
+    rows: Callable[[ResultFolder], Array]
+    """A result's, with zeros for the labels that it does not know."""
 
 
 def modes_behind(result: ResultFolder, by: Sequence[str]) -> list[str]:
@@ -54,23 +62,52 @@ def modes_behind(result: ResultFolder, by: Sequence[str]) -> list[str]:
     return modes
 
 
-def findings(result: ResultFolder, by: Sequence[str], margin: Margin) -> list[Anomaly]:
-    """Worst first."""
+def with_days(result: ResultFolder, by: Sequence[str]) -> list[str]:
+    """`by`, with `weekday` where it can be had: only days tell a holiday or a short input from an outage."""
+    modes = modes_behind(result, by)
+    weeks = [mode for mode in result.exported_modes if _is_week(result, mode)]
+    if not weeks or set(weeks) & set(modes):
+        return list(by)
+    cells = math.prod(result.shape[result.mode_index(mode)] for mode in (*modes, weeks[0]))
+    return [*by, WEEKDAY] if 2 * cells <= MOST_CELLS else list(by)
+
+
+def findings(results: Sequence[ResultFolder], by: Sequence[str], margin: Margin) -> list[Anomaly]:
+    """Worst first. A cell is expected to have its median over the results. `margin` is `with_days`."""
     if not margin.sums.size:
         raise InputError("the input has no entries")
-    names = zip(by, modes_behind(result, by), margin.labels, strict=True)
-    axes = [_axis(result, name, mode, labels.to_arrow()) for name, mode, labels in names]
-    expected = np.zeros([len(axis.labels) for axis in axes])
-    for component, weight in enumerate(result.weights):
-        expected += functools.reduce(np.multiply.outer, [axis.rows[:, component] for axis in axes], weight)
+    names = with_days(result := results[0], by)
+    modes = modes_behind(result, names)
+    seen_labels = [labels.to_arrow() for labels in margin.labels]
+    axes = list(map(functools.partial(_axis, result), names, modes, seen_labels))
+    expected = np.median([_expected(each, axes) for each in results], axis=0)
     observed = np.zeros_like(expected)
     np.add.at(observed, np.ix_(*(axis.places for axis in axes)), margin.sums)
 
-    week_axis = next((number for number, axis in enumerate(axes) if axis.is_week), None)
-    found = scores(observed, expected, week_axis)
-    anomalies = [
+    anomalies: list[Anomaly] = []
+    week = next((number for number, mode in enumerate(modes) if _is_week(result, mode)), None)
+    if week is None:
+        found = scores(observed, expected)
+    else:
+        shape = np.moveaxis(expected, week, -1).shape
+        seen, model = (
+            np.moveaxis(each, week, -1).reshape(-1, DAYS, shape[-1] // DAYS) for each in (observed, expected)
+        )
+        days, anomalies = _ordinary_days(seen.sum(axis=(0, 2)), model.sum(axis=(0, 2)))
+        model *= (seen.sum(axis=(0, 2)) / np.maximum(model.sum(axis=(0, 2)), 1e-9))[:, None]
+        if len(names) > len(by):
+            observed, expected = (
+                each[:, days].sum(axis=(1, 2)).reshape(shape[:-1]) for each in (seen, model)
+            )
+            found = scores(observed, expected)
+        else:
+            found = np.zeros_like(seen)
+            if len(days):
+                found[:, days] = week_scores(seen[:, days], model[:, days], days)
+            found, expected = (np.moveaxis(each.reshape(shape), -1, week) for each in (found, model))
+    anomalies += [
         Anomaly(
-            {name: axis.labels[row] for name, axis, row in zip(by, axes, cell, strict=True)},
+            {name: axis.labels[row] for name, axis, row in zip(by, axes, cell, strict=False)},
             float(observed[cell]),
             float(expected[cell]),
             float(found[cell]),
@@ -80,24 +117,57 @@ def findings(result: ResultFolder, by: Sequence[str], margin: Margin) -> list[An
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
 
+def _ordinary_days(observed: Array, expected: Array) -> tuple[Array, list[Anomaly]]:
+    """The days whose cells can be judged, and the unusual ones. On a holiday every cell is unusual."""
+    found = day_scores(observed, expected)
+    is_unusual = found >= least_score(DAYS)
+    if empty := [DAY_NAMES[day] for day in np.flatnonzero((observed == 0) & (expected >= 1))]:
+        warnings.warn(f"the input has nothing on {', '.join(empty)}; that is not judged", DaysLeftOut, 4)
+    return np.flatnonzero((observed > 0) & ~is_unusual), [
+        Anomaly({WEEKDAY: day}, float(observed[day]), float(expected[day]), float(found[day]))
+        for day in np.flatnonzero((observed > 0) & is_unusual).tolist()
+    ]
+
+
+def _expected(result: ResultFolder, axes: list[_Axis]) -> Array:
+    rows, expected = [axis.rows(result) for axis in axes], np.zeros([len(axis.labels) for axis in axes])
+    for component, weight in enumerate(result.weights):
+        expected += functools.reduce(np.multiply.outer, [each[:, component] for each in rows], weight)
+    return expected
+
+
+def _is_week(result: ResultFolder, mode: str) -> bool:
+    kind = kind_of(result, mode)
+    return kind == "week" or (
+        mode == WEEKDAY and kind == "series" and pa.types.is_integer(result.labels(mode).type)
+    )
+
+
 def _axis(result: ResultFolder, name: str, mode: str, seen: pa.Array) -> _Axis:
-    labels, matrix = result.labels(mode), result.matrix(mode)
-    is_hours = kind_of(result, mode) == "week"
-    if is_hours or (
-        mode == WEEKDAY and kind_of(result, mode) == "series" and pa.types.is_integer(labels.type)
-    ):
-        size = HOURS_A_WEEK if is_hours else len(DAYS)
-        places = rows_among(seen, pa.array(range(size)))
-        if (places == ABSENT).any():
+    def labels_of(result: ResultFolder) -> pa.Array:
+        labels = result.labels(mode)
+        return labels.cast(pa.int64()) if pa.types.is_boolean(labels.type) else labels
+
+    step = 1
+    if _is_week(result, mode):
+        size = HOURS_A_WEEK if kind_of(result, mode) == "week" else DAYS
+        step = size // DAYS if name == WEEKDAY else 1
+        known, labels = pa.array(range(size)), list(range(size // step))
+        if ((places := rows_among(seen, known)) == ABSENT).any():
             raise InputError(
                 f"the input has the {mode} {seen[int(places.argmin())]}; it must be from 0 to {size - 1}"
             )
-        step = HOURS_A_DAY if is_hours and name != mode else 1
-        rows = np.zeros((size // step, result.rank))
-        np.add.at(rows, labels.to_numpy() // step, matrix)
-        return _Axis(list(range(len(rows))), rows, places // step, is_week=True)
-    places = rows_among(seen, labels.cast(pa.int64()) if pa.types.is_boolean(labels.type) else labels)
-    is_new = places == ABSENT
-    places[is_new] = len(labels) + np.arange(is_new.sum())
-    rows = np.pad(matrix.astype(np.float64), [(0, int(is_new.sum())), (0, 0)])
-    return _Axis(labels.to_pylist() + seen.filter(is_new).to_pylist(), rows, places)
+    else:
+        require_a_match(mode, places := rows_among(seen, own := labels_of(result)))
+        new = seen.filter(is_new := places == ABSENT)
+        places[is_new] = len(own) + np.arange(len(new))
+        known = pa.concat_arrays([each.cast(pa.large_string()) for each in (own, new)])
+        labels = result.labels(mode).to_pylist() + new.to_pylist()
+
+    def rows(result: ResultFolder) -> Array:
+        require_a_match(mode, found := rows_among(labels_of(result), known))
+        summed = np.zeros((len(labels), result.rank))
+        np.add.at(summed, found[found != ABSENT] // step, result.matrix(mode)[found != ABSENT])
+        return summed
+
+    return _Axis(labels, places // step, rows)

@@ -24,23 +24,25 @@ CLOSED = 1 / 8
 """Less than this part of what was expected, day after day, is a closure and no habit."""
 
 
-def scores(observed: Array, expected: Array, week_axis: int | None) -> Array:
-    """Along `week_axis` are seven days from Monday, of any number of cells each."""
-    if week_axis is None:
-        return _scores(observed, expected, expected)
-    shape = np.moveaxis(expected, week_axis, -1).shape
-    seen, model = (
-        np.moveaxis(counts, week_axis, -1).reshape(-1, DAYS, shape[-1] // DAYS)
-        for counts in (observed, expected)
-    )
-    found = _scores(seen, model, _usual(seen, model))
+def scores(observed: Array, expected: Array) -> Array:
+    return _scores(observed, expected, expected)
+
+
+def day_scores(observed: Array, expected: Array) -> Array:
+    """Of whole days' totals, which are too few to measure their variation on."""
+    return np.asarray(np.abs(_deviations(observed, expected, float(VARIATIONS[0]))))
+
+
+def week_scores(seen: Array, model: Array, days: Array) -> Array:
+    """The arrays are (labels, days, hours), and `days` has the number of each of their days."""
+    found = _scores(seen, model, _usual(seen, model, days))
 
     # At a quiet station no single hour of an outage stands out. So a day lends its score to its worst hour.
     seen_a_day, model_a_day = (counts.sum(axis=2, keepdims=True) for counts in (seen, model))
-    of_days = _scores(seen_a_day, model_a_day, _usual(seen_a_day, model_a_day))
+    of_days = _scores(seen_a_day, model_a_day, _usual(seen_a_day, model_a_day, days))
     worst = ((seen - model) * np.sign(seen_a_day - model_a_day)).argmax(axis=2, keepdims=True)
     np.put_along_axis(found, worst, np.maximum(of_days, np.take_along_axis(found, worst, 2)), 2)
-    return np.moveaxis(found.reshape(shape), -1, week_axis)
+    return found
 
 
 def _scores(observed: Array, expected: Array, usual: Array) -> Array:
@@ -78,7 +80,7 @@ def _variation(observed: Array, expected: Array) -> float:
     return min(max(bulk, least_for(TAIL, CELLS_OF_AN_EVENT)), 2 * bulk)
 
 
-def _usual(observed: Array, expected: Array) -> Array:
+def _usual(observed: Array, expected: Array, numbers: Array) -> Array:
     """What is expected, corrected by how wrong that is at the same hour on the days that are alike.
 
     The correction only moves counts within a week. A fit matches each label's weekly total, so a change in
@@ -86,13 +88,12 @@ def _usual(observed: Array, expected: Array) -> Array:
     """
     seen, model = observed + 0.5, expected + 0.5
     ratios, usual = seen / model, model.copy()
-    workdays, weekend = slice(WORKDAYS), slice(WORKDAYS, DAYS)
-    for days, habit in (
-        (workdays, np.median(ratios[:, workdays], axis=1)[:, None]),
-        (weekend, ratios[:, [6, 5]]),
-    ):
+    for days in (np.flatnonzero(numbers < WORKDAYS), np.flatnonzero(numbers >= WORKDAYS)):
+        if len(days) < 2:
+            continue
+        habit = ratios[:, days[::-1]] if len(days) == 2 else np.median(ratios[:, days], axis=1)[:, None]
         corrected = model[:, days] * habit
         is_open = corrected.sum(axis=(1, 2)) >= CLOSED * model[:, days].sum(axis=(1, 2))
-        usual[is_open, days] = corrected[is_open]
+        usual[np.ix_(is_open, days)] = corrected[is_open]
     usual *= model.sum(axis=(1, 2), keepdims=True) / usual.sum(axis=(1, 2), keepdims=True)
     return np.maximum(usual - 0.5, 0)

@@ -5,11 +5,12 @@ from collections.abc import Sequence
 from datetime import date
 from typing import Any
 
-import msgspec
+from msgspec.structs import replace
 
 from elastic_cp import resources
-from elastic_cp.client.anomalies.findings import Anomaly, findings, modes_behind
+from elastic_cp.client.anomalies.findings import Anomaly, findings, modes_behind, with_days
 from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.api.warm_start import require_lists
 from elastic_cp.client.options import Location, checked, several
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.tables import as_paths
@@ -25,6 +26,7 @@ def anomalies(
     data: Any,
     by: Sequence[str],
     *,
+    baselines: Sequence[Location] = (),
     cluster: Cluster | Location | None = None,
     since: date | str | None = None,
     until: date | str | None = None,
@@ -33,16 +35,26 @@ def anomalies(
 
     `data` is in any form that `fit` takes, and covers as long a time as the result's input did. It is read
     with the result's options, but for its dates: here, or by the nodes of `cluster`, which must see it.
+    With `baselines`, which are results of more weeks, the median of all is expected. Days on which `data` has
+    nothing are named in a `DaysLeftOut` warning.
     """
-    result, by = result if isinstance(result, ResultFolder) else ResultFolder(result), several(by)
-    modes, dates = modes_behind(result, by), checked(result.rank, {"since": since, "until": until})
-    options = msgspec.convert(result.summary.options | dates, InputOptions)
+    results = [
+        each if isinstance(each, ResultFolder) else ResultFolder(each)
+        for each in (result, *several(baselines))
+    ]
+    result, by = results[0], several(by)
+    modes = modes_behind(result, with_days(result, by))
+    for baseline in results[1:]:
+        modes_behind(baseline, modes)
+    dates = checked(result.rank, {"since": since, "until": until})
+    options = replace(result.summary.reading(), since=dates["since"], until=dates["until"])
+    require_lists(result, options)
     with contextlib.ExitStack() as stack:
         paths = stack.enter_context(as_paths(data))
         if cluster is None:
-            return findings(result, by, _sum_here(files_of(result, paths), options, result.modes, modes))
+            return findings(results, by, _sum_here(files_of(result, paths), options, result.modes, modes))
         connected = cluster if isinstance(cluster, Cluster) else stack.enter_context(Cluster(cluster))
-        return findings(result, by, connected.margin(paths, options, result.modes, modes))
+        return findings(results, by, connected.margin(paths, options, result.modes, modes))
 
 
 def _sum_here(files: list[InputFile], options: InputOptions, modes: Sequence[str], by: list[str]) -> Margin:

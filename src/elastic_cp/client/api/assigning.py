@@ -24,19 +24,21 @@ def assign(
     data: Any = None,
     *,
     out: Location,
+    mode: str | None = None,
     cluster: Cluster | Location | None = None,
     nodes: int | None = None,
     upload: bool | None = None,
     stall_timeout: float = STALL_TIMEOUT_S,
     on_status: OnStatus | None = None,
 ) -> Path | str:
-    """Writes a new folder of Parquet: `label`, `component`, `count` and the expected counts `c0`, `c1`, ...
+    """Writes a new folder of Parquet: `label`, `component`, `member_of`, `count` and `c0`, `c1`, ...
 
+    `mode` is by default the longest that may be people, or else the longest.
     Without `data` these are the result's own labels. With it, its labels are fitted on a cluster against the
     result's other modes, which do not move. `data` is read with the result's options, and the remaining
     arguments are those of `fit`.
     """
-    fixed = FixedResult(result.location if isinstance(result, Result) else result)
+    fixed = FixedResult(result.location if isinstance(result, Result) else result, mode)
     loss, folder = loss_named(fixed.summary.loss_name), os.fspath(out) if objects.is_url(out) else Path(out)
     if not loss.nonnegative:
         raise InputError(
@@ -46,7 +48,9 @@ def assign(
         raise InputError(f"{folder} is not empty; choose a new or empty folder")
     with staged(folder, overwrite=False) as staging:
         if data is None:
-            write_assignment(fixed, staging / "result", 1 / float(loss.model_for(np.ones(()))))
+            write_assignment(
+                fixed, fixed.assigned, staging / "result", 1 / float(loss.model_for(np.ones(())))
+            )
             return folder
         fitted = fit(
             data,
@@ -60,7 +64,7 @@ def assign(
             stall_timeout=stall_timeout,
             on_status=on_status,
         )
-        write_assignment(fitted, staging / "result")
+        write_assignment(fitted, fixed.assigned, staging / "result")
     if isinstance(cluster, Cluster):
         cluster.job(fitted.summary.job).delete()
     elif cluster is not None:

@@ -105,11 +105,14 @@ class Cluster:
         values = checked(largest, options)
         settings = msgspec.convert(values, Settings)
         loss_named(settings.loss)
-        rows = (earlier.modes, warm.rows_of(earlier, settings)) if earlier else None
+        assigned = earlier.assigned if isinstance(earlier, FixedResult) else None
+        rows = (earlier.modes, warm.rows_of(earlier, settings, assigned)) if earlier else None
+        reading = warm.reading_as(earlier, values) if earlier else InputOptions.for_new_job(values)
         with as_paths(data) as paths:
             spec = Spec(
                 inputs=tuple(paths),
-                options=InputOptions.for_new_job(values),
+                options=earlier.summary.reading() if earlier and assigned else reading,
+                assigns=assigned,
                 settings=settings,
                 smaller_ranks=tuple(smaller_ranks),
                 grid=tuple(values["grid"]) if values.get("grid") else None,
@@ -118,8 +121,6 @@ class Cluster:
                 time_limit_s=values.get("time_limit"),
                 notes=warm.notes_on(earlier) if earlier else {},
             )
-            if isinstance(earlier, FixedResult):
-                spec = earlier.assigning(spec)
             if not self.config.is_local:
                 self._run(self._control.until_assembled())
             uploads = self._uploads(paths, True if paths_in(data) is None else upload)

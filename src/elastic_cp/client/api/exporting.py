@@ -84,7 +84,8 @@ async def export_into(
     else:
         total_s = time.monotonic() - began
     seconds |= {"wait": max(0.0, total_s - worked_s), "total": total_s}
-    _summary(exported, inputs, seconds).without(omit).write(folder)
+    summary = _summary(exported, inputs, seconds)
+    (summary.without(omit) if omit else summary).write(folder)
     if record.warm_start:
         await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)).write(folder))
 

@@ -1,10 +1,13 @@
 """What a job takes from an earlier result, and what its own result keeps of it for the report."""
 
+from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from elastic_cp.client.options import Options
 from elastic_cp.client.results.folder import ResultFolder, previous_file
@@ -20,7 +23,13 @@ from elastic_cp.protocol.core.records import Spec, WarmStart
 from elastic_cp.tensor import factor_files
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.source import InputOptions
 
+_SPELLING = (
+    *("timezone", "date_order", "time_format", "thousands", "missing", "drop_incomplete"),
+    *("exact_labels", "strip_zeros", "allow_overlap", "leave_out"),
+)
+_COLUMNS = ("columns", "first_index", "shape")
 _NOTE = "warm_start"
 _FETCH_TIMEOUT_S = 30.0
 
@@ -35,7 +44,25 @@ def continued(earlier: ResultFolder, options: Options) -> Options:
     return taken | options
 
 
-def rows_of(earlier: ResultFolder, settings: Settings) -> dict[str, EarlierRows]:
+def reading_as(earlier: ResultFolder, given: Mapping[str, Any]) -> InputOptions:
+    """The options that are given, and the earlier result's for the rest. New modes may be of new columns."""
+    before, own = earlier.summary.reading(), InputOptions.for_new_job(given)
+    is_alike = tuple(given.get("modes") or ()) == (before.modes or ())
+    kept = [name for name in (*_SPELLING, *_COLUMNS * is_alike) if given.get(name) in (None, False)]
+    options = replace(own, **{name: getattr(before, name) for name in kept})
+    require_lists(earlier, options)
+    return options
+
+
+def require_lists(result: ResultFolder, options: InputOptions) -> None:
+    for mode in (mode for mode, listed in options.leave_out if not listed):
+        raise InputError(
+            f"{result.location} was fitted with --leave-out {mode}, and that list was stripped from it; "
+            "use the whole result, or give a warm start the list again"
+        )
+
+
+def rows_of(earlier: ResultFolder, settings: Settings, assigned: str | None) -> dict[str, EarlierRows]:
     """A mode that is clearly the longest is not sent: its rows are refitted from the others in one pass."""
     if earlier.rank != settings.rank:
         raise InputError(
@@ -48,6 +75,8 @@ def rows_of(earlier: ResultFolder, settings: Settings) -> dict[str, EarlierRows]
         )
     *_, (second, _), (longest, long_mode) = sorted(zip(earlier.shape, earlier.modes, strict=True))
     refitted = longest >= 2 * second or long_mode not in earlier.exported_modes
+    if assigned:
+        long_mode, refitted = assigned, True
     rows = {}
     for mode in earlier.modes:
         if not (mode == long_mode and refitted):
@@ -66,7 +95,8 @@ def rows_of(earlier: ResultFolder, settings: Settings) -> dict[str, EarlierRows]
 
 
 def notes_on(earlier: ResultFolder) -> dict[str, str]:
-    origin = Origin(earlier.location, earlier.summary.job, earlier.summary.version, earlier.summary.weights)
+    summary, dates = earlier.summary, sorted(earlier.summary.dates)
+    origin = Origin(earlier.location, summary.job, summary.version, summary.weights, dates[:1] + dates[-1:])
     return {_NOTE: msgspec.json.encode(origin).decode()}
 
 

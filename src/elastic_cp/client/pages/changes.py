@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from elastic_cp.client.pages.coverage import period
 from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import DAY_NAMES, HOURS_A_DAY, named, plural
@@ -60,6 +61,9 @@ class Changes:
     groups: list[Group]
     """The one with the largest change first."""
     turnover: list[Turnover]
+    uncompared: list[str]
+    """In the plural."""
+    earlier_period: str | None
 
 
 def changes(result: ResultFolder, compared: Sequence[Comparison]) -> Changes | None:
@@ -67,9 +71,14 @@ def changes(result: ResultFolder, compared: Sequence[Comparison]) -> Changes | N
         return None
     now, before = result.weights, np.array(origin.weights)
     turnover = [each for mode in compared for each in _turnover(mode, np.abs(now), np.abs(before))]
+    names = {each.mode for each in compared}
+    uncompared = [plural(mode) for mode in result.modes if mode not in names]
     if result.summary.loss_name != "poisson":
-        return Changes(None, [], turnover)
-    groups = [Group("Components", _largest(list(map(Change, result.components, now, before))), True)]
+        return Changes(None, [], turnover, uncompared, period(origin.dates))
+    counted = [Change(result.components[c.component], c.after, c.before) for c in result.summary.changes]
+    groups = [Group("Components", _largest(counted), True)]
+    if not counted:
+        uncompared.insert(0, "components")
     for mode in compared:
         amounts = mode.now @ now, mode.before @ before
         if mode.kind == "week":
@@ -79,7 +88,7 @@ def changes(result: ResultFolder, compared: Sequence[Comparison]) -> Changes | N
         elif mode.mode != "date":  # Every date is new.
             groups.append(Group(plural(mode.mode).capitalize(), _largest_labels(mode, *amounts)))
     groups = sorted((each for each in groups if each.changes), key=lambda each: -abs(each.changes[0].by))
-    return Changes(Change("", now.sum(), before.sum()), groups, turnover)
+    return Changes(Change("", now.sum(), before.sum()), groups, turnover, uncompared, period(origin.dates))
 
 
 def _largest(found: list[Change]) -> list[Change]:

@@ -19,6 +19,8 @@ from elastic_cp.model.block import Array
 LEAST_PREDICTIVE_FIT = 0.02
 """Shuffled columns score less."""
 LEAST_STABILITY = 0.8
+LEAST_ENTRIES = 4
+"""Of a label of the long mode. With three, the loss itself prefers wrong patterns."""
 FEW = 10
 CROWD = 100
 """Among fewer people than this, any component has few."""
@@ -31,7 +33,8 @@ class Component:
     """As the factors' columns are named."""
     weight: float
     share: float
-    previous_weight: float | None
+    change: float | None
+    """In the counts of its earlier pattern."""
     previous_share: float | None
     profiles: list[Profile]
     subtracts: bool
@@ -82,11 +85,13 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
             name=name,
             weight=summary.weights[number],
             share=shares[number],
-            previous_weight=previous.weights[number] if previous else None,
+            change=summary.changes[number].after - summary.changes[number].before
+            if summary.changes
+            else None,
             previous_share=previous_shares[number] if previous else None,
             profiles=own,
             subtracts=bool(sign < 0) and not summary.omitted_modes,
-            members=spread.members[number] if spread and spread.members else None,
+            members=spread.members[number] if spread and spread.members and spread.member_share else None,
             effective=spread.effective[number] if spread else None,
             few=_few(spread, number, people) if spread and people and is_crowd else None,
             similarity=summary.similarities[number] if summary.similarities else None,
@@ -112,8 +117,11 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         least_stability=LEAST_STABILITY,
         least_share=LEAST_SHARE,
         hidden=hidden,
+        entries_each=summary.nnz / max(result.shape),
+        least_entries=LEAST_ENTRIES,
+        long_noun=modes.plural(result.modes[int(np.argmax(result.shape))]),
         curve=fit_curve([(saved.version, saved.seconds, saved.fit) for saved in summary.history]),
-        failures=[event for event in summary.events if event.kind == "failure"],
+        failures=[event for event in summary.events_without_paths() if event.kind == "failure"],
         days=modes.DAYS,
     )
 

@@ -1,4 +1,4 @@
-"""The long mode's factor as each label's expected counts."""
+"""A mode's factor as each label's expected counts."""
 
 from pathlib import Path
 
@@ -8,14 +8,15 @@ import pyarrow.parquet as pq
 
 from elastic_cp import resources
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.spread import memberships
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.factor_files import LABEL
 
 
-def write_assignment(result: ResultFolder, folder: Path, unit: float = 1.0) -> None:
+def write_assignment(result: ResultFolder, mode: str, folder: Path, unit: float = 1.0) -> None:
     """One file for each row group of the factor. `unit` is the count that a model of 1 stands for."""
-    groups = result.groups(result.modes[result.summary.slice_mode])
+    groups = result.groups(mode)
     weights = (unit * result.weights)[:, None]
 
     def write(number: int) -> None:
@@ -37,5 +38,8 @@ def _batch(result: ResultFolder, labels: pa.Array, counts: Array) -> pa.RecordBa
     totals, largest = counts.sum(axis=0), counts.argmax(axis=0).astype(np.int32)
     has_count = pa.py_buffer(np.packbits(totals > 0, bitorder="little"))
     components = pa.Array.from_buffers(pa.int32(), len(largest), [has_count, pa.py_buffer(largest)])
-    columns = [labels, components, as_arrow(totals), *map(as_arrow, counts.astype(np.float32))]
-    return pa.RecordBatch.from_arrays(columns, [LABEL, "component", "count", *result.components])
+    rows, own = np.nonzero(memberships(counts).T)
+    starts = np.searchsorted(rows, np.arange(len(totals) + 1)).astype(np.int32)
+    member_of = pa.ListArray.from_arrays(as_arrow(starts), as_arrow(own.astype(np.int32)))
+    columns = [labels, components, as_arrow(totals), *map(as_arrow, counts.astype(np.float32)), member_of]
+    return pa.RecordBatch.from_arrays(columns, [LABEL, "component", "count", *result.components, "member_of"])

@@ -7,8 +7,8 @@ from elastic_cp import libraries
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.factor_files import matched
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.spellings import loosely
 
 ABSENT = -1
 _MOST_PLACES_A_LABEL = 3
@@ -51,13 +51,7 @@ class RowLookup:
 
 def rows_among(labels: pa.Array, known: pa.Array) -> Array:
     """For labels of another week, which may be spelled otherwise: each one's row, or ABSENT."""
-    texts, known_texts = (each.cast(pa.large_string()) for each in (labels, known))
-    rows = Labels.from_arrow(texts).positions_in(Labels.from_arrow(known_texts))
-    if (rows == ABSENT).any():
-        keys, known_keys = (Labels.from_arrow(loosely(each)) for each in (texts, known_texts))
-        loose = keys.positions_in(known_keys)
-        rows = np.where((rows == ABSENT) & ~np.isin(loose, rows), loose, rows)
-    return rows
+    return matched(*(Labels.from_arrow(each.cast(pa.large_string())) for each in (labels, known)))
 
 
 def _least_if_dense(integers: Array) -> int | None:

@@ -7,22 +7,26 @@ from elastic_cp.client.results.summary import Spread
 from elastic_cp.model.block import Array
 
 HEAVY_SHARE = 0.05
+MEMBER_SHARE = 0.35
+"""Well away from the shares that a few taps make, such as the half of a commuter's mornings."""
+
+
+def memberships(counts: Array) -> Array:
+    """`counts` has a row for each component."""
+    return np.asarray(counts > MEMBER_SHARE * counts.sum(axis=0))
 
 
 def spread_of(result: ResultFolder, mode: str) -> Spread | None:
     """From the factor if the result has it. None for signed factors, whose entries are no shares."""
     if not result.nonnegative or mode not in result.exported_modes:
         return result.summary.spread.get(mode)
-    weights = result.weights.astype(np.float32)
+    weights = result.weights[:, None]
 
     def sums(rows: Array) -> Array:
         columns = rows.T  # As they lie in memory.
-        amounts = columns * weights[:, None]
-        largest = amounts.max(axis=0)
-        unclaimed, figures = largest > 0, []
-        for column, own in zip(columns, amounts, strict=True):
-            members, heavy = unclaimed & (own == largest), column[column >= HEAVY_SHARE]
-            unclaimed ^= members
+        figures = []
+        for column, members in zip(columns, memberships(columns * weights), strict=True):
+            heavy = column[column >= HEAVY_SHARE]
             figures.append(
                 [column.sum(), np.square(column).sum(), np.count_nonzero(members), len(heavy), heavy.sum()]
             )
@@ -30,4 +34,4 @@ def spread_of(result: ResultFolder, mode: str) -> Spread | None:
 
     total, squares, members, counts, shares = np.sum(result.map_parts(mode, sums), axis=0).tolist()
     heavy = [(int(count), round(share, 4)) for count, share in zip(counts, shares, strict=True)]
-    return Spread(Spread.of(total, squares).effective, list(map(int, members)), heavy)
+    return Spread(Spread.of(total, squares).effective, list(map(int, members)), heavy, MEMBER_SHARE)

@@ -12,7 +12,7 @@ from elastic_cp.client.results.layout import SUMMARY
 from elastic_cp.cluster import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON
-from elastic_cp.tensor.source import DateOrder
+from elastic_cp.tensor.source import DateOrder, InputOptions
 
 FORMAT = 1
 
@@ -56,9 +56,11 @@ class Spread(msgspec.Struct, frozen=True):
     effective: list[float]
     """The number of equal labels that would be as concentrated: the inverse of Simpson's index."""
     members: list[int] | None = None
-    """The labels whose largest component it is, where they have been counted."""
+    """The labels that have `member_share` of their count in it, where they have been counted."""
     heavy: list[tuple[int, float]] | None = None
     """The labels that have 5% of it or more, and their share of it together."""
+    member_share: float | None = None
+    """None in an earlier release's result, whose members were decided by ties."""
 
     @staticmethod
     def of(sums: Sequence[float], squares: Sequence[float]) -> "Spread":
@@ -73,6 +75,16 @@ class Origin(msgspec.Struct, frozen=True):
     job: str
     version: int
     weights: list[float]
+    dates: list[datetime.date] = []
+    """Its first and its last."""
+
+
+class Change(msgspec.Struct, frozen=True):
+    """The counts in one of the earlier result's components, with its pattern held fixed."""
+
+    component: int
+    before: float
+    after: float
 
 
 class Summary(msgspec.Struct, frozen=True, kw_only=True):
@@ -123,23 +135,38 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     spread: dict[str, Spread] = {}
     similarities: list[float] = []
     changed_components: list[int] = []
+    changes: list[Change] = []
 
     @property
     def identity(self) -> tuple[str, int]:
         return self.job, self.version
 
+    def reading(self) -> InputOptions:
+        """How another week's input is read: as this one's was, but for its dates."""
+        options = replace(msgspec.convert(self.options, InputOptions), since=None, until=None)
+        orders = set(self.date_orders.values())
+        return replace(options, date_order=orders.pop()) if len(orders) == 1 else options
+
+    def events_without_paths(self) -> list[Event]:
+        """A file's name can be a card's, and why an earlier run failed may quote a label."""
+
+        def cleaned(text: str) -> str:
+            for file in self.inputs if "/" in text else ():
+                text = text.replace(file.path, "an input file")
+            return "failed" if text.startswith("failed: ") else text
+
+        return [replace(event, text=cleaned(event.text)) for event in self.events]
+
     def without(self, omit: Collection[str]) -> "Summary":
-        """For a result that lacks these modes. Why an earlier run failed may quote a label of theirs."""
-        events = [
-            replace(event, text="failed") if omit and event.text.startswith("failed: ") else event
-            for event in self.events
-        ]
+        """For a result that is to be shared, and lacks these modes."""
         # A list of cards that were left out can be guessed from its hashes.
-        options: dict[str, Any] = self.options | (
-            {"leave_out": []} if omit and self.options.get("leave_out") else {}
-        )
+        withheld = [(mode, "") for mode, _ in self.options.get("leave_out", ())]
         return replace(
-            self, options=options, omitted_modes=[mode for mode in self.modes if mode in omit], events=events
+            self,
+            options=self.options | {"leave_out": withheld},
+            omitted_modes=[mode for mode in self.modes if mode in omit],
+            events=self.events_without_paths(),
+            inputs=[],
         )
 
     def check_unchanged(self, folder: Path) -> None:

@@ -40,12 +40,8 @@ class Input:
         self.pieces = pieces_of(files)
         self.rows = sum(file.rows for file in files)
         self._options = msgspec.convert(result.summary.options, InputOptions)
-        schema = read_schemas(files, self._options, pool, fitted=result.modes)
+        schema = read_schemas(files, self._options, pool, fitted=result.modes, is_refit=True)
         by_name = {mode.name: mode for mode in schema.modes}
-        if by_name.keys() != set(result.modes):
-            raise InputError(
-                f"the input has the modes {', '.join(by_name)}, but the result has {', '.join(result.modes)}"
-            )
         self.schema = replace(schema, modes=tuple(_as_fitted(by_name[name], result) for name in result.modes))
 
     def batches(self, piece: Piece) -> Iterator[Batch]:

@@ -44,7 +44,9 @@ async def sum_on_nodes(
         raise Unreachable("a node was lost")
 
     async def attempt(alive: list[Member], known: list[Member]) -> Margin:
-        shares = _shares(await _sources(control, patterns, alive, known), alive)
+        shares = _shares(sources := await _sources(control, patterns, alive, known), alive)
+        readers = {source.name: share.address for share in shares for source, _ in share.pieces}
+        await listing.refuse_twins(sources, lambda s: control.network.call(readers[s.name], m.HashInput(s)))
 
         async def describe(share: m.Share) -> list[tuple[Source, Schema | None]]:
             sources = tuple(source for source, piece in share.pieces if piece == 0)
@@ -55,7 +57,7 @@ async def sum_on_nodes(
         found = sorted(
             ((source.file, own) for source, own in described if own), key=lambda pair: pair[0].path
         )
-        schema = margins.schema_for(by, merge_schemas(found, modes), options)
+        schema = margins.schema_for(by, merge_schemas(found, options, modes), options)
         return await control.network.call(shares[0].address, m.SumBy(shares, schema, options, len(by)))
 
     for _ in range(TRIES):

@@ -1,8 +1,7 @@
 """Fixes a job's list of input files, with their fingerprints and their schema."""
 
-import itertools
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -31,7 +30,7 @@ async def fixed_inputs(view: View) -> Inputs:
     sources = [Source(upload.file, upload=upload) for upload in record.uploads] or await _list(view)
     while True:  # Not a new listing, which would leave out a file that has just gone missing.
         try:
-            await _refuse_twins(view, sources)
+            await refuse_twins(sources, lambda s: view.call(readers(view, s)[0], m.HashInput(s)))
             schema = await _describe(view, sources)
             break
         except Refused as refusal:
@@ -126,7 +125,7 @@ async def _describe(view: View, sources: list[Source]) -> Schema:
         raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
     start = view.writer.record.warm_start
     fitted = start.modes if start and view.spec.assigns else None
-    return reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path), fitted)
+    return reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path), view.spec.options, fitted)
 
 
 async def _list(view: View) -> list[Source]:
@@ -201,13 +200,6 @@ def _source(copies: dict[str, InputFile], machines: int) -> Source:
     return Source(file, {machine: copy.mtime_ns for machine, copy in copies.items()})
 
 
-async def _refuse_twins(view: View, sources: list[Source]) -> None:
-    by_path = {source.file.path: source for source in sources}
-    for suspects in files.suspected_twins([source.file for source in sources]):
-        hashes = []
-        for file in suspects:
-            source = by_path[file.path]
-            hashes.append(await view.call(readers(view, source)[0], m.HashInput(source)))
-        for (a, a_hash), (b, b_hash) in itertools.combinations(zip(suspects, hashes, strict=True), 2):
-            if a_hash == b_hash:
-                raise files.twins_error(a, b)
+async def refuse_twins(sources: Sequence[Source], hash_of: Callable[[Source], Awaitable[str]]) -> None:
+    by_file = {source.file: source for source in sources}
+    files.refuse_twins({file: await hash_of(by_file[file]) for file in files.suspected_twins(by_file)})

@@ -66,6 +66,11 @@ async def load(view: View, inputs: Inputs) -> None:
     )
     if problem.totals.nnz == 0:
         raise _no_entries(inputs)
+    if spec.options.leave_out and not (built[0].dropped or writer.record.warm_start):
+        raise InputError(
+            f"--leave-out {spec.options.leave_out[0][0]}: none of the labels is in the input; "
+            "check their spelling, or omit the option"
+        )
     problem = await admitted(view, problem, inputs.schema, dictionaries)
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape)

@@ -4,7 +4,7 @@ import os
 import stat
 import time
 from collections import defaultdict
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import cache, partial
@@ -14,6 +14,7 @@ import xxhash
 
 from elastic_cp import objects
 from elastic_cp.errors import InputError, require_utf8
+from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.formats import extent
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, codec_of, open_bytes, open_stored
 from elastic_cp.tensor.input.formats.partitioned import partitions_in
@@ -58,6 +59,8 @@ def list_files(
             found.add(path)
             on_step(pattern)
     paths, listed = sorted(found), []
+    if not by_suffix:
+        lakes.refuse_by_names(paths)
     describe = partial(_describe, root=common_root(patterns), check=allowed_checker(allowed))
     described = _in_threads_if_slow(describe, paths)
     with closing(described):
@@ -104,13 +107,13 @@ def allowed_checker(allowed: Sequence[str] | None) -> Callable[[str], None]:
     return check
 
 
-def suspected_twins(files: Iterable[InputFile]) -> list[list[InputFile]]:
-    """Groups of differently named files that may be copies. `full_hash` settles it."""
+def suspected_twins(files: Iterable[InputFile]) -> list[InputFile]:
+    """The files that may be copies of differently named ones. `full_hash` settles it."""
     groups: dict[object, dict[str, InputFile]] = defaultdict(dict)
     for file in files:
         if file.rows:
             groups[file.likeness or file.fingerprint, file.partitions].setdefault(file.path, file)
-    return [list(group.values()) for group in groups.values() if len(group) > 1]
+    return [file for group in groups.values() if len(group) > 1 for file in group.values()]
 
 
 def full_hash(
@@ -126,11 +129,14 @@ def full_hash(
     return digest.hexdigest()
 
 
-def twins_error(a: InputFile, b: InputFile) -> InputError:
-    return InputError(
-        f"{a.path} and {b.path} are the same file under two names, so its entries would count twice; "
-        "leave one out"
-    )
+def refuse_twins(hashes: Mapping[InputFile, str]) -> None:
+    seen: dict[object, InputFile] = {}
+    for file, hashed in hashes.items():
+        if (other := seen.setdefault((hashed, file.partitions), file)) != file:
+            raise InputError(
+                f"{other.path} and {file.path} are the same file under two names, so its entries would "
+                "count twice; leave one out"
+            )
 
 
 @contextmanager

@@ -4,8 +4,6 @@ import math
 import threading
 from collections import Counter
 from collections.abc import Sequence
-from concurrent.futures import Executor
-from itertools import repeat
 
 import msgspec
 import numpy as np
@@ -106,7 +104,6 @@ def inspect(
     files = input_files.local_files(patterns)
     cores = resources.cores()
     with resources.thread_pool(min(cores, _MOST_THREADS)) as pool:
-        _refuse_twins(files, pool)
         schema = read_schemas(files, options, pool)
         pieces = pieces_of(files)
         share = min(1, rows_read / max(1, sum(file.rows for file in files)))
@@ -116,16 +113,6 @@ def inspect(
         if not census.complete(files):
             list(pool.map(census.sketch, pieces))
     return census.report(files, Settings(rank=rank, loss=loss), cores)
-
-
-def _refuse_twins(files: list[InputFile], pool: Executor) -> None:
-    for suspects in input_files.suspected_twins(files):
-        seen: dict[str, InputFile] = {}
-        for file, digest in zip(
-            suspects, pool.map(input_files.full_hash, suspects, repeat(None)), strict=True
-        ):
-            if seen.setdefault(digest, file) is not file:
-                raise input_files.twins_error(seen[digest], file)
 
 
 class _LabelCounts:

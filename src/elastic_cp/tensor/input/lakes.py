@@ -1,20 +1,22 @@
 """Table formats whose folders keep superseded files, so that only their logs say which ones count."""
 
-import fnmatch
 import os
-from collections.abc import Callable, Collection
+import re
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable
 
 from elastic_cp.errors import InputError
 
 _MARKS = {
     "_delta_log": "Delta Lake",
     ".hoodie": "Hudi",
-    "metadata/*.metadata.json": "Iceberg",
-    "snapshot/snapshot-*": "Paimon",
-    "_versions/*.manifest": "Lance",
+    r"metadata/(v\d+|\d{5}-[-0-9a-f]+)(\.gz)?\.metadata\.json(\.gz)?": "Iceberg",
+    r"snapshot/snapshot-\d+": "Paimon",
+    r"_versions/\d+\.manifest": "Lance",
     "_spark_metadata": "Spark streaming",
 }
-_NAMES = {"ducklake-*.parquet": "DuckLake", "delta_[0-9]*_[0-9]*": "Hive transactional"}
+_DUCKLAKE = re.compile(r"(.*)/(ducklake-[^/]*\.parquet)")
+_HIVE = re.compile(r"(.*?)/((?:base|(?:delete_)?delta_\d{7,})_\d{7,}(?:_v?\d+)*)/")
 
 
 def refuse_lake(
@@ -24,16 +26,20 @@ def refuse_lake(
     for mark, kind in _MARKS.items():
         name, _, inner = mark.partition("/")
         path = os.path.join(folder, name)
-        if exists(path) and (not inner or fnmatch.filter(names_in(path), inner)):
-            raise _refusal(folder, kind, mark)
+        if exists(path) and (found := not inner or [n for n in names_in(path) if re.fullmatch(inner, n)]):
+            raise _refusal(folder, kind, name if found is True else f"{name}/{found[0]}")
 
 
-def refuse_lake_names(folder: str, names: Collection[str]) -> None:
-    """The same for the formats that leave no mark but the names in a folder."""
-    for pattern, kind in _NAMES.items():
-        for name in fnmatch.filter(names, pattern):
-            if kind == "DuckLake" or name.replace("_", "").removeprefix("delta").isdigit():
-                raise _refusal(folder, kind, name)
+def refuse_by_names(paths: Iterable[str]) -> None:
+    """The same for formats that leave no mark but their files' names. A lone Hive base is current."""
+    bases = defaultdict(set)
+    for path in paths:
+        if found := _DUCKLAKE.fullmatch(path):
+            raise _refusal(found[1], "DuckLake", found[2])
+        if found := _HIVE.match(path):
+            bases[found[1]].add(found[2])
+            if "delta" in found[2] or len(bases[found[1]]) > 1:
+                raise _refusal(found[1], "Hive transactional", found[2])
 
 
 def _refusal(folder: str, kind: str, mark: str) -> InputError:

@@ -16,7 +16,7 @@ from elastic_cp.tensor.input import small_files
 from elastic_cp.tensor.input.columns.agreement import merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.columns.rows import FirstBad, batches
-from elastic_cp.tensor.input.files import unchanged
+from elastic_cp.tensor.input.files import full_hash, refuse_twins, suspected_twins, unchanged
 from elastic_cp.tensor.input.formats import open_table
 from elastic_cp.tensor.input.formats.partitioned import PartitionedTable
 from elastic_cp.tensor.input.formats.table import Table
@@ -74,7 +74,7 @@ def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
     with unchanged(file):
         table = _with_partitions(open_table(file.path, options), file, options)
         schema = choose_schema(table, options)
-        return schema and replace(schema, opening=_opening(table, schema, options))
+        return schema and _with_opening(table, schema, options)
 
 
 def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Schema | None:
@@ -84,23 +84,32 @@ def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Sch
         if (schema := choose_schema(table, options)) and not schema.doubt:
             # Only a comparison of the files can tell whether some have lost their leading zeros.
             digits = [mode.evidence.digits for mode in schema.modes if mode.evidence]
-            if not any(own and own.padded and own.fewest < own.most for own in digits):
+            if not any(
+                own and own.padded and own.plain and len(own.plain[0]) < len(own.padded[0]) for own in digits
+            ):
                 return schema
     return None
 
 
 def read_schemas(
-    files: Sequence[InputFile], options: InputOptions, pool: Executor, fitted: Sequence[str] | None = None
+    files: Sequence[InputFile],
+    options: InputOptions,
+    pool: Executor,
+    fitted: Sequence[str] | None = None,
+    *,
+    is_refit: bool = False,
 ) -> Schema:
-    """The one schema of files that are all on this machine. `merge_schemas` explains `fitted`."""
+    """The one schema of files that are all on this machine. `merge_schemas` explains the last two."""
 
     def describe(run: Sequence[InputFile]) -> list[tuple[InputFile, Schema]]:
         if len(run) > 1 and (schema := read_joined_schema(run, options)):
             return [(run[0], schema)]
         return [(file, schema) for file in run if (schema := read_schema(file, options))]
 
+    if not is_refit:
+        refuse_twins({file: full_hash(file, None) for file in suspected_twins(files)})
     described = pool.map(describe, small_files.runs(files, lambda file: file))
-    return merge_schemas([pair for pairs in described for pair in pairs], fitted)
+    return merge_schemas([pair for pairs in described for pair in pairs], options, fitted, is_refit=is_refit)
 
 
 def read_piece(
@@ -138,7 +147,7 @@ def _with_partitions(table: Table, file: InputFile, options: InputOptions) -> Ta
     )
 
 
-def _opening(table: Table, schema: Schema, options: InputOptions) -> str | None:
+def _with_opening(table: Table, schema: Schema, options: InputOptions) -> Schema:
     """Times count by date and hour, since one week's timetable has the same hours as the next's."""
     modes = []
     for mode in sorted(schema.modes, key=lambda mode: mode.name.lower()):
@@ -149,5 +158,7 @@ def _opening(table: Table, schema: Schema, options: InputOptions) -> str | None:
         )
         if (first := next(rows, None)) and len(first.values) >= _FEWEST_OPENING_ROWS:
             labels = [decoded(column).cast(pa.string()).to_pylist() for column in first.labels]
-            return xxhash.xxh3_64_hexdigest(repr((labels, first.values.astype(float).tolist())).encode())
-    return None
+            opening = xxhash.xxh3_64_hexdigest(repr((labels, first.values.astype(float).tolist())).encode())
+            is_long = bool(np.count_nonzero(first.values) >= _OPENING_ROWS // 2)
+            return replace(schema, opening=opening, opening_is_long=is_long)
+    return schema

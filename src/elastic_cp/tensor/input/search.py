@@ -15,8 +15,8 @@ from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.formats import PLAIN_TEXT, TABLE_SUFFIXES, suffix_of
 
 _NOT_DATA = re.compile(
-    r"(?i)(.*[-_.])?(read_?me|licen[cs]e|notes?|notice|changelog|changes|(md5|sha\d+)sums|checksums)"
-    r"(\.txt)?|thumbs\.db|~\$.*|(.*[-_.])?manifest"
+    r"(?i)(read_?me|licen[cs]e|notes?|notice|changelog|changes|(md5|sha\d+)sums|checksums)"
+    r"(\.txt)?|thumbs\.db|~\$.*|manifest|.*\.(csv|txt)\.metadata"
     r"|.*(meta|manifest|schema|config|settings|info|datapackage|stats|summary).*\.(json|xml)"
     r"|.*\.(md|rst|pdf|docx?|html?|png|jpe?g|svg|py|ipynb|r|sql|sh|log|ya?ml|toml|ini|cfg|crc|md5|sha\d+)"
 )
@@ -61,7 +61,6 @@ class Search:
             while folder not in self._plain_folders and is_allowed(folder, self._allowed) and "/" in folder:
                 if folder in names:
                     lakes.refuse_lake(folder, names.__contains__, names.__getitem__)
-                    lakes.refuse_lake_names(folder, names[folder])
                 else:
                     with suppress(OSError):  # The keys may not reach above what was named.
                         lakes.refuse_lake(folder, objects.is_prefix, _objects_in)
@@ -91,8 +90,6 @@ class Search:
         check_allowed(folder, self._allowed)
         with readable(folder):
             entries = [entry for entry in os.scandir(folder) if not _is_hidden(entry.name)]
-        if not self._by_suffix:
-            lakes.refuse_lake_names(folder, [entry.name for entry in entries])
         for entry in entries:
             yield from self._walk(entry.path, (*above, real)) if entry.is_dir() else [entry.path]
 

@@ -11,7 +11,7 @@ from elastic_cp.tensor.input.columns.cells import TWO_SPELLINGS
 from elastic_cp.tensor.input.columns.doubts import advice
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import suffix_of
-from elastic_cp.tensor.source import Evidence, InputFile, Mode, Schema
+from elastic_cp.tensor.source import Evidence, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.spellings import same_number
 
 Found = Sequence[tuple[InputFile, Schema]]
@@ -22,11 +22,13 @@ _ROWS_TO_JUDGE = 100
 _ROWS_TO_JUDGE_WITH_VALUES = 10_000
 
 
-def merge_schemas(found: Found, fitted: Sequence[str] | None = None) -> Schema:
+def merge_schemas(
+    found: Found, options: InputOptions, fitted: Sequence[str] | None = None, *, is_refit: bool = False
+) -> Schema:
     """One schema for all files, with the first file's order and spelling of the modes.
 
-    `fitted` has the names of a result's modes, where the files are read as its job read them. Whatever a new
-    job would ask about has been settled then, and these may be only some of the files.
+    `fitted` has the names of a result's modes, where the files are read as its job read them. The choice of
+    columns was settled then. With `is_refit` they are files of that very job, so all else was settled too.
     """
     if not found:
         raise InputError("the input has no entries")
@@ -39,18 +41,23 @@ def merge_schemas(found: Found, fitted: Sequence[str] | None = None) -> Schema:
                 f"{first_file.path} and {file.path} have different columns: "
                 f"{_describe(first)} against {_describe(schema)}"
             )
-    if fitted is None:
-        _refuse_conversions(found)
+    if not is_refit:
+        _refuse_overlaps(found, options)
     modes = []
     for mode in first.modes:
         views = [(file, _alike(mode.name, {m.name: m for m in schema.modes})) for file, schema in found]
         views = [view for view in views if not _evidence(view[1]).blank] or views
         if fitted is None:
             _refuse_nearly_unique(views, first)
+        if not is_refit:
             _refuse_two_spellings(views)
         names = [name for name in fitted or () if name.lower() == mode.name.lower()]
         name = names[0] if len(names) == 1 else mode.name
         modes.append(replace(_merge_mode(views), name=name, column=mode.column))
+    if fitted is not None and sorted(fitted) != sorted(names := [mode.name for mode in modes]):
+        raise InputError(
+            f"the input has the modes {', '.join(names)}, but the result has {', '.join(fitted)}"
+        )
     return Schema(modes=tuple(modes), value=first.value)
 
 
@@ -62,8 +69,11 @@ def _evidence(mode: Mode) -> Evidence:
     return mode.evidence or Evidence()
 
 
-def _refuse_conversions(found: Found) -> None:
-    """Two formats of one table have the same name in one folder, or open with the same entries."""
+def _refuse_overlaps(found: Found, options: InputOptions) -> None:
+    """Two formats of one table have the same name in one folder, or open with the same entries.
+
+    So do a table and the first of the parts that it was split into.
+    """
     seen: dict[object, InputFile] = {}
     for file, schema in found:
         suffix = suffix_of(file.path)
@@ -73,6 +83,11 @@ def _refuse_conversions(found: Found) -> None:
                 raise InputError(
                     f"{other.path} and {file.path} look like one table in two formats, whose entries would "
                     f"count twice; name one kind, as in '{os.path.dirname(file.path)}/*{suffix}'"
+                )
+            if key != stem and other != file and schema.opening_is_long and not options.allow_overlap:
+                raise InputError(
+                    f"{other.path} and {file.path} begin with the same entries, so one may be a copy or a "
+                    "part of the other. Leave it out, or say --allow-overlap to add them up"
                 )
 
 
@@ -101,12 +116,17 @@ def _refuse_two_spellings(views: _Views) -> None:
         places = " and ".join(sorted({homes[label] for label in pair}))
         raise InputError(f"{places}, column {column!r}: {pair[0]!r} and {pair[1]!r} {TWO_SPELLINGS}")
     digits = [(file, found) for file, mode in views if (found := _evidence(mode).digits)]
-    for one, width in [(file, own.most) for file, own in digits if own.padded and own.fewest == own.most][:1]:
-        for other, own in digits:
-            if own.fewest < width and not own.padded:
+    unpadded = [(file, own) for file, own in digits if own.plain and not own.padded]
+    for one, own in digits:
+        for other, theirs in unpadded if own.padded else ():
+            twins = [label for label in own.padded if str(int(label)) in theirs.plain]
+            # Where only some labels were seen, a shorter one is enough of a sign.
+            if twins or (not (own.are_all and theirs.are_all) and len(theirs.plain[0]) < len(own.padded[0])):
+                pair = (twins[0], str(int(twins[0]))) if twins else (own.padded[0], theirs.plain[0])
                 raise InputError(
                     f"{one.path} and {other.path}, column {column!r}: ids with leading zeros in the first, "
-                    f"and shorter ones without in the second, {TWO_SPELLINGS}"
+                    f"and shorter ones without in the second, such as {pair[0]!r} and {pair[1]!r}, "
+                    f"{TWO_SPELLINGS}. --strip-zeros joins them"
                 )
 
 

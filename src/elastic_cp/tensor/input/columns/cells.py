@@ -79,7 +79,7 @@ def integer_labels(column: pa.Array) -> pa.Array:
 
 def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:
     """Strings, or a dictionary of strings that are all in use."""
-    if pa.types.is_dictionary(column.type) and is_text(column.type.value_type):
+    if pa.types.is_dictionary(column.type) and is_text(column.type.value_type) and not hexadecimal:
         codes = as_numpy(column.indices)
         used = np.bincount(codes, minlength=len(column.dictionary)) > 0
         words = column.dictionary.cast(pa.string())
@@ -89,7 +89,7 @@ def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:
     column = decoded(column)
     if pa.types.is_floating(column.type):
         column = integer_labels(column)
-    if is_bytes(column.type):
+    if is_bytes(column.type) or hexadecimal:
         column = as_hex(column) if hexadecimal else column.cast(pa.binary())
     return _cast(column, pa.string(), "is not UTF-8 text")
 

@@ -107,7 +107,12 @@ def _modes(
         mode = _with_size(table, mode, options.shape[position] if options.shape else 0)
         if part is None and mode.declared is None and not options.labels_as_written:
             fractions = fractions_in(cells)[:_MOST_FRACTIONS] if is_text(cells.type) else []
-            evidence = replace(evidence, digits=samples.digits_of(cells), fractions=tuple(fractions))
+            digits = (
+                None
+                if options.strip_zeros
+                else samples.digits_of(cells, are_all=len(sample[own]) >= table.rows)
+            )
+            evidence = replace(evidence, digits=digits, fractions=tuple(fractions))
         if not options.modes and mode.declared is None and table.first_index is None and len(cells):
             evidence = replace(evidence, unrepeated=samples.unrepeated(table, own, sample[own]))
         modes.append(replace(mode, column=None if column == name else column, evidence=evidence))
@@ -146,7 +151,7 @@ def _value_column(table: Table, options: InputOptions, modes: list[str]) -> str 
     for name in names:
         kind = table.types[table.find(name)]
         numeric = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean)
-        if not any(test(kind) for test in (*numeric, is_text, pa.types.is_null)):
+        if not any(test(kind) for test in (*numeric, is_text, is_bytes, pa.types.is_null)):
             raise InputError(f"{table.path}, column {name!r}: values must be numbers, not {kind}")
     return names[0] if names else None
 

@@ -22,7 +22,8 @@ Sample = dict[str, pa.Array]
 
 _NUMBER = r"[-+]?[0-9.]+"
 _INDEX_NAME = re.compile(r"(?i)unnamed: \d+|index|level_\d+|__null_dask_index__|\.\.\.\d+|row_?(nr|number)")
-_ID_NAME = re.compile(r"(?i)(.*[^a-z])?(id|code|key|no|nr|year|month|week|day|hour|minute|mode\d)")
+_ID_NAME = re.compile(r"(?i)(.*[^a-z])?(id|code|key|no|nr|mode\d)")
+_TIME_NAME = re.compile(r"(?i)(.*[^a-z])?(year|month|week|day|hour|minute)")
 _COUNT_NAME = re.compile(
     r"(?i)0|n|len|size|(n|num|number)[_ ].+|(.*[^a-z])?(counts?|count_star|cnt|sum|total|freq|frequency|qty"
     r"|quantity|ridership|riders|rides|trips|taps|entries|exits|boardings|passengers|volume)([^a-z].*)?"
@@ -146,7 +147,7 @@ def _holds_counts(table: Table, name: str, cells: pa.Array, sample: Sample) -> b
     if _COUNT_NAME.fullmatch(name):
         return True
     others = [sample[own][:_ROWS_COMPARED] for own in stored[:-1]]
-    if name != stored[-1] or len(others) < 2 or len(pc.unique(cells)) < 2:
+    if _TIME_NAME.fullmatch(name) or name != stored[-1] or len(others) < 2 or len(pc.unique(cells)) < 2:
         return False
     rows = len(others[0])
     chance = math.prod(float(((n := np.bincount(_codes(o))) * (n - 1)).sum()) / rows**2 for o in others)

@@ -16,7 +16,7 @@ from elastic_cp.tensor.input.columns import cells
 from elastic_cp.tensor.input.columns.timestamps import days_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.source import Batch, InputOptions, Mode, Schema
-from elastic_cp.tensor.spellings import tidied, words_of
+from elastic_cp.tensor.spellings import tidied, without_idle_zeros, words_of
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
 """A loss's data check: the position of the first value that it does not allow, and why."""
@@ -59,7 +59,7 @@ class _Rows:
         self._days: frozenset[int] = frozenset()
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
-        for name in {mode.source for mode in schema.modes if not mode.time_part}:
+        for name in {mode.source for mode in schema.modes if not (mode.time_part or mode.as_hex)}:
             if is_text(words_of(self._columns[name]).type) and not self._options.labels_as_written:
                 self._columns[name] = tidied(
                     self._columns[name], padded=name not in self._table.stored.untyped
@@ -98,7 +98,20 @@ class _Rows:
                 cause = cause.replace("is empty", f"is missing ({marker})")
                 cause += "" if name == value else ". If it is a real label, say --missing ''"
             raise self._error(row, name, cause)
+        if self._options.missing is None and self._options.reader_edition >= 3:
+            for name in sorted(gaps.keys() - {value}):
+                if self._table.find(name) not in self._table.untyped:
+                    self._refuse_markers(name, gaps[name])
         self._keep(~np.logical_or.reduce(list(gaps.values())))
+
+    def _refuse_markers(self, name: str, gaps: np.ndarray) -> None:
+        """A format that has nulls of its own needs no word for them, so that may be a real label."""
+        column = self._columns[name]
+        blank = cells.empty_cells(column, (), nan_is_empty=True)
+        if (marked := gaps if blank is None else gaps & ~blank).any():
+            marker = column[row := int(marked.argmax())].as_py()
+            advice = f"say --missing '' to keep it as a label, or --missing {marker} to drop its rows"
+            raise self._error(row, name, f"{marker!r} may be a real label or a missing one; {advice}")
 
     def _leave_out(self, mode: Mode, unwanted: Callable[[pa.Array], np.ndarray]) -> None:
         if self._count and (rows := unwanted(self._labels(mode))).any():
@@ -131,6 +144,8 @@ class _Rows:
             if mode.kind == "integer":
                 return column
             texts = cells.text_labels(column, hexadecimal=mode.as_hex)
+            if self._options.strip_zeros and not mode.as_hex:
+                texts = without_idle_zeros(texts)
             if self._options.labels_as_written:
                 return texts
             return cells.one_spelling(tidied(texts) if is_bytes(column.type) and not mode.as_hex else texts)

@@ -1,6 +1,5 @@
 """Looking at some of a column's cells, to learn what it holds."""
 
-import re
 from collections.abc import Iterator
 
 import pyarrow as pa
@@ -15,6 +14,7 @@ REPEAT_SHARE = 0.05
 """A column is nearly unique if fewer of its rows than this repeat a label."""
 _ROWS_TO_CONFIRM = 2_000_000
 _WITNESSES = 32
+_DIGITS_KEPT = 64
 _CELLS_MATCHED = 1000
 
 
@@ -60,15 +60,22 @@ def holds_integers(cells: pa.Array) -> bool:
     return bool(pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type))
 
 
-def digits_of(cells: pa.Array) -> Digits | None:
-    if pa.types.is_integer(cells.type) and len(cells):
-        ends = pc.min_max(cells).as_py()
-        return Digits(len(str(ends["min"])), len(str(ends["max"])), False) if ends["min"] >= 0 else None
-    if not is_text(cells.type) or not len(numbers := cells.filter(pc.ascii_is_decimal(cells))):
+def digits_of(cells: pa.Array, *, are_all: bool) -> Digits | None:
+    """`are_all` says whether these are all of the column's cells."""
+
+    def smallest(labels: pa.Array) -> tuple[str, ...]:
+        return tuple(map(str, labels.take(pc.bottom_k_unstable(labels, _DIGITS_KEPT)).to_pylist()))
+
+    if not (pa.types.is_integer(cells.type) or is_text(cells.type)) or not len(cells):
         return None
-    ends = pc.min_max(pc.binary_length(numbers)).as_py()
-    zeros = pc.unique(numbers.filter(pc.starts_with(numbers, "0")))
-    return Digits(ends["min"], ends["max"], any(re.match("0.", cell) for cell in zeros[:2].to_pylist()))
+    plain = padded = pc.unique(cells)
+    if is_text(cells.type):
+        padded = plain.filter(pc.match_substring_regex(plain, "^0[0-9]+$"))
+        plain = plain.filter(pc.match_substring_regex(plain, "^(0|[1-9][0-9]{0,17})$")).cast(pa.int64())
+    else:
+        padded = padded[:0]
+    kept = [smallest(each) if len(each) else () for each in (padded, plain)]
+    return Digits(kept[0], kept[1], are_all and max(len(padded), len(plain)) <= _DIGITS_KEPT)
 
 
 def unrepeated(table: Table, column: str, sample: pa.Array) -> Unrepeated | None:

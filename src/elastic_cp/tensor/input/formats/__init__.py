@@ -14,7 +14,7 @@ _COORDINATES = (".tns", ".sptensor")
 TABLE_SUFFIXES = (*_PARQUET, *DELIMITED, *_COORDINATES)
 PLAIN_TEXT = (".txt", ".dat")
 _UNREAD_ARCHIVES = (".xz", ".zip", ".lz4", ".7z", ".tar", ".tgz", ".rar")
-_LEAVE_OUT = "If it is not input, name the files that are, as in 'FOLDER/*.parquet'"
+_LEAVE_OUT = "If it is not input, name the files that are, as in 'FOLDER/*.parquet' or 'FOLDER/*.csv'"
 _LINES_OF_A_HEADING = 8
 
 

@@ -40,7 +40,9 @@ class ParquetTable(Table):
             raise InputError(f"{path}: cut off, damaged or not a Parquet file ({error})") from None
         if len(set(self._schema.names)) < len(self._schema):
             raise InputError(f"{path}: two columns have the same name: {', '.join(self._schema.names)}")
-        self._meanings = {} if options.first_edition else meanings(self._footer, self._schema)
+        self._meanings = (
+            {} if options.first_edition else meanings(self._footer, self._schema, options.reader_edition)
+        )
         levels = {} if options.first_edition else index_levels(self._schema)
         self._stored_names, self.types = {}, {}
         for field in self._schema:

@@ -10,12 +10,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from elastic_cp.tensor.arrays import as_hex, as_numpy, text_array
 
 INDEX_LEVEL = re.compile(r"__index_level_(\d+)__")
-_UTC_WRITERS = (b"org.apache.spark.", b"writer.time.zone")
+_WRITERS_ZONE = b"writer.time.zone"
+_UTC_WRITERS = (b"org.apache.spark.", _WRITERS_ZONE)
 """Footer keys of Spark and Hive, whose INT96 holds UTC. Impala and Trino write the local clock."""
 _TICKS_A_DAY = {
     "days": 1,
@@ -31,13 +33,17 @@ class Meaning(NamedTuple):
     convert: Callable[[pa.Array], pa.Array]
 
 
-def meanings(footer: pq.FileMetaData, schema: pa.Schema) -> dict[str, Meaning]:
+def meanings(footer: pq.FileMetaData, schema: pa.Schema, edition: int) -> dict[str, Meaning]:
     """For the columns that must be converted. INT96 must be read in microseconds."""
     found = {}
     utc = pa.timestamp("us", "UTC")
+    # Hive and Trino take a time to be in the writer's zone, which so turns it back into the table's clock.
+    zone = (footer.metadata or {}).get(_WRITERS_ZONE, b"").decode(errors="replace") if edition >= 3 else ""
     for name in _utc_int96(footer):
-        found[name] = Meaning(utc, lambda column: column.view(utc))
+        found[name] = _on_clock_of(zone) if zone else Meaning(utc, lambda column: column.view(utc))
     for field in schema:
+        if edition >= 3 and (pa.types.is_binary(field.type) or pa.types.is_large_binary(field.type)):
+            found[field.name] = Meaning(field.type, _text_if_it_is)
         extension, details = _extension(field)
         if extension == "arrow.uuid":
             found[field.name] = Meaning(pa.string(), lambda column: as_hex(_storage(column), (8, 12, 16, 20)))
@@ -73,6 +79,19 @@ def wide_by(schema: pa.Schema) -> str | None:
     """The name of pandas' axis of columns, which only a pivoted table has."""
     axes = _pandas(schema).get("column_indexes", [])
     return next((str(axis["name"]) for axis in axes if axis.get("name") is not None), None)
+
+
+def _on_clock_of(zone: str) -> Meaning:
+    zoned = pa.timestamp("us", re.sub("^(GMT|UTC)(?=[-+])", "", zone))
+    return Meaning(pa.timestamp("us"), lambda column: pc.local_timestamp(column.view(zoned)))
+
+
+def _text_if_it_is(column: pa.Array) -> pa.Array:
+    """Impala stores text as plain bytes."""
+    try:
+        return column.cast(pa.string())
+    except pa.ArrowInvalid:
+        return column
 
 
 def _pandas(schema: pa.Schema) -> dict[str, Any]:
