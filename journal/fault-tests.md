@@ -471,7 +471,7 @@ Each ran once on `eb1e84a`, side by side on one host. Both long runs had `--gap 
 | Not at rest | A Poisson fit converged after 8.8 passes, at 2.1 times the limit on its pace. That is within the range where the pace was extrapolated. | `dcf3757` requires the measured pace. The long run was not repeated on it. |
 | Seed 308397 | A holder of a search's model was wiped after it acknowledged, and still counted. Only versions and dictionaries had their holders confirmed. | A generation confirms its holders too. |
 | Seed 303129 | A block's last copy was unreadable. The job retried it for good, although its uploaded input had sound copies. | Uploads that can be read count as input to rebuild from. |
-| Seed 301114 | The job ran out of time while it made progress. A returning machine gets no work or copies during a search, so three ranks' 57 generations had two machines, one with a slow disk. Given more time, it converged 12 s later. | **Open.** The limit is unchanged. |
+| Seed 301114 | The job ran out of time while it made progress. A returning machine gets no work or copies during a search, so three ranks' 57 generations had two machines, one with a slow disk. Given more time, it converged 12 s later. | Since [fixed](simulator.md#pinned-seeds-go-stale). The limit is unchanged. |
 
 With the two fixes, the simulator's suite and seeds 310000 to 313999 passed. Not covered: separate machines, real power loss, and more than 16 nodes, so also the coordinator without a block.
 

@@ -169,3 +169,26 @@ The memory only breaks ties, and comes after the leader's own benefit of the dou
 Of 89,000 seeds on `35b4d3f`, only 78862 failed. The leader crashed every 3.9 s, and won the seat back each time. The other nodes lengthen their lease by four of the ledger's slowest answers,
 here about a second, and a node that has just started knows of none. Giving it the same allowance would depend on the few calls that it has made. It now waits a whole patience instead. A job needs a
 second machine anyway, and that one takes the seat meanwhile, so this should cost nothing.
+
+## Pinned seeds go stale
+
+Ten rare seeds were kept as regression tests. Nine name a fix that can be taken out, and we took each out on `56597c8`: only 308397 still failed. We had
+expected five to be stale, not eight. Any change of timing deals a seed another story, and the test goes on passing.
+
+Searching for new seeds would have lasted until the next such change. So the stories are scripted in `test_rare_meetings.py`, and each test plays its story
+twice, the second time with the bug put back, and demands the failure. All hold on eight seeds, of which two are run. 81016 and 82565 had one bug and share a story,
+13050 already had `test_blame.py`, and 93918 is a plain scenario. The price is that a planted bug names private code, so a rewrite has to plant it anew.
+
+Two stories did not reach their bugs at first, which only the second playing showed. A slow ledger cancels a write while it still reads, so the swap has to be
+made to land late. And nodes that are kept from the ledger must watch the lease for a whole silence afterwards, so they may be late by a second, and not by six.
+
+**Seed 301114.** A search ran on two machines, one with a slow disk, while a third came back and stayed unused. Each generation's models waited up to 17 s for that disk.
+
+| Option | |
+|---|---|
+| Store the models beside the next generation | Its trials fetch their parents from those files, so it needs another path for them. Not built. |
+| A new view whenever a node joins | Would end an epoch for each of hundreds of late machines, for no gain. Not built. |
+| A new view when it would make more copies (kept) | Only from two machines to three. Samples and trials outlive the epoch. The seed, which failed at 237 s, is over at 114 s. |
+
+**Uploads outside the view.** A block with only unreadable copies was rebuilt from uploads that any live node held, though only the view's nodes read. With the
+holder drained the job stalled for want of the upload, and never tried the copies again. The question is now asked where readers are chosen.

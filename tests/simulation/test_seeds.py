@@ -30,22 +30,3 @@ def test_a_seed_gives_the_same_run_in_any_process(hash_seed):
     )
     assert there.stdout.splitlines()[:8] == here
     assert len({line.split()[-1] for line in here}) == 8
-
-
-RARE = {
-    "a stall is written after a cancelled write that lands": 15571,
-    "a leader that cannot reach the only holder gives way to it": 12367,
-    "two nodes of a machine that is cut off do not keep the lease between them": 81016,
-    "nor do the two ends of a one-way cut": 82565,
-    "a node that reaches only the leader does not hold the job up": 93918,
-    "a machine that keeps crashing is not offered the lease": 94689,
-    "a node that meets its cuts one at a time is blamed for them": 13050,
-    "a leader that keeps crashing does not win the lease back on a slow ledger": 78862,
-    "a holder of a search's model is wiped before the second copy is durable": 308397,
-    "a block that no disk can read is rebuilt from uploaded input": 303129,
-}
-
-
-@pytest.mark.parametrize("seed", RARE.values(), ids=RARE)
-def test_a_seed_with_a_rare_meeting_of_faults(seed):
-    assert not run_seed(seed)[3]

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import UNSAVED, JobRecord, Layout, State
 from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
@@ -243,7 +244,7 @@ class Coordinator:
 
         async def fit() -> None:
             if is_due:
-                await searching.search(view, layout, blocks_back)
+                await first(searching.search(view, layout, blocks_back), self._take_a_third_machine(view))
             await blocks_back.wait()
             start = resumed or await restoring.serve(
                 view, layout, resuming.from_the_ledger(self._writer.record, layout)
@@ -265,6 +266,12 @@ class Coordinator:
             await asyncio.Future()
 
         await first(fit(), tend_blocks())
+
+    async def _take_a_third_machine(self, view: View) -> None:
+        """With two, each generation waits for the slower one's disk. Its trials outlive the epoch."""
+        members, made = self._cluster.members, placement.copy_count(view.members)
+        await members.changed.until(lambda: placement.copy_count(members.usable()) > made)
+        raise Recover
 
     async def _note_resumption(self, start: Start) -> None:
         """Steps that outlive their epoch are progress. That is written down before the job would rest."""

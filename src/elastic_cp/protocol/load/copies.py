@@ -16,7 +16,7 @@ from elastic_cp.protocol.core.records import UNSAVED, Folder, JobRecord, Layout,
 from elastic_cp.protocol.core.tasks import Signal, every, first
 from elastic_cp.protocol.epochs.view import Stall, View, by_node
 from elastic_cp.protocol.load import loading, room, shuffling
-from elastic_cp.protocol.load.listing import fixed_inputs
+from elastic_cp.protocol.load.listing import fixed_inputs, is_at_hand
 from elastic_cp.protocol.storage import inventory
 
 COPY_AFTER_S = 3.0
@@ -47,12 +47,9 @@ async def bring_back(view: View, layout: Layout) -> None:
     wanted: dict[Member, dict[int, m.Located | None]] = {node: {} for node in view.members}
     lost, on_disk = [], _holders(view)
     if (folder := layout.blocks) and view.inventory.unreadable:
-        sources, uploads = (await fixed_inputs(view)).sources, view.writer.record.uploads
-        has_uploads = all(
-            view.inventory.of(each.name) and each.name not in view.inventory.unreadable for each in uploads
-        )
+        sources = (await fixed_inputs(view)).sources
         # Any other input may be gone for good, and then an unreadable copy is the last hope.
-        if has_uploads and all(source.machines is None for source in sources):
+        if all(is_at_hand(view, source) for source in sources):
             on_disk = {
                 block: each for block, each in on_disk.items() if view.inventory.can_read(folder, block)
             }

@@ -46,11 +46,22 @@ async def fixed_inputs(view: View) -> Inputs:
     return await registry.fix_inputs(record, Inputs(tuple(sources), schema))
 
 
+def is_at_hand(view: View, source: Source) -> bool:
+    """Whether the file lies where all machines see it, or is an upload that the view's nodes can read."""
+    if upload := source.upload:
+        return bool(_holders_in(view, upload.name)) and upload.name not in view.inventory.unreadable
+    return source.machines is None
+
+
+def _holders_in(view: View, name: str) -> list[Member]:
+    return [node for node in view.inventory.of(name) if node.id in view.by_id]
+
+
 def readers(view: View, source: Source) -> Sequence[Member]:
     """The view's nodes that can read a file. If there is none, the job stalls."""
     able = view.workers
     if source.upload:
-        able = [node for node in view.inventory.of(source.upload.name) if node.id in view.by_id]
+        able = _holders_in(view, source.upload.name)
     elif source.machines is not None:
         able = [node for node in view.members if node.machine in source.machines]
     if blind := view.blind.machines.get(source.file.path):
