@@ -1,6 +1,6 @@
 """python anomaly_scores.py RESULT_DIR INPUT MODE HOURS_MODE: the cells that simpler scores would list.
 
-See journal/anomalies.md.
+Runs on commit 56597c8. See journal/anomalies.md.
 """
 
 import sys

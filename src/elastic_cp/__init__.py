@@ -10,6 +10,7 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.version import __version__
 
 if TYPE_CHECKING:
+    from elastic_cp.client.anomalies.days import DaysLeftOut
     from elastic_cp.client.anomalies.findings import Anomaly
     from elastic_cp.client.api.anomalies import anomalies
     from elastic_cp.client.api.assigning import assign
@@ -28,6 +29,7 @@ if TYPE_CHECKING:
 
 _HOMES = {
     "Anomaly": "client.anomalies.findings",
+    "DaysLeftOut": "client.anomalies.days",
     "Cluster": "client.api.cluster",
     "Coordinates": "client.tables",
     "Job": "client.api.job",
@@ -51,6 +53,7 @@ __all__ = [
     "Anomaly",
     "Cluster",
     "Coordinates",
+    "DaysLeftOut",
     "ElasticError",
     "InputError",
     "Job",

@@ -37,7 +37,7 @@ def own(result, tmp_path_factory):
 
 
 def test_each_fitted_card_gets_its_pattern_and_its_counts(own):
-    assert list(own.columns) == ["component", "count", *COMPONENTS]
+    assert list(own.columns) == ["component", "count", *COMPONENTS, "member_of"]
     assert np.allclose(own["count"], week(0).groupby("card").size(), rtol=1e-3)
     assert np.allclose(own[COMPONENTS].sum(axis=1), own["count"])
     assert sorted(own.component[:3]) == [0, 1, 2] and list(own.component) == list(own.component[:3]) * 200
@@ -76,8 +76,22 @@ def test_the_command_reads_input_with_the_results_options_and_needs_no_cards(clu
     assert whole["count"].sum() == pytest.approx(18_000, rel=0.05)
 
 
+@pytest.mark.parametrize(("modes", "assigned"), [(["card", "stop"], "card"), (["stop"], "stop")])
+def test_the_hours_are_not_assigned_for_being_the_most(cluster, tmp_path, modes, assigned):
+    taps = week(0, cards=40)
+    taps["hour-of-week"] = 8 * taps["hour"] + taps.index % 8
+    taps = taps[[*modes, "hour-of-week"]]
+    result = fit(taps, 3, cluster=cluster)
+    said = run("assign", result.path, "--out", tmp_path / "own").stderr
+    own, again = read(tmp_path / "own"), read(assign(result, taps, out=tmp_path / "again", cluster=cluster))
+    assert f"labels of {assigned}" in said
+    assert np.allclose(own["count"], taps.groupby(assigned).size(), rtol=1e-2)
+    assert np.allclose(again[COMPONENTS], own[COMPONENTS], atol=0.05 * own["count"].max())
+    assert len(read(assign(result, out=tmp_path / "hours", mode="hour-of-week"))) == max(result.shape)
+
+
 def test_what_cannot_be_assigned_is_refused_and_leaves_nothing(result, cluster, tmp_path):
-    with pytest.raises(InputError, match="has the modes card, stop, hour"):
+    with pytest.raises(InputError, match="the result has card, stop, hour"):
         assign(result, week(1).rename(columns={"stop": "line"}), out=tmp_path / "out", cluster=cluster)
     with pytest.raises(InputError, match="not counts"):
         assign(fit(week(0), 1, loss="gaussian", cluster=cluster), out=tmp_path / "out")

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from elastic_cp import InputError, anomalies
+from elastic_cp import DaysLeftOut, InputError, anomalies
 from tests.client.handmade import write_result
 
 STATIONS = [f"S{number}" for number in range(40)]
@@ -15,15 +15,21 @@ RATES = np.random.default_rng(0).gamma(1, 150, (len(STATIONS), 2)) @ PEAKS.T
 BUSIEST = int(RATES.sum(axis=1).argmax())
 
 
+def fitted(folder, rates):
+    """Of rank 1, so it cannot tell a station of the morning from one of the evening."""
+    labels = {"card": ["a", "b", "c"], "station": STATIONS, "hour-of-week": HOURS.tolist()}
+    margins = [np.full(3, 1 / 3), rates.sum(axis=1) / rates.sum(), rates.sum(axis=0) / rates.sum()]
+    return write_result(folder, labels, [each[:, None] for each in margins], [float(rates.sum())])
+
+
 @pytest.fixture
 def result(tmp_path):
-    """Of rank 1, so it cannot tell a station of the morning from one of the evening. It has no cards."""
-    labels = {"card": ["a", "b", "c"], "station": STATIONS, "hour-of-week": HOURS.tolist()}
-    margins = [np.full(3, 1 / 3), RATES.sum(axis=1) / RATES.sum(), RATES.sum(axis=0) / RATES.sum()]
-    whole = write_result(
-        tmp_path / "whole", labels, [each[:, None] for each in margins], [float(RATES.sum())]
-    )
-    return whole.strip(tmp_path / "stripped")
+    return fitted(tmp_path / "whole", RATES).strip(tmp_path / "stripped")
+
+
+def listed(result, rates, by=("station", "weekday"), **options):
+    found = anomalies(result, week(rates, 0), by, **options)
+    return {(each.labels["station"], each.labels.get("weekday")) for each in found}
 
 
 def week(rates, seed, stations=STATIONS):
@@ -54,12 +60,70 @@ def test_an_outage_comes_first_however_many_days_it_lasts(result, days):
     assert {tuple(each.labels.values()) for each in by_day} == {(day, STATIONS[BUSIEST]) for day in days}
 
 
-def test_an_outage_comes_before_a_holiday_of_the_whole_network(result):
+def test_an_outage_comes_before_a_holiday_which_is_listed_once(result):
     rates = RATES * np.where(HOURS < 24, 0.2, 1)
     rates[BUSIEST, 48:72] = 0
-    first, *others = anomalies(result, week(rates, 0), BY)
+    first, *others = anomalies(result, taps := week(rates, 0), BY)
     assert first.observed == 0 and first.labels["hour-of-week"] // 24 == 2
-    assert any(each.labels["hour-of-week"] < 24 for each in others)
+    (holiday,) = (each for each in others if each.labels["station"] != STATIONS[BUSIEST])
+    assert holiday.labels == {"station": None, "hour-of-week": None, "weekday": 0}
+    assert holiday.observed == taps.to_pandas().query("`hour-of-week` < 24")["count"].sum()
+    assert holiday.expected == pytest.approx(RATES[:, :24].sum())
+
+
+@pytest.mark.parametrize("day", [1, 3])
+def test_an_outage_is_found_beside_several_holidays_and_on_one(result, day):
+    rates = RATES * np.repeat([1, 1, 0.5, 0.1, 0.25, 1, 1], 24)
+    rates[BUSIEST, day == HOURS // 24] = 0
+    assert listed(result, rates) == {(None, 2), (None, 3), (None, 4), (STATIONS[BUSIEST], day)}
+
+
+def test_the_outage_of_a_hub_with_most_of_the_taps_is_no_holiday(tmp_path):
+    rates = RATES.copy()
+    rates[BUSIEST] *= 30
+    result = fitted(tmp_path, rates)
+    rates[BUSIEST, 48:72] = 0
+    assert listed(result, rates) == {(STATIONS[BUSIEST], 2)}
+
+
+@pytest.mark.parametrize("by", [BY, ["station", "weekday"], ["station"]])
+@pytest.mark.parametrize(
+    ("hours", "note"),
+    [
+        (range(120), "on Saturday, Sunday;"),
+        (range(48, 168), "on Monday, Tuesday;"),
+        (range(4 * 24 + 13), "on Friday after 13:00, Saturday, Sunday;"),
+        (range(12, 168), "on Monday before 12:00;"),
+    ],
+)
+def test_what_the_input_does_not_cover_is_named_and_not_judged(result, by, hours, note):
+    rates = RATES * np.isin(HOURS, hours)
+    with pytest.warns(DaysLeftOut, match=note):
+        assert listed(result, rates, by) == set()
+        rates[BUSIEST] = 0
+        assert {station for station, _ in listed(result, rates, by)} == {STATIONS[BUSIEST]}
+
+
+def test_less_than_a_day_gets_no_all_clear(result):
+    with pytest.raises(InputError, match="at least one whole day"):
+        listed(result, RATES * (HOURS < 12))
+
+
+def test_a_short_input_is_listed_once_where_no_mode_tells_the_days(tmp_path):
+    labels, totals = {"card": ["a", "b", "c"], "station": STATIONS}, RATES.sum(axis=1)
+    factors = [np.full((3, 1), 1 / 3), totals[:, None] / totals.sum()]
+    result = write_result(tmp_path, labels, factors, [float(totals.sum())])
+    (found,) = anomalies(result, week(RATES * (HOURS < 48), 0).drop("hour-of-week"), "station")
+    assert found.labels == {"station": None}
+
+
+def test_more_weeks_outvote_a_holiday_in_the_baseline_and_a_short_one_abstains(result, tmp_path):
+    holiday = fitted(tmp_path / "holiday", RATES * np.where(HOURS < 24, 0.2, 1))
+    short = fitted(tmp_path / "short", RATES * (HOURS < 120))
+    assert listed(holiday, RATES) == {(None, 0)}
+    assert listed(holiday, RATES, baselines=[result, result.path]) == set()
+    assert listed(result, RATES, baselines=[short, short]) == set()
+    assert listed(short, RATES, ["station"]) == {(None, 5), (None, 6)}
 
 
 def test_an_outage_at_a_station_too_quiet_for_any_hour_to_tell_is_found(tmp_path):

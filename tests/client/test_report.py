@@ -6,10 +6,10 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from elastic_cp import InputError
+from elastic_cp import InputError, assign
 from elastic_cp.client.pages import index
 from elastic_cp.client.results import factor
-from elastic_cp.client.results.summary import Event, Fingerprint, Origin
+from elastic_cp.client.results.summary import Change, Event, Fingerprint, Origin
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
 from tests.client.handmade import random_matrices, write_result
 
@@ -46,7 +46,6 @@ def test_report_compares_with_the_warm_start_by_label(tmp_path):
     result = warm_result(tmp_path, LABELS, matrices(), WEIGHTS, *before, [200.0, 200.0], events=events)
     text = Page(result.report()).text
     for expected in (
-        "+25.0 pt",
         "Closed (gone) -100.0 pt",
         "Similarity 0.00",
         "Similarity 1.00",
@@ -103,8 +102,9 @@ def test_no_persons_label_is_shown_whatever_the_sizes(tmp_path, people, others):
         assert any(name in text for name in names)
 
 
-def warm_result(folder, labels, now, weights, old_labels, before, old_weights, **changes):
-    origin = Origin("results/last-week", "earlier", 1, old_weights)
+def warm_result(folder, labels, now, weights, old_labels, before, old_weights, has_counts=True, **changes):
+    dates = [datetime.date(2025, 3, 3), datetime.date(2025, 3, 9)]
+    origin = Origin("results/secret-1", "earlier", 1, old_weights, dates, has_counts)
     result = write_result(folder, labels, now, weights, warm_start=origin, **changes)
     old = write_result(folder / "old", old_labels, before, old_weights)
     (folder / "previous").mkdir()
@@ -113,35 +113,78 @@ def warm_result(folder, labels, now, weights, old_labels, before, old_weights, *
     return result
 
 
+def what_changed(result, **options):
+    return " ".join(Page(result.report(**options)).text.split("What changed")[1].split("Overview")[0].split())
+
+
 def test_a_warm_report_opens_with_taps_and_blames_no_group_whose_share_alone_moved(tmp_path):
     renamed = {**LABELS, "station": [*LABELS["station"][:5], "Closed", *LABELS["station"][6:]]}
-    result = warm_result(
-        tmp_path, LABELS, matrices(), [1000.0, 1010.0], renamed, matrices(), [3000.0, 1000.0]
-    )
-    opening = " ".join(Page(result.report()).text.split("What changed")[1].split("Overview")[0].split())
+    now, before = (LABELS, matrices(), [1000.0, 1010.0]), (renamed, matrices(), [3000.0, 1000.0])
+    counted, dates = [Change(0, 3000, 1020), Change(1, 1000, 990)], [datetime.date(2025, 3, 10)]
+    opening = what_changed(warm_result(tmp_path, *now, *before, changes=counted, dates=dates))
     for expected in (
+        "Mon 2025-03-10, against Mon 2025-03-03 to Sun 2025-03-09.",
         "The whole input has 1,990 fewer taps (-50%), from 4,000 to 2,010.",
+        "has 1,980 fewer taps (-66%), from 3,000 to 1,020",
         "c0 Weekday mornings",
         "Monday has 2,000 fewer taps (-67%)",
+        "The hour from 08:00 has 2,000 fewer taps",
         "Closed has no taps, after 1,000",
         "New stations Stop 4",
         "Vanished stations Closed",
-        "Since last-week",
     ):
         assert expected in opening
-    marked, amounts = opening.split("is not that of one group")
+    marked, amounts = opening.split("to its earlier self")
     assert "c1 Weekend middays" in marked and "c0" not in marked
     assert "c1" not in amounts and "Saturday" not in amounts
 
 
-def test_a_report_names_its_input_its_dates_and_the_days_that_are_missing(tmp_path):
+def test_an_all_clear_names_what_was_compared_and_what_was_not(tmp_path):
+    same, counted = (LABELS, matrices(), WEIGHTS) * 2, [Change(0, 300, 300), Change(1, 100, 100)]
+    opening = what_changed(warm_result(tmp_path / "a", *same, changes=counted), hide="station")
+    assert "chance: components, days, hours of the day, fares." in opening
+    assert "not compared for riders, stations." in opening
+    assert "not compared for components, riders." in what_changed(warm_result(tmp_path / "b", *same))
+
+
+@pytest.mark.parametrize("how", [{"has_counts": False}, {"loss": "gaussian"}, {"options": {"ridge": 1}}])
+def test_weights_that_are_not_counts_are_not_compared(tmp_path, how):
+    if "options" in how:
+        how = {"options": how["options"] | {"method": "elastic"}}
+    result = warm_result(tmp_path, LABELS, matrices(), WEIGHTS, LABELS, matrices(), [9e3, 9e3], **how)
+    opening = what_changed(result)
+    assert "not compared for components, riders, stations, hours, fares." in opening
+    assert "fewer" not in opening and "None of these" not in opening
+
+
+def test_a_small_station_that_halves_is_named_among_thousands_that_waver(tmp_path):
+    labels = {"card": numbered("P{}", 3), "station": numbered("S{}.", 2000)}
+    before = np.r_[400, np.full(1999, 1e5)]
+    now = np.r_[200, before[1:] + 300]
+    now, before = (
+        (labels, [np.full((3, 1), 1 / 3), each[:, None] / each.sum()], [float(each.sum())])
+        for each in (now, before)
+    )
+    assert "S0. has 200 fewer" in what_changed(warm_result(tmp_path, *now, *before))
+
+
+def test_a_report_names_its_dates_and_the_days_that_are_missing(tmp_path):
     dates = [datetime.date(2025, 3, day) for day in (10, 11, 13, 14, 15)]
-    inputs = [Fingerprint(f"/data/week/{name}", 1, "") for name in ("a.csv", "rider=secret-1/b.csv")]
     factors = random_matrices(LABELS, 2)
     factors[2][:24] = 0
-    text = Page(write_result(tmp_path, LABELS, factors, WEIGHTS, dates=dates, inputs=inputs).report()).text
+    text = Page(write_result(tmp_path, LABELS, factors, WEIGHTS, dates=dates).report()).text
     assert "Mon 2025-03-10 to Sat 2025-03-15" in text and "nothing on Wed 2025-03-12, Sunday." in text
-    assert "/data/week" in text and "a.csv and 1 more" in text and "secret" not in text
+
+
+@pytest.mark.parametrize("modes", [list(LABELS), list(LABELS)[1:]])
+def test_no_path_reaches_a_report_or_a_stripped_result(tmp_path, modes):
+    inputs = [Fingerprint(f"/secret/{name}", 500, "") for name in ("secret-2.csv", "card=secret-1/b.csv")]
+    events = [Event(0, "failure", "node-1 hangs on /secret/a secret"), Event(0, "note", "no s3://secret/*")]
+    same = ({mode: LABELS[mode] for mode in modes}, matrices()[-len(modes) :], WEIGHTS) * 2
+    result = warm_result(tmp_path / "all", *same, inputs=inputs, events=events)
+    page = result.report().read_text()
+    assert "secret" not in page and "2 files, 1 kB" in page and "node-1 hangs on" in page
+    assert "secret" not in (result.strip(tmp_path / "shared").path / "result.json").read_text()
 
 
 def test_every_station_can_be_looked_up(tmp_path):
@@ -175,6 +218,19 @@ def test_a_report_counts_riders_and_points_out_two_staff_cards_also_once_strippe
         text = Page(each.report()).text
         assert "1,000 cards" in text and "2 cards; 100% of it is 2 of the cards" in text
         assert text.count("of it is") == 2
+
+
+def test_a_commuter_counts_for_mornings_and_evenings_however_ties_fall_and_assign_agrees(tmp_path):
+    labels = {"card": numbered("P{}", 1200), "station": ["a", "b", "c"]}
+    taps = np.repeat([[5.0, 5.0], [9.0, 1.0]], [1000, 200], axis=0)
+    for seed in range(2):
+        counts = taps * np.random.default_rng(seed).uniform(0.995, 1.005, taps.shape)
+        factors = [(counts / counts.sum(axis=0)).astype(np.float32), random_matrices(labels, 2)[1]]
+        result = write_result(tmp_path / f"{seed}", labels, factors, counts.sum(axis=0).tolist())
+        text = Page(result.report()).text
+        assert "; 1,200 cards" in text and "; 1,000 cards" in text and "over 35% of their taps" in text
+        cards = pq.read_table(assign(result, out=tmp_path / f"cards-{seed}")).sort_by("label")
+        assert sorted(cards["member_of"].to_pylist()) == [[0]] * 200 + [[0, 1]] * 1000
 
 
 def test_signed_components_are_shown_positive_and_one_that_subtracts_says_so(tmp_path):

@@ -7,7 +7,7 @@ from typer import Argument, Option
 
 import elastic_cp
 from elastic_cp.cli import parameters as p
-from elastic_cp.cli.output import answer, answer_json
+from elastic_cp.cli.output import answer, answer_json, say
 from elastic_cp.cli.watching import watching
 from elastic_cp.errors import STALL_TIMEOUT_S
 
@@ -27,9 +27,15 @@ def assign(
     as_json: p.Json = False,
 ) -> None:
     """Write each card, or label of another mode, with its components and its expected counts."""
+    from elastic_cp.client.results.privacy import mode_to_assign
+
+    result = elastic_cp.Result(result_dir)
+    if mode is None:
+        mode = mode_to_assign(result)
+        say(f"assigning the labels of {mode} (--mode chooses another)")
     with watching(cluster) as on_status:
         elastic_cp.assign(
-            result_dir,
+            result,
             inputs or None,
             out=out,
             mode=mode,

@@ -150,8 +150,9 @@ def anomalies(
         kinds = {name: kind_of(result, name) if name in result.modes else "series" for name in names}
 
         def cells(labels: dict[str, Any]) -> list[str]:
-            if list(labels) != names:
-                return [f"all of {DAY_NAMES[labels['weekday']]}", *[""] * (len(names) - 1)]
+            if None in labels.values():
+                whole = DAY_NAMES[labels["weekday"]] if "weekday" in labels else "the input"
+                return [f"all of {whole}", *[""] * (len(names) - 1)]
             return [label_text(label, name, kinds[name]) for name, label in labels.items()]
 
         rows = [

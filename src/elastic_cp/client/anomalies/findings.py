@@ -2,7 +2,6 @@
 
 import functools
 import math
-import warnings
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -11,10 +10,11 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.client.anomalies.scores import DAYS, day_scores, least_score, scores, week_scores
+from elastic_cp.client.anomalies.days import covered
+from elastic_cp.client.anomalies.scores import DAYS, cell_scores, day_levels, least_score, scores
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import DAY_NAMES, HOURS_A_WEEK, kind_of
+from elastic_cp.client.results.modes import HOURS_A_WEEK, kind_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.factor_files import require_a_match
@@ -23,13 +23,9 @@ from elastic_cp.tensor.margins import MOST_CELLS, Margin, check_size
 WEEKDAY = "weekday"
 
 
-class DaysLeftOut(UserWarning):
-    """The input has nothing on some days, which are therefore not judged."""
-
-
 class Anomaly(msgspec.Struct, frozen=True):
     labels: dict[str, Any]
-    """Of a day that is unusual as a whole, only `weekday`."""
+    """None stands for all of a mode's. A day that is unusual as a whole has only a `weekday`."""
     observed: float
     expected: float
     score: float
@@ -73,43 +69,59 @@ def with_days(result: ResultFolder, by: Sequence[str]) -> list[str]:
 
 
 def findings(results: Sequence[ResultFolder], by: Sequence[str], margin: Margin) -> list[Anomaly]:
-    """Worst first. A cell is expected to have its median over the results. `margin` is `with_days`."""
+    """Worst first. `margin` is `with_days`. Where the results tell no days apart, all is one day."""
     if not margin.sums.size:
         raise InputError("the input has no entries")
     names = with_days(result := results[0], by)
     modes = modes_behind(result, names)
-    seen_labels = [labels.to_arrow() for labels in margin.labels]
-    axes = list(map(functools.partial(_axis, result), names, modes, seen_labels))
-    expected = np.median([_expected(each, axes) for each in results], axis=0)
-    observed = np.zeros_like(expected)
+    axes = [_axis(result, mode, labels.to_arrow()) for mode, labels in zip(modes, margin.labels, strict=True)]
+    observed = np.zeros([len(axis.labels) for axis in axes])
     np.add.at(observed, np.ix_(*(axis.places for axis in axes)), margin.sums)
-
-    anomalies: list[Anomaly] = []
     week = next((number for number, mode in enumerate(modes) if _is_week(result, mode)), None)
-    if week is None:
-        found = scores(observed, expected)
-    else:
-        shape = np.moveaxis(expected, week, -1).shape
-        seen, model = (
-            np.moveaxis(each, week, -1).reshape(-1, DAYS, shape[-1] // DAYS) for each in (observed, expected)
+
+    def by_day(counts: Array) -> Array:
+        if week is None:
+            return counts.reshape(-1, 1, 1)
+        return np.moveaxis(counts, week, -1).reshape(-1, DAYS, counts.shape[week] // DAYS)
+
+    seen, model = by_day(observed), _median([by_day(_expected(each, axes)) for each in results])
+    is_covered = covered(seen.sum(axis=0), model.sum(axis=0))[:, None]
+    seen, model = seen * is_covered, model * is_covered
+    daily = seen.sum(axis=2, keepdims=True), model.sum(axis=2, keepdims=True)
+    levels, of_days = day_levels(daily[0][..., 0], daily[1][..., 0])
+    is_unusual = of_days >= least_score(DAYS)
+    anomalies = [
+        Anomaly(
+            dict.fromkeys(by) | ({} if week is None else {WEEKDAY: day}),
+            float(seen[:, day].sum()),
+            float(model[:, day].sum()),
+            float(of_days[day]),
         )
-        days, anomalies = _ordinary_days(seen.sum(axis=(0, 2)), model.sum(axis=(0, 2)))
-        model *= (seen.sum(axis=(0, 2)) / np.maximum(model.sum(axis=(0, 2)), 1e-9))[:, None]
-        if len(names) > len(by):
-            observed, expected = (
-                each[:, days].sum(axis=(1, 2)).reshape(shape[:-1]) for each in (seen, model)
-            )
-            found = scores(observed, expected)
-        else:
-            found = np.zeros_like(seen)
-            if len(days):
-                found[:, days] = week_scores(seen[:, days], model[:, days], days)
-            found, expected = (np.moveaxis(each.reshape(shape), -1, week) for each in (found, model))
+        for day in np.flatnonzero(is_unusual).tolist()
+    ]
+
+    if len(names) > len(by):
+        scaled = daily[1][..., 0] @ levels
+        seen, model = seen[:, model.any(axis=(0, 2))].sum(axis=(1, 2)), model.sum(axis=(1, 2))
+        found = scores(seen, scaled, model)
+    elif week is None or names[week] == WEEKDAY:
+        seen, model = daily
+        found = cell_scores(seen, model, levels, is_unusual)
+    else:
+        # At a quiet station no one hour of an outage stands out, so a day lends its score to its worst hour.
+        found = cell_scores(seen, model, levels, is_unusual)
+        lent = cell_scores(daily[0], daily[1], levels, is_unusual)
+        worst = ((seen - model) * np.sign(daily[0] - daily[1])).argmax(axis=2, keepdims=True)
+        np.put_along_axis(found, worst, np.maximum(lent, np.take_along_axis(found, worst, 2)), 2)
+
+    order = sorted(range(len(by)), key=lambda number: number == week)
+    shape = [-1 if number == week else len(axes[number].labels) for number in order]
+    seen, model, found = (each.reshape(shape).transpose(np.argsort(order)) for each in (seen, model, found))
     anomalies += [
         Anomaly(
             {name: axis.labels[row] for name, axis, row in zip(by, axes, cell, strict=False)},
-            float(observed[cell]),
-            float(expected[cell]),
+            float(seen[cell]),
+            float(model[cell]),
             float(found[cell]),
         )
         for cell in map(tuple, np.argwhere(found >= least_score(found.size)))
@@ -117,16 +129,10 @@ def findings(results: Sequence[ResultFolder], by: Sequence[str], margin: Margin)
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
 
-def _ordinary_days(observed: Array, expected: Array) -> tuple[Array, list[Anomaly]]:
-    """The days whose cells can be judged, and the unusual ones. On a holiday every cell is unusual."""
-    found = day_scores(observed, expected)
-    is_unusual = found >= least_score(DAYS)
-    if empty := [DAY_NAMES[day] for day in np.flatnonzero((observed == 0) & (expected >= 1))]:
-        warnings.warn(f"the input has nothing on {', '.join(empty)}; that is not judged", DaysLeftOut, 4)
-    return np.flatnonzero((observed > 0) & ~is_unusual), [
-        Anomaly({WEEKDAY: day}, float(observed[day]), float(expected[day]), float(found[day]))
-        for day in np.flatnonzero((observed > 0) & is_unusual).tolist()
-    ]
+def _median(models: list[Array]) -> Array:
+    """Of arrays of (labels, days, hours), for each day over those that have it."""
+    days = [[each[:, day] for each in models if each[:, day].any()] for day in range(models[0].shape[1])]
+    return np.stack([np.median(each or [0 * models[0][:, 0]], axis=0) for each in days], axis=1)
 
 
 def _expected(result: ResultFolder, axes: list[_Axis]) -> Array:
@@ -143,16 +149,14 @@ def _is_week(result: ResultFolder, mode: str) -> bool:
     )
 
 
-def _axis(result: ResultFolder, name: str, mode: str, seen: pa.Array) -> _Axis:
+def _axis(result: ResultFolder, mode: str, seen: pa.Array) -> _Axis:
     def labels_of(result: ResultFolder) -> pa.Array:
         labels = result.labels(mode)
         return labels.cast(pa.int64()) if pa.types.is_boolean(labels.type) else labels
 
-    step = 1
     if _is_week(result, mode):
         size = HOURS_A_WEEK if kind_of(result, mode) == "week" else DAYS
-        step = size // DAYS if name == WEEKDAY else 1
-        known, labels = pa.array(range(size)), list(range(size // step))
+        known, labels = pa.array(range(size)), list(range(size))
         if ((places := rows_among(seen, known)) == ABSENT).any():
             raise InputError(
                 f"the input has the {mode} {seen[int(places.argmin())]}; it must be from 0 to {size - 1}"
@@ -167,7 +171,7 @@ def _axis(result: ResultFolder, name: str, mode: str, seen: pa.Array) -> _Axis:
     def rows(result: ResultFolder) -> Array:
         require_a_match(mode, found := rows_among(labels_of(result), known))
         summed = np.zeros((len(labels), result.rank))
-        np.add.at(summed, found[found != ABSENT] // step, result.matrix(mode)[found != ABSENT])
+        np.add.at(summed, found[found != ABSENT], result.matrix(mode)[found != ABSENT])
         return summed
 
-    return _Axis(labels, places // step, rows)
+    return _Axis(labels, places, rows)

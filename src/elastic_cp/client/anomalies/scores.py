@@ -4,6 +4,7 @@ Poisson noise alone would flag hundreds of cells in any week, because a model of
 places every day, and because real counts vary more than Poisson's. Both are measured on the input itself.
 """
 
+import functools
 from statistics import NormalDist
 
 import numpy as np
@@ -20,33 +21,53 @@ BULK, TAIL = 0.75, 0.99
 CELLS_OF_AN_EVENT = 200
 """A station that is closed for a week."""
 LEAST_TELLING_COUNT = 10
+LEAST_VOTERS = 3
 CLOSED = 1 / 8
 """Less than this part of what was expected, day after day, is a closure and no habit."""
 
 
-def scores(observed: Array, expected: Array) -> Array:
-    return _scores(observed, expected, expected)
+def day_levels(seen: Array, model: Array) -> tuple[Array, Array]:
+    """Each day's counts as a multiple of the model's, and their score. The arrays are (labels, days).
+
+    Labels that are far from the day's median one do not count, or a hub's outage would pass for a holiday.
+    """
+    sums = []
+    for observed, expected in zip(seen.T, model.T, strict=True):
+        is_like, telling = np.ones(len(observed), bool), expected >= LEAST_TELLING_COUNT
+        if np.count_nonzero(telling) >= LEAST_VOTERS:
+            median = np.sort(observed[telling] / expected[telling])[np.count_nonzero(telling) // 2]
+            is_like = plain_scores(observed, median * expected) < LEAST_SCORE
+        sums.append((observed[is_like].sum(), expected[is_like].sum()))
+    observed, expected = np.transpose(sums)
+    levels = np.divide(observed, expected, out=np.ones_like(observed), where=expected > 0)
+    return levels, plain_scores(observed, expected)
 
 
-def day_scores(observed: Array, expected: Array) -> Array:
-    """Of whole days' totals, which are too few to measure their variation on."""
+def plain_scores(observed: Array, expected: Array) -> Array:
+    """For counts that are too few to measure their variation on."""
     return np.asarray(np.abs(_deviations(observed, expected, float(VARIATIONS[0]))))
 
 
-def week_scores(seen: Array, model: Array, days: Array) -> Array:
-    """The arrays are (labels, days, hours), and `days` has the number of each of their days."""
-    found = _scores(seen, model, _usual(seen, model, days))
-
-    # At a quiet station no single hour of an outage stands out. So a day lends its score to its worst hour.
-    seen_a_day, model_a_day = (counts.sum(axis=2, keepdims=True) for counts in (seen, model))
-    of_days = _scores(seen_a_day, model_a_day, _usual(seen_a_day, model_a_day, days))
-    worst = ((seen - model) * np.sign(seen_a_day - model_a_day)).argmax(axis=2, keepdims=True)
-    np.put_along_axis(found, worst, np.maximum(of_days, np.take_along_axis(found, worst, 2)), 2)
+def cell_scores(seen: Array, model: Array, levels: Array, is_unusual: Array) -> Array:
+    """The arrays are (labels, days, hours). Unusual days are judged apart, so as not to blunt the others."""
+    found, scaled = np.zeros_like(seen), model * levels[:, None]
+    judged = np.flatnonzero(model.any(axis=(0, 2)) & seen.any(axis=(0, 2)))
+    if len(days := judged[~is_unusual[judged]]):
+        usual = _usual(seen[:, days], scaled[:, days], days)
+        found[:, days] = scores(seen[:, days], usual, model[:, days], scaled[:, days])
+    if len(days := judged[is_unusual[judged]]):
+        usual = _usual(seen[:, judged], scaled[:, judged], judged)[:, is_unusual[judged]]
+        # A holiday may go as any other day does, such as a Sunday.
+        totals = scaled[:, days].sum(axis=(0, 2))[:, None]
+        alike = (model[:, [day]] * (totals / model[:, day].sum()) for day in judged)
+        found[:, days] = scores(seen[:, days], usual, model[:, days], *alike)
     return found
 
 
-def _scores(observed: Array, expected: Array, usual: Array) -> Array:
-    nearest = np.clip(observed, np.minimum(expected, usual), np.maximum(expected, usual))
+def scores(observed: Array, usual: Array, *guides: Array) -> Array:
+    """How far each count lies outside all that might be expected. `usual` is the best guess."""
+    least, most = (functools.reduce(pick, guides, usual) for pick in (np.minimum, np.maximum))
+    nearest = np.clip(observed, least, most)
     return np.asarray(np.abs(_deviations(observed, nearest, _variation(observed, usual))))
 
 

@@ -26,7 +26,7 @@ def anomalies(
     data: Any,
     by: Sequence[str],
     *,
-    baselines: Sequence[Location] = (),
+    baselines: Sequence[ResultFolder | Location] = (),
     cluster: Cluster | Location | None = None,
     since: date | str | None = None,
     until: date | str | None = None,
@@ -35,13 +35,11 @@ def anomalies(
 
     `data` is in any form that `fit` takes, and covers as long a time as the result's input did. It is read
     with the result's options, but for its dates: here, or by the nodes of `cluster`, which must see it.
-    With `baselines`, which are results of more weeks, the median of all is expected. Days on which `data` has
-    nothing are named in a `DaysLeftOut` warning.
+    With `baselines`, which are results of more weeks, the median of all is expected. Days that `data` does
+    not cover are named in a `DaysLeftOut` warning.
     """
-    results = [
-        each if isinstance(each, ResultFolder) else ResultFolder(each)
-        for each in (result, *several(baselines))
-    ]
+    given = [result, baselines] if isinstance(baselines, str) else [result, *baselines]
+    results = [each if isinstance(each, ResultFolder) else ResultFolder(each) for each in given]
     result, by = results[0], several(by)
     modes = modes_behind(result, with_days(result, by))
     for baseline in results[1:]:

@@ -1,4 +1,4 @@
-"""Which components each label of the long mode follows."""
+"""Which components each card, or label of another mode, follows."""
 
 import os
 from pathlib import Path
@@ -33,7 +33,7 @@ def assign(
 ) -> Path | str:
     """Writes a new folder of Parquet: `label`, `component`, `member_of`, `count` and `c0`, `c1`, ...
 
-    `mode` is by default the longest that may be people, or else the longest.
+    `mode` is by default the longest that may be people, or else the longest that is not a time.
     Without `data` these are the result's own labels. With it, its labels are fitted on a cluster against the
     result's other modes, which do not move. `data` is read with the result's options, and the remaining
     arguments are those of `fit`.

@@ -2,12 +2,12 @@
 
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location
-from elastic_cp.client.results.privacy import people_in
+from elastic_cp.client.results.privacy import mode_to_assign
 
 
 class FixedResult(Result):
     def __init__(self, path: Location, mode: str | None) -> None:
         super().__init__(path)
-        self.assigned = mode or people_in(self) or self.modes[self.summary.slice_mode]
+        self.assigned = mode or mode_to_assign(self)
         """The one mode that is fitted."""
         self.mode_index(self.assigned)

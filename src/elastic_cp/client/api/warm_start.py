@@ -96,7 +96,8 @@ def rows_of(earlier: ResultFolder, settings: Settings, assigned: str | None) -> 
 
 def notes_on(earlier: ResultFolder) -> dict[str, str]:
     summary, dates = earlier.summary, sorted(earlier.summary.dates)
-    origin = Origin(earlier.location, summary.job, summary.version, summary.weights, dates[:1] + dates[-1:])
+    period = dates[:1] + dates[-1:]
+    origin = Origin(earlier.location, *summary.identity, summary.weights, period, summary.has_counts)
     return {_NOTE: msgspec.json.encode(origin).decode()}
 
 

@@ -1,9 +1,8 @@
 """What changed since the warm start, largest first.
 
-Amounts lead, and shares follow: on a holiday a group's share rises although its riders do as they always did.
+It gives amounts and not shares: on a holiday a group's share rises although its riders do as they always did.
 """
 
-import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
@@ -32,11 +31,6 @@ class Change:
     def by(self) -> float:
         return self.now - self.before
 
-    @property
-    def matters(self) -> bool:
-        noise = LEAST_DEVIATIONS * math.sqrt(self.now + self.before)
-        return abs(self.by) > max(LEAST_CHANGE * self.before, noise)
-
 
 @dataclass(frozen=True)
 class Group:
@@ -61,6 +55,7 @@ class Changes:
     groups: list[Group]
     """The one with the largest change first."""
     turnover: list[Turnover]
+    compared: list[str]
     uncompared: list[str]
     """In the plural."""
     earlier_period: str | None
@@ -71,33 +66,46 @@ def changes(result: ResultFolder, compared: Sequence[Comparison]) -> Changes | N
         return None
     now, before = result.weights, np.array(origin.weights)
     turnover = [each for mode in compared for each in _turnover(mode, np.abs(now), np.abs(before))]
-    names = {each.mode for each in compared}
-    uncompared = [plural(mode) for mode in result.modes if mode not in names]
-    if result.summary.loss_name != "poisson":
-        return Changes(None, [], turnover, uncompared, period(origin.dates))
-    counted = [Change(result.components[c.component], c.after, c.before) for c in result.summary.changes]
-    groups = [Group("Components", _largest(counted), True)]
-    if not counted:
-        uncompared.insert(0, "components")
-    for mode in compared:
-        amounts = mode.now @ now, mode.before @ before
-        if mode.kind == "week":
-            days = np.concatenate([mode.labels.to_numpy(), mode.gone.to_numpy()]).astype(int) // HOURS_A_DAY
-            by_day = (np.bincount(days, each, len(DAY_NAMES)) for each in amounts)
-            groups.append(Group("Days", _largest(list(map(Change, DAY_NAMES, *by_day)))))
-        elif mode.mode != "date":  # Every date is new.
-            groups.append(Group(plural(mode.mode).capitalize(), _largest_labels(mode, *amounts)))
-    groups = sorted((each for each in groups if each.changes), key=lambda each: -abs(each.changes[0].by))
-    return Changes(Change("", now.sum(), before.sum()), groups, turnover, uncompared, period(origin.dates))
+    total, groups, uncompared = None, [], {mode: plural(mode) for mode in result.modes}
+    if counted := [Change(result.components[c.component], c.after, c.before) for c in result.summary.changes]:
+        groups.append(Group("Components", _largest(counted), True))
+    if result.summary.has_counts and origin.has_counts:
+        total = Change("", now.sum(), before.sum())
+        for mode in (each for each in compared if each.mode != "date"):  # Every date is new.
+            groups += _groups(mode, mode.now @ now, mode.before @ before)
+            del uncompared[mode.mode]
+    return Changes(
+        total,
+        sorted((each for each in groups if each.changes), key=lambda each: -abs(each.changes[0].by)),
+        turnover,
+        [each.heading.lower() for each in groups],
+        [*["components"] * (not counted), *uncompared.values()],
+        period(origin.dates),
+    )
+
+
+def _groups(mode: Comparison, now: Array, before: Array) -> Iterator[Group]:
+    if mode.kind != "week":
+        rows = np.flatnonzero(_matters(now, before))
+        rows = rows[np.argsort(-np.abs(now - before)[rows])[:MOST_OF_A_KIND]]
+        found = [Change(named(mode.name(row), mode.mode), now[row], before[row]) for row in rows.tolist()]
+        yield Group(plural(mode.mode).capitalize(), found)
+        return
+    days, hours = np.divmod(np.concatenate([mode.labels, mode.gone]).astype(int), HOURS_A_DAY)
+    hour_names = [f"The hour from {hour:02d}:00" for hour in range(HOURS_A_DAY)]
+    for heading, names, places in (("Days", DAY_NAMES, days), ("Hours of the day", hour_names, hours)):
+        sums = (np.bincount(places, each, len(names)) for each in (now, before))
+        yield Group(heading, _largest(list(map(Change, names, *sums))))
+
+
+def _matters(now: Array | float, before: Array | float) -> Array:
+    noise = LEAST_DEVIATIONS * np.sqrt(now + before)
+    return np.asarray(np.abs(now - before) > np.maximum(LEAST_CHANGE * before, noise))
 
 
 def _largest(found: list[Change]) -> list[Change]:
-    return sorted((each for each in found if each.matters), key=lambda each: -abs(each.by))[:MOST_OF_A_KIND]
-
-
-def _largest_labels(mode: Comparison, now: Array, before: Array) -> list[Change]:
-    rows = np.argsort(-np.abs(now - before))[:1000].tolist()
-    return _largest([Change(named(mode.name(row), mode.mode), now[row], before[row]) for row in rows])
+    found = [each for each in found if _matters(each.now, each.before)]
+    return sorted(found, key=lambda each: -abs(each.by))[:MOST_OF_A_KIND]
 
 
 def _turnover(mode: Comparison, weights: Array, old_weights: Array) -> Iterator[Turnover]:

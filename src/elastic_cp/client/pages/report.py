@@ -35,7 +35,6 @@ class Component:
     share: float
     change: float | None
     """In the counts of its earlier pattern."""
-    previous_share: float | None
     profiles: list[Profile]
     subtracts: bool
     members: int | None
@@ -74,8 +73,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
     spread = spread_of(result, people) if people else None
     is_crowd = people is not None and result.shape[result.mode_index(people)] >= CROWD
 
-    previous = summary.warm_start
-    shares, previous_shares = _shares(summary.weights), _shares(previous.weights if previous else [])
+    shares, counted = _shares(summary.weights), {c.component: c.after - c.before for c in summary.changes}
     components = []
     for number, name in enumerate(result.components):
         own = [columns[number] for columns in by_mode]
@@ -85,10 +83,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
             name=name,
             weight=summary.weights[number],
             share=shares[number],
-            change=summary.changes[number].after - summary.changes[number].before
-            if summary.changes
-            else None,
-            previous_share=previous_shares[number] if previous else None,
+            change=counted.get(number),
             profiles=own,
             subtracts=bool(sign < 0) and not summary.omitted_modes,
             members=spread.members[number] if spread and spread.members and spread.member_share else None,
@@ -104,7 +99,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
     return render(
         "report.html",
         summary=summary,
-        previous=previous,
+        previous=summary.warm_start,
         components=sorted(components, key=lambda component: -component.share),
         by_name={component.name: component for component in components},
         shares=result.nonnegative,
@@ -116,6 +111,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         least_predictive_fit=LEAST_PREDICTIVE_FIT,
         least_stability=LEAST_STABILITY,
         least_share=LEAST_SHARE,
+        member_share=spread and spread.member_share,
         hidden=hidden,
         entries_each=summary.nnz / max(result.shape),
         least_entries=LEAST_ENTRIES,

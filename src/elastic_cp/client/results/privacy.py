@@ -52,6 +52,12 @@ def people_in(result: ResultFolder) -> str | None:
     return max(modes, key=lambda mode: result.shape[result.mode_index(mode)], default=None)
 
 
+def mode_to_assign(result: ResultFolder) -> str:
+    """People, or else the longest mode that is not a time: a week has more hours than a town has stops."""
+    by_size = dict(zip(result.modes, result.shape, strict=True))
+    return people_in(result) or max(by_size, key=lambda mode: (not is_among(mode, TIMES), by_size[mode]))
+
+
 def hidden_modes(result: ResultFolder, show: list[str], hide: list[str]) -> dict[str, str]:
     """Each with its reason, in the order of the modes. `show` and `hide` are the user's word."""
     for mode in show:

@@ -1,6 +1,7 @@
 """The contents of `result.json`."""
 
 import datetime
+import re
 from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Any
@@ -77,6 +78,7 @@ class Origin(msgspec.Struct, frozen=True):
     weights: list[float]
     dates: list[datetime.date] = []
     """Its first and its last."""
+    has_counts: bool = True
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -141,6 +143,11 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def identity(self) -> tuple[str, int]:
         return self.job, self.version
 
+    @property
+    def has_counts(self) -> bool:
+        """Whether the model's sums are the input's, as only under the Poisson loss with no ridge."""
+        return self.loss_name == "poisson" and not self.options.get("ridge")
+
     def reading(self) -> InputOptions:
         """How another week's input is read: as this one's was, but for its dates."""
         options = replace(msgspec.convert(self.options, InputOptions), since=None, until=None)
@@ -151,9 +158,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         """A file's name can be a card's, and why an earlier run failed may quote a label."""
 
         def cleaned(text: str) -> str:
-            for file in self.inputs if "/" in text else ():
-                text = text.replace(file.path, "an input file")
-            return "failed" if text.startswith("failed: ") else text
+            return "failed" if text.startswith("failed: ") else re.sub(r"(?s)\S*/.*", "a file ...", text)
 
         return [replace(event, text=cleaned(event.text)) for event in self.events]
 
@@ -167,6 +172,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             omitted_modes=[mode for mode in self.modes if mode in omit],
             events=self.events_without_paths(),
             inputs=[],
+            warm_start=self.warm_start and replace(self.warm_start, path=""),
         )
 
     def check_unchanged(self, folder: Path) -> None:
