@@ -22,8 +22,8 @@ from rig import Rig, Running
 from scipy.optimize import linear_sum_assignment
 
 from elastic_cp import Result
+from elastic_cp.tensor.changing import CHANGES
 from elastic_cp.tensor.generate import generate
-from elastic_cp.tensor.neighbourhoods import CHANGES
 from elastic_cp.tensor.standin import PATTERNS, StandIn
 
 SEED = 711

@@ -146,31 +146,38 @@ def test_a_lottery_follows_each_rows_weights():
         assert np.bincount(drawn[rows == row]) / 100_000 == pytest.approx(expected / expected.sum(), abs=0.01)
 
 
-def neighbourhoods(folder, **options):
-    generate(folder, 4000, 200, kind="neighbourhoods", **options)
-    return read(folder)
+@pytest.fixture(params=["neighbourhoods", "lines"])
+def hard(request):
+    def write(folder, **options):
+        generate(folder, 4000, 200, kind=request.param, **options)
+        return read(folder)
+
+    return write
 
 
-def test_neighbourhoods_are_the_same_in_parts_and_keep_most_riders_next_week(tmp_path):
-    whole = neighbourhoods(tmp_path / "whole")
+def test_hard_kinds_are_the_same_in_parts_and_keep_most_riders_next_week(tmp_path, hard):
+    whole = hard(tmp_path / "whole")
     assert len(np.unique(whole[:, :4], axis=0)) == len(whole) == pytest.approx(75 * 4000, rel=0.05)
     assert np.array_equal(np.unique(whole[:, 0]), np.arange(4000))
     for index in range(3):
-        parts = neighbourhoods(tmp_path / "parts", part=(index, 3))
+        parts = hard(tmp_path / "parts", part=(index, 3))
     assert np.array_equal(parts, whole)
-    later = np.unique(neighbourhoods(tmp_path / "later", week=1)[:, 0])
+    later = np.unique(hard(tmp_path / "later", week=1)[:, 0])
     assert len(later) == 4000 and np.mean(later >= 4000) == pytest.approx(0.1, abs=0.02)
 
 
-def test_each_change_alters_only_what_it_names(tmp_path):
-    usual = neighbourhoods(tmp_path / "usual")
+def test_each_change_alters_only_what_it_names(tmp_path, hard):
+    usual = hard(tmp_path / "usual")
     fare, closed, lost = (
-        neighbourhoods(tmp_path / change, changes=[change])
-        for change in ("new-fare", "closed-station", "lost-group")
+        hard(tmp_path / change, changes=[change]) for change in ("new-fare", "closed-station", "lost-group")
     )
-    moved = fare[:, 3] != usual[:, 3]
+    moved, before = (
+        np.isin(fare[:, 0], fare[fare[:, 3] == 9, 0]),
+        np.isin(usual[:, 0], fare[fare[:, 3] == 9, 0]),
+    )
     assert set(fare[moved, 3]) == {9} and 0.05 < moved.mean() < 0.3
-    assert np.array_equal(np.delete(fare, 3, axis=1), np.delete(usual, 3, axis=1))
+    assert np.array_equal(fare[~moved], usual[~before])
+    assert np.array_equal(*(np.repeat(week[:, :3], week[:, 4], axis=0) for week in (fare, usual)))
     assert set(usual[:, 1]) - set(closed[:, 1]) == {np.bincount(usual[:, 1]).argmax()}
     assert closed[:, 4].sum() == usual[:, 4].sum()
     assert np.array_equal(lost, usual[np.isin(usual[:, 0], lost[:, 0])]) and len(lost) < 0.95 * len(usual)
@@ -181,3 +188,10 @@ def test_each_change_alters_only_what_it_names(tmp_path):
     ):
         with pytest.raises(InputError, match=r"kind|change"):
             generate(tmp_path / "bad", 10, 10, **options)
+
+
+def test_lines_have_a_few_very_busy_riders_and_use_every_station(tmp_path):
+    generate(tmp_path, 10_000, 300, kind="lines")
+    rider, station, _, _, count = read(tmp_path).T
+    assert np.sort(np.bincount(rider, count))[-100:].sum() / count.sum() == pytest.approx(0.19, abs=0.05)
+    assert len(np.unique(station)) == 300

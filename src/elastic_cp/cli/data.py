@@ -23,11 +23,11 @@ def generate(
     riders: Annotated[int, Option(help="Each has about 75 nonzeros.")] = 40_000_000,
     stations: int = 12_000,
     kind: Annotated[
-        str, Option(help="Or neighbourhoods, with far more patterns than any rank.")
+        str, Option(help="Or neighbourhoods or lines, with far more patterns than any rank.")
     ] = "stand-in",
     change: Annotated[
         list[str] | None,
-        Option(help="For neighbourhoods: new-fare, closed-station or lost-group. May be repeated."),
+        Option(help="For those two kinds: new-fare, closed-station or lost-group. May be repeated."),
     ] = None,
     seed: int = 0,
     week: Annotated[int, Option(help="A later week has new taps, and a tenth of the riders replaced.")] = 0,

@@ -21,11 +21,14 @@ import pyarrow.parquet as pq
 from elastic_cp import resources
 from elastic_cp.errors import InputError, require_local
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.neighbourhoods import CHANGES, Neighbourhoods
+from elastic_cp.tensor.changing import CHANGES, ChangingWeek
+from elastic_cp.tensor.lines import Lines
+from elastic_cp.tensor.neighbourhoods import Neighbourhoods
 from elastic_cp.tensor.standin import StandIn
 from elastic_cp.tensor.weeks import COLUMNS, DAYS, FARES, HOURS_A_DAY, Week
 
-KINDS = ("stand-in", "neighbourhoods")
+_HARD_KINDS: dict[str, type[ChangingWeek[Any]]] = {"neighbourhoods": Neighbourhoods, "lines": Lines}
+KINDS = ("stand-in", *_HARD_KINDS)
 
 FORMAT = 1
 """Raised whenever the same arguments would give another tensor."""
@@ -79,7 +82,7 @@ def generate(
 ) -> Generated:
     """Write a synthetic week of taps. Its entries do not depend on `part` or `threads`.
 
-    The `kind` "neighbourhoods" is hard to fit, and its world can have `changes`.
+    The kinds "neighbourhoods" and "lines" are hard to fit, and their worlds can have `changes`.
     A later `week` has the same patterns, new taps, and a tenth of the riders replaced each week.
     `part=(i, n)` writes only the i-th of n parts, counted from 0; the parts may share a folder. A part of a
     small tensor may be empty. `progress` is told the files written and the files in all.
@@ -98,7 +101,7 @@ def generate(
     if unknown := sorted(set(changes) - set(CHANGES)):
         raise InputError(f"unknown change {unknown[0]!r}; the changes are {', '.join(CHANGES)}")
     if changes and kind == "stand-in":
-        raise InputError("only the kind neighbourhoods can have changes")
+        raise InputError(f"only the kinds {' and '.join(_HARD_KINDS)} can have changes")
 
     folder = Path(folder)
     shape = (riders, stations, DAYS * HOURS_A_DAY, FARES + ("new-fare" in changes))
@@ -108,7 +111,7 @@ def generate(
     try:
         _claim(folder, meta)
         world = riders, stations, seed, week
-        tensor = StandIn(*world) if kind == "stand-in" else Neighbourhoods(*world, changes)
+        tensor: Week[Any] = StandIn(*world) if kind == "stand-in" else _HARD_KINDS[kind](*world, changes)
         expected = tensor.expected_entries()
         plans = _plan_files(expected, index, parts)
         nnz = _write_files(folder, tensor, plans, threads or _useful_threads(expected), progress)
