@@ -29,6 +29,11 @@ def narrowest(values):
     return values.astype(np.float64)
 
 
+def totals_of(values):
+    wide, total = np.abs(values.astype(np.float64)), float(values.sum(dtype=np.float64))
+    return Totals(len(values), total, float(wide.sum()), float(wide @ wide), float(wide.max(initial=0)))
+
+
 class Partitioned:
     """Distinct coordinates, cut into the blocks of a grid. `rows[mode][layer]` lists a layer's indices."""
 
@@ -36,8 +41,7 @@ class Partitioned:
         self.ranges = ranges
         self.shape, self.grid, self.slice_mode = tuple(map(int, shape)), tuple(grid), slice_mode
         wide = np.abs(values.astype(np.float64))
-        total = float(values.sum(dtype=np.float64))
-        self.totals = Totals(len(values), total, float(wide.sum()), float(wide @ wide), float(wide.max()))
+        self.totals = totals_of(values)
         self.margins = [np.bincount(coords[:, mode], wide, size) for mode, size in enumerate(self.shape)]
         self.hashes, self.rows, places = [], [], []
         owner = np.zeros(len(values), np.int64)
@@ -79,24 +83,24 @@ class Partitioned:
         return [self.margins[mode][self.rows[mode][layer]] for mode, layer in enumerate(self.layers[index])]
 
 
-def sample(tensor, problem, alike, cuts):
+def sample(tensor, problem, cuts):
     def excerpt(cut):
         margins = tensor.block_margins(cut.block)[tensor.slice_mode]
-        return cut, samples.excerpt(problem, tensor.blocks[cut.block], margins, cut.part)
+        return cut, samples.excerpt(problem, tensor.blocks[cut.block], margins, cut)
 
     layer_sizes = [[len(rows) for rows in layers] for layers in tensor.rows]
-    return samples.assemble(problem, layer_sizes, alike, list(map(excerpt, cuts)))
+    return samples.assemble(problem, layer_sizes, list(map(excerpt, cuts)))
 
 
 def search(tensor, problem, earlier=None, searchers=4, run_all=map):
     """The factors that a search finds, by index and with None for the slice mode, and its standings."""
     modes = [mode for mode in range(len(tensor.shape)) if mode != tensor.slice_mode]
     orders = [np.concatenate(tensor.rows[mode]) for mode in modes]
-    alike = samples.are_alike([len(block.values) for block in tensor.blocks], not tensor.ranges)
-    common = sample(tensor, problem, alike, samples.validation_cuts(problem, alike))
+    alike = samples.are_alike([totals_of(block.values) for block in tensor.blocks], not tensor.ranges)
+    common = sample(tensor, problem, samples.validation_cuts(problem, alike))
 
     def make(index):
-        own = sample(tensor, problem, alike, samples.training_cuts(problem, alike, index % problem.blocks))
+        own = sample(tensor, problem, samples.training_cuts(problem, alike, index % problem.blocks))
         margins = [tensor.margins[mode][order] for mode, order in zip(modes, orders, strict=True)]
         return make_searcher(problem, own, common, margins)
 

@@ -122,7 +122,7 @@ class Searcher:
 
     def __init__(self, problem, training, validation, margins, spend):
         self._problem, self._margins, self._spend = problem, margins, spend
-        for sample in (training, validation):
+        for sample in (training.weighed(), validation.weighed()):
             for indices, whole in zip(sample.indices.T, margins, strict=True):
                 sums = np.bincount(indices, sample.values, len(whole))
                 assert np.array_equal(sums, whole), "a sample of a small tensor is not the whole of it"

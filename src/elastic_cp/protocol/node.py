@@ -94,6 +94,7 @@ class Roles:
             m.FetchBlocks: (working.fetch_blocks, ()),
             m.SaveBlock: (working.save_block, ("block", "attempt")),
             m.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
+            m.Continue: (searching.continue_from, ()),
             m.KeepTrial: (searching.keep_trial, ("file",)),
             m.Serve: (serving.serve, ()),
             m.Work: (working.work, ("block",)),

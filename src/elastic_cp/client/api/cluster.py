@@ -113,6 +113,7 @@ class Cluster:
                 inputs=tuple(paths),
                 options=earlier.summary.reading() if earlier and assigned else reading,
                 assigns=assigned,
+                earlier=warm.figures_of(earlier, settings) if earlier and not assigned else None,
                 settings=settings,
                 smaller_ranks=tuple(smaller_ranks),
                 grid=tuple(values["grid"]) if values.get("grid") else None,

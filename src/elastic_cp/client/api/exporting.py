@@ -15,6 +15,8 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import FACTORS
 from elastic_cp.client.results.summary import (
     FORMAT,
+    LEAST_PREDICTIVE_FIT,
+    Change,
     Event,
     Fingerprint,
     FittedRank,
@@ -28,7 +30,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
-from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord
+from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord, Manifest
 from elastic_cp.version import __version__
 
 
@@ -99,11 +101,16 @@ def events_of(record: JobRecord) -> list[Event]:
     return msgspec.convert(record.events, list[Event], from_attributes=True)
 
 
+def _has_stability(manifest: Manifest) -> bool:
+    """On noise every component is close to the margins, and so to any other."""
+    return bool(manifest.stability) and (manifest.predictive_fit or 0.0) >= LEAST_PREDICTIVE_FIT
+
+
 def _ranks(exported: Exported) -> list[FittedRank]:
     """The exported version, and the final version of each other rank that has one."""
     record, fitted = exported.record, []
     for rank, each in sorted((record.finals | {exported.manifest.rank: exported.manifest}).items()):
-        mean = round(statistics.fmean(each.stability), 3) if each.stability else None
+        mean = round(statistics.fmean(each.stability), 3) if _has_stability(each) else None
         fitted.append(
             FittedRank(rank, exported.layout.baseline.fit(each.score.loss), each.predictive_fit, mean)
         )
@@ -116,6 +123,7 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
     modes = [mode.name for mode in layout.schema.modes]
     files = [source.file for source in inputs.sources] if inputs else []
     history = [saved for saved in history_of(record) if saved.rank == manifest.rank]
+    found, before = record.searches.get(manifest.rank, Found()), spec.earlier.weights if spec.earlier else ()
     return Summary(
         format=FORMAT,
         software_version=__version__,
@@ -133,7 +141,7 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         rank=manifest.rank,
         ranks=_ranks(exported),
         weights=exported.weights.tolist(),
-        stability=[manifest.stability[c] for c in exported.order] if manifest.stability else [],
+        stability=[manifest.stability[c] for c in exported.order] if _has_stability(manifest) else [],
         modes=modes,
         omitted_modes=[],
         shape=list(layout.problem.shape),
@@ -144,7 +152,7 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         exchanges=manifest.exchanges,
         global_exchanges=manifest.exchanges,
         barriers=barriers_in(manifest.controller),
-        search_trials=record.searches.get(manifest.rank, Found()).standings.trials,
+        search_trials=found.standings.trials,
         bytes_exchanged=manifest.bytes_exchanged,
         seconds=seconds,
         phase_seconds=record.seconds,
@@ -173,5 +181,8 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
             for mode, norms in zip(modes, manifest.norms, strict=True)
             if loss_named(spec.settings.loss).nonnegative
         },
+        changes=[
+            Change(number, *pair) for number, pair in enumerate(zip(before, found.counts, strict=False))
+        ],
         date_orders={mode.name: mode.date_order for mode in layout.schema.modes if mode.date_order},
     )

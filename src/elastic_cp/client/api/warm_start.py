@@ -15,6 +15,7 @@ from elastic_cp.client.results.summary import Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.search.continuing import Earlier
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.messages import Get
@@ -92,6 +93,13 @@ def rows_of(earlier: ResultFolder, settings: Settings, assigned: str | None) -> 
                 )
             rows[mode] = EarlierRows(Labels.from_arrow(labels), matrix)
     return rows
+
+
+def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
+    summary = earlier.summary
+    if summary.loss_name != "poisson" or summary.options.get("ridge") or not settings.is_poisson:
+        return None
+    return Earlier(tuple(summary.weights), (summary.null_loss - summary.loss) / sum(summary.weights))
 
 
 def notes_on(earlier: ResultFolder) -> dict[str, str]:

@@ -13,11 +13,9 @@ from elastic_cp.client.results import modes, privacy
 from elastic_cp.client.results.comparison import compare, with_similarities
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.spread import spread_of
-from elastic_cp.client.results.summary import Spread
+from elastic_cp.client.results.summary import LEAST_PREDICTIVE_FIT, Spread
 from elastic_cp.model.block import Array
 
-LEAST_PREDICTIVE_FIT = 0.02
-"""Shuffled columns score less."""
 LEAST_STABILITY = 0.8
 LEAST_ENTRIES = 4
 """Of a label of the long mode. With three, the loss itself prefers wrong patterns."""

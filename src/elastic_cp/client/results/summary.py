@@ -16,6 +16,8 @@ from elastic_cp.model.problem import EPSILON
 from elastic_cp.tensor.source import DateOrder, InputOptions
 
 FORMAT = 1
+LEAST_PREDICTIVE_FIT = 0.02
+"""Shuffled columns score less."""
 
 
 class Fingerprint(msgspec.Struct, frozen=True):

@@ -10,12 +10,12 @@ import math
 from collections.abc import Callable
 
 import numpy as np
-from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.agglomeration import merged_down
+from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.solvers.units import scaled
 from elastic_cp.model.training.scoring import poisson_null_losses
@@ -35,25 +35,18 @@ MOST_SPLITS = 64
 CUT = (0.15, 0.85)
 """The range of the part of an entry that a split gives to the new component."""
 COMPARED_SLICES = 3000
-USUAL_UNITS = (1e-12, 1e12)
-"""Beyond these mean values, a slice's counts might not fit float32."""
 
 
 class AnnealingSearcher:
-    def __init__(self, problem: Problem, training: Block, validation: Block, margins: list[Array]) -> None:
+    def __init__(self, problem: Problem, own_sample: Sample, common: Sample, margins: list[Array]) -> None:
         """`margins` are those of the modes other than the slice mode, over the whole tensor."""
-        self._rank, self._whole = problem.settings.rank, len(validation.values) == problem.totals.nnz
-        self._unit = problem.totals.absolute / problem.totals.nnz
-        self._ridge = problem.settings.ridge if problem.settings.is_poisson else 0.0
-        if not USUAL_UNITS[0] < self._unit < USUAL_UNITS[1]:
-            training, validation = (
-                replace(b, values=scaled(b.values, 1 / self._unit)) for b in (training, validation)
-            )
-            margins, self._ridge, self._unit = (
-                [m / self._unit for m in margins],
-                self._ridge * self._unit,
-                1.0,
-            )
+        self._rank, self._whole = problem.settings.rank, len(common.block.values) >= problem.totals.nnz
+        unit = problem.totals.absolute / problem.totals.nnz
+        self._ridge = problem.settings.ridge * unit if problem.settings.is_poisson else 0.0
+        training, validation = (
+            each.weighed(scaled(each.block.values, 1 / unit)) for each in (own_sample, common)
+        )
+        margins = [margin / unit for margin in margins]
         self._training, self._validation = training, validation
         self._shares = [(margin / margin.sum()).astype(np.float32)[:, None] for margin in margins]
         sizes = np.array([len(margin) for margin in margins])
@@ -73,7 +66,7 @@ class AnnealingSearcher:
         own[np.diff(validation.starts) == 0] = 0
         all_margins = [*margins[: problem.slice_mode], own, *margins[problem.slice_mode :]]
         self._null = float(
-            poisson_null_losses(validation, all_margins, len(own), margins[0].sum(), self._unit).sum()
+            poisson_null_losses(validation, all_margins, len(own), margins[0].sum(), 1.0).sum()
         )
 
     def run(
@@ -96,7 +89,7 @@ class AnnealingSearcher:
                 np.where(np.isnan(rows), share, rows)
                 for rows, share in zip(parent, self._shares, strict=True)
             ]
-            mass = column_sums(self._slice_rows(counts)).astype(np.float32) / np.float32(self._unit)
+            mass = column_sums(self._slice_rows(counts)).astype(np.float32)
             counts = [rows * (mass + np.float32(1e-3) * mass.mean()) for rows in counts]
         if trial.heat:
             splits = min(
@@ -107,11 +100,11 @@ class AnnealingSearcher:
             for size in dict.fromkeys((rank + splits // 2, rank)):
                 counts = merged_down(self._slice_rows(counts), counts, size)
                 counts = self._train(counts, MERGED, trial.heat, stopped)
-            counts = self._train(counts, COOLING, min(trial.heat, COOL), stopped)
+        counts = self._train(counts, COOLING if trial.heat else SPLIT, min(trial.heat or COOL, COOL), stopped)
         return self._score(counts)
 
     def _kernel(self, sample: Block, counts: list[Array], heat: float, memory: float) -> Kernel:
-        kernel = Kernel(sample, counts[0].shape[1], self._unit, threads=self._threads)
+        kernel = Kernel(sample, counts[0].shape[1], threads=self._threads)
         kernel.forget_slices()
         kernel.set_inner(INNER, self._ridge)
         # Two mini-batches make a memory.
@@ -136,7 +129,7 @@ class AnnealingSearcher:
         slices = min(max(COMPARED_SLICES, int(np.searchsorted(starts, self._memory / 4))), len(starts) - 1)
         own = np.ones((slices, counts[0].shape[1]), np.float32)
         kernel = self._kernel(self._training, counts, COOL, self._memory)
-        kernel.set_slices(own, np.full(own.shape[1], self._unit), own)
+        kernel.set_slices(own, np.full(own.shape[1], 1.0), own)
         kernel.gauge(slices)
         return own
 

@@ -8,10 +8,11 @@ from collections.abc import Callable
 
 import numpy as np
 
-from elastic_cp.model.block import Array, Block
+from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search import sparing
+from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.solvers.cells import MOST_RANK, Cells, aligned
 from elastic_cp.model.solvers.chunks import other_sizes
@@ -26,7 +27,7 @@ DAMPING = 1e-4
 
 
 class OvergrowingSearcher:
-    def __init__(self, problem: Problem, training: Block, validation: Block, margins: list[Array]) -> None:
+    def __init__(self, problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> None:
         """`margins` are those of the modes other than the slice mode, over the whole tensor."""
         self._training, self._validation = _Sample(problem, training), _Sample(problem, validation)
         self._rank = problem.settings.rank
@@ -57,12 +58,16 @@ class OvergrowingSearcher:
 class _Sample:
     """Each value is the signed root of what it costs the null model, which tames Huber's outliers."""
 
-    def __init__(self, problem: Problem, block: Block) -> None:
+    def __init__(self, problem: Problem, sample: Sample) -> None:
+        block = sample.block
         x, unit = block.values.astype(np.float64), unit_of(problem)
         roots = np.sqrt(loss_of(problem).in_units(unit).value(x / unit, np.zeros(1)))
         self._block, self._ridge = block, problem.settings.ridge
         self._by_mode = [
-            (Cells.of_slices(block, 0, len(block.starts) - 1), np.copysign(roots, x).astype(np.float32))
+            (
+                Cells.of_slices(block, 0, len(block.starts) - 1),
+                sample.weighed(np.copysign(roots, x).astype(np.float32)).values,
+            )
         ]
 
     def swept(self, shared: list[Array], sweeps: int, stopped: Callable[[], bool]) -> list[Array]:

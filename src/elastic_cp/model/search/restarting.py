@@ -10,10 +10,10 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Array, Block, run_of_slices
+from elastic_cp.model.block import Array, run_of_slices
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.problem import Problem, Totals
-from elastic_cp.model.search.samples import wanted_entries
+from elastic_cp.model.search.samples import Sample, wanted_entries
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
 from elastic_cp.model.training.center import initial_rows
@@ -29,8 +29,9 @@ GENERATIONS = 2
 
 
 class RestartingSearcher:
-    def __init__(self, problem: Problem, training: Block, validation: Block, margins: list[Array]) -> None:
+    def __init__(self, problem: Problem, training: Sample, common: Sample, margins: list[Array]) -> None:
         """`margins` are those of the modes other than the slice mode, over the whole tensor."""
+        validation = common.block
         entries = wanted_entries(sum(other_sizes(validation)), problem.settings.rank, *ENTRIES)
         count = max(slices_holding(validation, 0, entries), SLICES_PER_COMPONENT * problem.settings.rank)
         self._block = block = run_of_slices(validation, 0, min(count, len(validation.starts) - 1))

@@ -3,13 +3,13 @@
 from collections.abc import Callable
 from typing import Protocol
 
-from elastic_cp.model.block import Array, Block
+from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.annealing import AnnealingSearcher
 from elastic_cp.model.search.overgrowing import OvergrowingSearcher
 from elastic_cp.model.search.restarting import RestartingSearcher
-from elastic_cp.model.search.samples import searches_as_poisson
+from elastic_cp.model.search.samples import Sample, searches_as_poisson
 from elastic_cp.model.search.stability import matched
 from elastic_cp.model.search.tournament import Trial
 
@@ -24,7 +24,7 @@ class Searcher(Protocol):
         """
 
 
-def make_searcher(problem: Problem, training: Block, validation: Block, margins: list[Array]) -> Searcher:
+def make_searcher(problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> Searcher:
     general = OvergrowingSearcher if loss_of(problem).signed else RestartingSearcher
     kind = AnnealingSearcher if searches_as_poisson(problem) else general
     searcher = kind(problem, training, validation, margins)

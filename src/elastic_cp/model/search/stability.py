@@ -10,9 +10,6 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 
-MOST_COMPARED = 8
-"""Independent trials. Each is stored until the search ends."""
-
 
 def matched(model: Sequence[Array], other: Sequence[Array]) -> tuple[Array, Array]:
     """For each component of `model`, its own one of `other` and their likeness. The most alike pair first."""
@@ -27,13 +24,8 @@ def matched(model: Sequence[Array], other: Sequence[Array]) -> tuple[Array, Arra
 
 
 def stability(likenesses: Sequence[Array]) -> tuple[float, ...]:
-    """By component, from its likeness in each of two or more trials.
-
-    The model descends from one of the trials, which would vouch for any of its quirks. So the closest is
-    left out.
-    """
-    others = sorted(likenesses, key=np.sum)[:-1]
-    return tuple(np.mean(others, axis=0).round(3).tolist())
+    """By component, from its likeness in the best model of each other lineage."""
+    return tuple(np.mean(likenesses, axis=0).round(3).tolist())
 
 
 def _of_length_one(rows: Array) -> Array:

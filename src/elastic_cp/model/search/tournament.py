@@ -22,6 +22,8 @@ HEAT_CHANGE = 0.05
 """A trial has its parent's heat, give or take this much."""
 GAIN = 5e-4
 """Of what the best model explains. Models that differ by less are as good as each other."""
+RENAMING_GAIN = 0.01
+"""Analysts follow an earlier result's patterns, so only a model that is this much better replaces them."""
 CONFIRMATIONS = 4
 """The search ends once so many trials from random starts have come to the best score."""
 IDLE_TRIAL = 1 / 4
@@ -39,7 +41,7 @@ class Trial(msgspec.Struct, frozen=True, array_like=True):
     parent: int | None
     """Which kept model it starts from. Without one it starts from the earlier result, or else at random."""
     heat: float
-    """How far the model is softened while it trains. Zero only scores the earlier result as it is."""
+    """How far the model is softened while it trains. Zero keeps the earlier result's components."""
     generation: int = 0
 
 
@@ -104,7 +106,7 @@ def judge(
 
     if before is None:
         confirmations = float(sum(score >= best - margin for _, score in scored.values()))
-    elif best > before + margin:
+    elif best > before + (margin if standings.kept else RENAMING_GAIN * abs(best)):
         confirmations = 0.0
     elif standings.kept:
         confirmations = standings.confirmations + min(len(trials) * IDLE_TRIAL, CONFIRMATIONS / 2)

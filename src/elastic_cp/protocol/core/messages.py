@@ -13,7 +13,8 @@ import numpy as np
 from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Score
 from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut
 from elastic_cp.model.problem import Problem, Totals
-from elastic_cp.model.search.samples import Cut, Excerpt
+from elastic_cp.model.search.continuing import Counted, Earlier
+from elastic_cp.model.search.samples import Cut, Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member, Request
@@ -516,8 +517,6 @@ class SearchSetting(msgspec.Struct, frozen=True, kw_only=True):
     layer_sizes: tuple[tuple[int, ...], ...]
     dictionaries: tuple[Located, ...]
     """Of the shards of every mode but the slice mode, in order."""
-    alike: bool
-    """Whether each block is a fair sample."""
     training: tuple[Cut, ...]
     validation: tuple[Cut, ...]
     addresses: dict[int, str]
@@ -546,6 +545,17 @@ class RunTrial(Request[float], frozen=True):
         return self.setting.problem.settings.rank
 
 
+class Continue(Request[tuple[Counted | None, Stored | None]], frozen=True):
+    """Matches a warm start's labels to the tensor's, and counts its patterns on the training sample."""
+
+    epoch: Epoch
+    setting: SearchSetting
+    rows: Located
+    earlier: Earlier | None
+    file: str | None
+    """Where one searcher saves the rows under the tensor's labels."""
+
+
 class KeepTrial(Request[Stored], frozen=True):
     epoch: Epoch
     rank: int
@@ -565,7 +575,7 @@ class EndSearch(Request[None], frozen=True):
     rank: int
 
 
-class GetExcerpt(Request[Excerpt], frozen=True):
+class GetExcerpt(Request[Sample], frozen=True):
     epoch: Epoch
     problem: Problem
     cut: Cut

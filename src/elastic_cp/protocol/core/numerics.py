@@ -10,6 +10,7 @@ from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut, held_out
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring import baseline, objective
 from elastic_cp.model.search import searcher
+from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.training import center, replica
 
 
@@ -23,7 +24,7 @@ class Numerics:
     """As few proposals as `merge` treats like these, whatever others it is given with them."""
     refit_private: Callable[[Problem, replica.Replica, list[Array], Callable[[], bool]], Array]
     make_controller: Callable[[Problem, bytes | None, int], Controller]
-    make_searcher: Callable[[Problem, Block, Block, list[Array]], searcher.Searcher]
+    make_searcher: Callable[[Problem, Sample, Sample, list[Array]], searcher.Searcher]
     objective: Callable[[Problem, float, Sequence[Array], Sequence[Array]], float]
     held_out: Callable[[Problem, int, Block, Sequence[Array], Sequence[Array], HoldingOut], HeldOut]
 

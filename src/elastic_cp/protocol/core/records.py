@@ -7,6 +7,7 @@ import msgspec
 
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Problem, Settings
+from elastic_cp.model.search.continuing import Earlier
 from elastic_cp.model.search.tournament import Standings
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.tensor.grid import Grid, Sharding
@@ -82,6 +83,8 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True):
     time_limit_s: float | None = None
     assigns: str | None = None
     """A mode whose rows are all that is fitted. The others stay as the warm start has them."""
+    earlier: Earlier | None = None
+    """Where a Poisson result starts a Poisson fit."""
     notes: dict[str, str] = {}
     """The client's own, such as where a warm start came from."""
 
@@ -131,8 +134,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     dictionaries: Folder
     content_hashes: tuple[int, ...] = ()
     """By block, to know a rebuilt one by. Empty in a record from before they were kept."""
-    block_entries: tuple[int, ...] = ()
-    """Likewise."""
+    alike: bool = False
+    """Whether each block is a fair sample."""
     blocks: Folder | None = None
     """Their copies, each entered when it is made. On one host that is only after a failure."""
     loaded: bool = False
@@ -152,9 +155,11 @@ class Found(msgspec.Struct, frozen=True):
     models: tuple[Folder, ...] = ()
     """Those that the standings keep, stored as a warm start's rows are, until the first version."""
     independent: tuple[Folder, ...] = ()
-    """Models of the first generation, until the search is done."""
+    """The best of the other lineages, when they last competed. Kept until the search is done."""
     stability: tuple[float, ...] = ()
     """Then how well each component recurs among those. Empty after a warm start, or with one searcher."""
+    counts: tuple[float, ...] = ()
+    """The tensor's, in each of a warm start's patterns."""
 
 
 class Norms(msgspec.Struct, frozen=True):
@@ -374,7 +379,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def given_up(self, state: State, reason: str | None, *, bad_input: bool = False) -> "JobRecord":
         """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
-        searches = {rank: Found(each.standings) for rank, each in self.searches.items()}
+        searches = {rank: Found(each.standings, counts=each.counts) for rank, each in self.searches.items()}
         return msgspec.structs.replace(
             self, state=state, reason=reason, bad_input=bad_input, layout=layout, searches=searches
         )

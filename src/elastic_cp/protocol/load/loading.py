@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.model.search.samples import are_alike
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member
@@ -91,7 +92,7 @@ async def load(view: View, inputs: Inputs) -> None:
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),
-        block_entries=tuple(block.totals.nnz for block in built),
+        alike=are_alike([block.totals for block in built], grid.bounds is None),
         loaded=placement.share_a_host(view.members),
         memory=memory,
     )

@@ -7,8 +7,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from elastic_cp.model.block import Array, Block
-from elastic_cp.model.search import samples, stability
+from elastic_cp.model.block import Array
+from elastic_cp.model.search import continuing, samples, stability
 from elastic_cp.model.search.searcher import Searcher
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core import messages as m
@@ -19,7 +19,7 @@ from elastic_cp.protocol.core.tasks import Scope, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.tensor.dictionary import Dictionary, joined
-from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows
+from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows, matched, require_a_match
 from elastic_cp.tensor.labels import Labels
 
 
@@ -77,11 +77,11 @@ class Searching:
         self._generations: dict[int, float] = defaultdict(float)
         """By rank, the latest to have begun in this epoch. A trial of an earlier one gives up."""
 
-    async def excerpt(self, request: m.GetExcerpt | m.GetPackedExcerpt) -> samples.Excerpt:
+    async def excerpt(self, request: m.GetExcerpt | m.GetPackedExcerpt) -> samples.Sample:
         held, problem = self._session.blocks[request.cut.block], request.problem
         margins = held.margins[problem.slice_mode]
         return await self._session.threads.quick(
-            lambda: samples.excerpt(problem, held.block, margins, request.cut.part)
+            lambda: samples.excerpt(problem, held.block, margins, request.cut)
         )
 
     async def packed_excerpt(self, request: m.GetPackedExcerpt) -> Array:
@@ -123,6 +123,37 @@ class Searching:
             search.latest = run, task
         return await self._searches.scope.outcome(task)
 
+    async def continue_from(self, request: m.Continue) -> tuple[continuing.Counted | None, Stored | None]:
+        session, setting, problem = self._session, request.setting, request.setting.problem
+        (labels, margins), earlier = await both(
+            self._labels(setting), session.store.load(request.rows, dict[str, EarlierRows])
+        )
+
+        def match() -> dict[str, EarlierRows]:
+            for name in labels.keys() & earlier.keys():
+                require_a_match(name, matched(labels[name], earlier[name].labels))
+            rank = problem.settings.rank
+            return {
+                name: EarlierRows(own, earlier_rows(earlier, name, own, rank)) for name, own in labels.items()
+            }
+
+        async def count() -> continuing.Counted | None:
+            if not ((result := request.earlier) and setting.training and labels.keys() <= earlier.keys()):
+                return None
+            sample, rows = (
+                await self._sample(setting, setting.training),
+                [each.rows for each in model.values()],
+            )
+            return await session.threads.compute(
+                lambda: continuing.counted(problem, result, sample, margins, rows)
+            )
+
+        async def save() -> Stored | None:
+            return await session.save(request.file, model) if request.file else None
+
+        model = await session.threads.compute(match)
+        return await both(count(), save())
+
     async def keep_trial(self, request: m.KeepTrial) -> Stored:
         latest = self._searches.by_rank[request.rank].latest
         assert latest is not None
@@ -152,36 +183,45 @@ class Searching:
         if search.ready is not None:
             return
 
-        async def fetch(cut: samples.Cut) -> samples.Excerpt:
+        with span("gather samples"):
+            found, (labels, margins) = await both(
+                every(
+                    self._sample(setting, cuts)
+                    for cuts in dict.fromkeys((setting.training, setting.validation))
+                ),
+                self._labels(setting),
+            )
+        make = session.numerics.make_searcher
+        searcher = await session.threads.compute(lambda: make(problem, found[0], found[-1], margins))
+        search.ready = (
+            _Ready(searcher, labels) if self._generations[problem.settings.rank] < math.inf else None
+        )
+
+    async def _sample(self, setting: m.SearchSetting, cuts: tuple[samples.Cut, ...]) -> samples.Sample:
+        session, problem = self._session, setting.problem
+
+        async def fetch(cut: samples.Cut) -> samples.Sample:
             address = setting.addresses[cut.block]
             if cut.block not in setting.distant:
                 return await session.peers.insist(address, m.GetExcerpt(session.epoch, problem, cut))
             packed = await session.peers.insist(address, m.GetPackedExcerpt(session.epoch, problem, cut))
-            return await session.threads.compute(lambda: packing.unpack(packed, samples.Excerpt))
+            return await session.threads.compute(lambda: packing.unpack(packed, samples.Sample))
 
-        async def sample(cuts: tuple[samples.Cut, ...]) -> Block:
-            excerpts = list(zip(cuts, await every(map(fetch, cuts)), strict=True))
-            return await session.threads.compute(
-                lambda: samples.assemble(problem, setting.layer_sizes, setting.alike, excerpts)
-            )
+        excerpts = list(zip(cuts, await every(map(fetch, cuts)), strict=True))
+        return await session.threads.compute(lambda: samples.assemble(problem, setting.layer_sizes, excerpts))
 
-        with span("gather samples"):
-            blocks, shards = await both(
-                every(map(sample, dict.fromkeys((setting.training, setting.validation)))),
-                every(session.store.load(each, Dictionary) for each in setting.dictionaries),
-            )
+    async def _labels(self, setting: m.SearchSetting) -> tuple[dict[str, Labels], list[Array]]:
+        """Of each mode but the slice mode, with its margins."""
+        session, problem = self._session, setting.problem
 
-        def make() -> _Ready:
-            whole = joined(shards, [mode for mode in range(len(problem.shape)) if mode != problem.slice_mode])
-            searcher = session.numerics.make_searcher(
-                problem, blocks[0], blocks[-1], list(whole.margins.values())
-            )
-            return _Ready(
-                searcher, {setting.schema.modes[mode].name: each for mode, each in whole.labels.items()}
-            )
+        async def load() -> tuple[dict[str, Labels], list[Array]]:
+            shards = await every(session.store.load(each, Dictionary) for each in setting.dictionaries)
+            modes = [mode for mode in range(len(problem.shape)) if mode != problem.slice_mode]
+            whole = await session.threads.compute(lambda: joined(shards, modes))
+            names = [setting.schema.modes[mode].name for mode in whole.labels]
+            return dict(zip(names, whole.labels.values(), strict=True)), list(whole.margins.values())
 
-        ready = await session.threads.compute(make)
-        search.ready = ready if self._generations[problem.settings.rank] < math.inf else None
+        return await session.scope.once("labels of the search", load)
 
 
 async def _run(

@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Sequence
 from msgspec.structs import replace
 
 from elastic_cp.model.control.quorum import Quorum
-from elastic_cp.model.search import samples, stability, tournament
+from elastic_cp.model.search import continuing, samples, tournament
 from elastic_cp.model.search.tournament import Standings, Trial, Winner
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing
@@ -29,7 +29,7 @@ GRACE = 0.1
 def is_due(view: View, layout: Layout) -> bool:
     """Also where every copy of what it found is lost, since nobody has seen that yet."""
     record = view.writer.record
-    return samples.is_searched(layout.problem) and not (
+    return (samples.is_searched(layout.problem) or layout.problem.warm) and not (
         record.latest or _found(view, record.rank).standings.done
     )
 
@@ -65,7 +65,10 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
         waited_in = record.epoch if record.epoch > layout.epoch else record.waited_in
         return replace(record, searches=record.searches | {rank: found}, waited_in=waited_in)
 
-    while True:
+    if layout.problem.warm and not found.models:
+        await blocks_back.wait()
+        found = await _continue(view, layout, searchers)
+    while not found.standings.done:
         found = await _generation(view, layout, searchers, quorum, blocks_back, found)
         if found.standings.done or _time_left_s(view) == 0:
             break
@@ -74,8 +77,37 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
     steadiness, _ = await both(
         _stability(view, nodes[0], found), view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank))
     )
-    found = Found(replace(found.standings, done=True), found.models[:1], stability=steadiness)
+    found = Found(replace(found.standings, done=True), found.models[:1], (), steadiness, found.counts)
     await view.writer.write(commit)
+
+
+async def _continue(view: View, layout: Layout, searchers: list[int]) -> Found:
+    """The earlier rows under the tensor's labels. That is the end, unless a search may find better ones."""
+    warm, earlier, problem = view.writer.record.warm_start, view.spec.earlier, layout.problem
+    assert warm is not None
+    rows, path = (
+        view.inventory.locate(warm.rows, 0),
+        packing.folder_path(view.epoch, packing.LAST_STEP, "earlier"),
+    )
+    searchers = searchers if earlier else searchers[:1]
+    calls = [
+        (
+            view.blocks[block],
+            m.Continue(view.epoch, _setting(view, layout, block, cuts, ()), rows, earlier, file),
+        )
+        for block, cuts in zip(
+            searchers, samples.counting_cuts(problem, layout.alike, searchers), strict=True
+        )
+        for file in [f"{path}/0" if block == searchers[0] else None]
+    ]
+    replies = await view.calls(calls)
+    stored = replies[0][1]
+    assert stored is not None
+    await view.confirm(set(stored.holders))
+    terms = [term for term, _ in replies if term]
+    counts, has_changed = continuing.judge(problem, earlier, terms) if earlier and terms else ((), True)
+    standings = Standings(done=not (has_changed and samples.is_searched(problem)))
+    return Found(standings, (view.folder(path, [{0: stored}]),), counts=counts)
 
 
 def _found(view: View, rank: int) -> Found:
@@ -106,7 +138,7 @@ def _trials(view: View, layout: Layout, searchers: list[int], standings: Standin
 async def _stability(view: View, node: Member, found: Found) -> tuple[float, ...]:
     inventory = view.inventory
     others = tuple(inventory.locate(each, 0) for each in found.independent if inventory.can_read(each))
-    if len(others) < 2 or not found.models:
+    if not others or not found.models:
         return ()
     return await view.call(node, m.CompareTrials(view.epoch, inventory.locate(found.models[0], 0), others))
 
@@ -120,14 +152,15 @@ async def _generation(
     async def run(block: int, trial: Trial) -> float:
         if layout.problem.settings.rank not in view.opened[view.blocks[block]].trials:
             await blocks_back.wait()
-        parent = found.models[trial.parent] if trial.parent is not None else warm.rows if warm else None
+        parent = found.models[trial.parent or 0] if found.models else None
         located = view.inventory.locate(parent, 0) if parent else None
-        setting = _setting(view, layout, block)
+        own = samples.training_cuts(layout.problem, layout.alike, block)
+        setting = _setting(view, layout, block, own, samples.validation_cuts(layout.problem, layout.alike))
         request = m.RunTrial(view.epoch, standings.generations, trial, located, setting, _time_left_s(view))
         return await view.call(view.blocks[block], request)
 
     running = [run(block, trial) for block, trial in zip(searchers, trials, strict=True)]
-    if warm and not found.models:
+    if warm and not standings.kept:
         # The quickest to finish scores the earlier result, so that no slow node is waited for.
         scores = await _most_of(running, quorum)
         earlier = await run(searchers[next(iter(scores))], Trial(0, None, 0.0))
@@ -150,24 +183,23 @@ async def _generation(
             return found.models[winner.earlier]
         return kept[winner.searcher]
 
-    if standings.done:
-        standings, winners = replace(standings, kept=standings.kept[:1]), winners[:1]
-    at_random = [] if warm or found.models else sorted(s for s in scores if math.isfinite(scores[s]))
-    compared = at_random[:: math.ceil(len(at_random) / stability.MOST_COMPARED) or 1]
-    wanted = sorted({*compared, *(each.searcher for each in winners if each.searcher is not None)})
+    wanted = sorted(each.searcher for each in winners if each.searcher is not None)
     kept = dict(zip(wanted, await every(map(keep, wanted)), strict=True))
     await view.confirm({holder for folder in kept.values() for holder in folder.files[0].holders})
-    independent = tuple(kept[searcher] for searcher in compared) or found.independent
-    return Found(standings, tuple(map(model, winners)), independent)
+    models = tuple(map(model, winners)) or found.models
+    rivals = {each.lineage: folder for each, folder in zip(standings.kept, models, strict=False)}
+    are_rivals = not warm and len(rivals) == len(models)
+    return Found(standings, models, models[1:] if are_rivals else found.independent, counts=found.counts)
 
 
-def _setting(view: View, layout: Layout, block: int) -> m.SearchSetting:
+def _setting(
+    view: View,
+    layout: Layout,
+    block: int,
+    training: tuple[samples.Cut, ...],
+    validation: tuple[samples.Cut, ...],
+) -> m.SearchSetting:
     problem, sharding = layout.problem, layout.sharding
-    alike = samples.are_alike(layout.block_entries, layout.grid.bounds is None)
-    training, validation = (
-        samples.training_cuts(problem, alike, block),
-        samples.validation_cuts(problem, alike),
-    )
     shards = [
         shard for shard in range(sharding.count) if set(sharding.modes_of(shard)) - {problem.slice_mode}
     ]
@@ -177,7 +209,6 @@ def _setting(view: View, layout: Layout, block: int) -> m.SearchSetting:
         schema=layout.schema,
         layer_sizes=layout.layer_sizes,
         dictionaries=tuple(view.inventory.locate(layout.dictionaries, shard) for shard in shards),
-        alike=alike,
         training=training,
         validation=validation,
         addresses={source: node.address for source, node in sources.items()},

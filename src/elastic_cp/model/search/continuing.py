@@ -1,0 +1,70 @@
+"""What an earlier result's patterns, held fixed, make of new data, and whether that has changed."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.kernel import Kernel
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.search.samples import Sample
+from elastic_cp.model.search.tournament import RENAMING_GAIN
+from elastic_cp.model.training.assigning import UNKNOWN
+from elastic_cp.model.training.scoring import poisson_null_losses
+from elastic_cp.model.training.slice_rows import INNER, slice_totals
+
+SAME_MARGINS = 0.02
+"""Hellinger's distance. A quiet week of a million riders has 0.013, and a closed station 0.046 or more."""
+
+
+class Earlier(msgspec.Struct, frozen=True):
+    """Of a Poisson result."""
+
+    weights: tuple[float, ...]
+    gain: float
+    """Over the null model, for each count."""
+
+
+class Counted(msgspec.Struct, frozen=True, eq=False):
+    """A sample's terms, in mean values."""
+
+    counts: np.ndarray
+    """By component."""
+    gain: float
+    distance: float
+    """The largest between a mode's margins and those of the earlier result. The same for every sample."""
+
+
+def counted(
+    problem: Problem, earlier: Earlier, sample: Sample, margins: list[Array], rows: list[Array]
+) -> Counted:
+    """`margins` and `rows` are those of the modes other than the slice mode. A new label's row is NaN."""
+    unit, rank = problem.totals.absolute / problem.totals.nnz, problem.settings.rank
+    block, shared = sample.weighed(), [np.fmax(each, np.float32(UNKNOWN)) for each in rows]
+    totals, shares = slice_totals(block), np.array(earlier.weights) / sum(earlier.weights)
+    overlaps = [
+        np.sqrt((each @ shares) * (m / m.sum())).sum() for each, m in zip(shared, margins, strict=True)
+    ]
+    distance = float(np.sqrt(max(0.0, 1 - min(overlaps))))
+    if not len(block.values):
+        return Counted(np.zeros(rank), 0.0, distance)
+    kernel, own = (
+        Kernel(block, rank, unit, threads=problem.threads),
+        np.repeat(totals[:, None] / rank, rank, 1),
+    )
+    kernel.set_slices(own := own.astype(np.float32), np.ones(rank), own)
+    kernel.set_shared(shared)
+    kernel.set_inner(INNER)
+    loss = kernel.gauge(len(own)).sum()
+    all_margins = [*margins[: block.slice_mode], totals, *margins[block.slice_mode :]]
+    null = poisson_null_losses(block, all_margins, len(own), margins[0].sum(), unit).sum()
+    return Counted(own.sum(axis=0, dtype=np.float64) / unit, float(null - loss), distance)
+
+
+def judge(problem: Problem, earlier: Earlier, terms: Sequence[Counted]) -> tuple[tuple[float, ...], bool]:
+    """The tensor's counts in each pattern, and whether a search could be worth its cost."""
+    counts = np.sum([term.counts for term in terms], axis=0)
+    gain = sum(term.gain for term in terms) / counts.sum()
+    has_changed = terms[0].distance > SAME_MARGINS or gain < (1 - RENAMING_GAIN) * earlier.gain
+    return tuple((counts * (problem.totals.total / counts.sum())).tolist()), bool(has_changed)
