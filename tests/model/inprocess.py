@@ -83,13 +83,13 @@ class Partitioned:
         return [self.margins[mode][self.rows[mode][layer]] for mode, layer in enumerate(self.layers[index])]
 
 
-def sample(tensor, problem, cuts):
+def sample(tensor, problem, alike, cuts):
     def excerpt(cut):
         margins = tensor.block_margins(cut.block)[tensor.slice_mode]
         return cut, samples.excerpt(problem, tensor.blocks[cut.block], margins, cut)
 
     layer_sizes = [[len(rows) for rows in layers] for layers in tensor.rows]
-    return samples.assemble(problem, layer_sizes, list(map(excerpt, cuts)))
+    return samples.assemble(problem, layer_sizes, alike, list(map(excerpt, cuts)))
 
 
 def search(tensor, problem, earlier=None, searchers=4, run_all=map):
@@ -97,10 +97,10 @@ def search(tensor, problem, earlier=None, searchers=4, run_all=map):
     modes = [mode for mode in range(len(tensor.shape)) if mode != tensor.slice_mode]
     orders = [np.concatenate(tensor.rows[mode]) for mode in modes]
     alike = samples.are_alike([totals_of(block.values) for block in tensor.blocks], not tensor.ranges)
-    common = sample(tensor, problem, samples.validation_cuts(problem, alike))
+    common = sample(tensor, problem, alike, samples.validation_cuts(problem, alike))
 
     def make(index):
-        own = sample(tensor, problem, samples.training_cuts(problem, alike, index % problem.blocks))
+        own = sample(tensor, problem, alike, samples.training_cuts(problem, alike, index % problem.blocks))
         margins = [tensor.margins[mode][order] for mode, order in zip(modes, orders, strict=True)]
         return make_searcher(problem, own, common, margins)
 

@@ -36,10 +36,28 @@ def test_a_sample_of_any_grid_holds_whole_slices_of_the_tensor(seed):
     problem, orders = tensor.problem(Settings(rank=2)), [np.concatenate(each) for each in tensor.rows[1:]]
     everything = slices_of(whole.blocks[0], [each[0] for each in whole.rows[1:]])
     for part in (1.0, 0.4):
-        taken = sample(tensor, problem, not ranges, [Cut(block, part) for block in range(problem.blocks)])
-        found = slices_of(taken, orders)
-        assert len(found) == pytest.approx(part * shape[0], abs=grid[0])
+        cuts = [Cut(block, part, seed) for block in range(problem.blocks)]
+        found = slices_of(sample(tensor, problem, not ranges, cuts).block, orders)
         assert all(each in everything for each in found) and (part < 1 or found == everything)
+        assert len(found) < shape[0] or part == 1
+
+
+@pytest.mark.parametrize("grid", [(4, 1, 1), (2, 2, 1)])
+@pytest.mark.parametrize("loss", ["poisson", "gaussian"])
+def test_samples_are_unbiased_however_uneven_the_slices(loss, grid):
+    shape, random = (400, 30, 20), np.random.default_rng(0)
+    truth = draw_factors(shape, 3, seed=1)
+    truth[0] = random.pareto(0.8, truth[0].shape)
+    truth[0] /= truth[0].sum(axis=0)
+    coords, values = draw_counts(truth, 30_000, seed=2)
+    tensor, power = Partitioned(coords, values, shape, grid), 1 + (loss == "gaussian")
+    problem, order, sums = tensor.problem(Settings(rank=2, loss=loss)), np.concatenate(tensor.rows[1]), []
+    for seed in range(200):
+        taken = sample(tensor, problem, False, [Cut(block, 0.25, seed) for block in range(4)]).weighed()
+        sums.append(np.bincount(order[taken.indices[:, 0]], taken.values**power, shape[1]) / 0.25)
+    whole = np.bincount(coords[:, 1], values**power, shape[1])
+    assert np.abs(np.mean(sums, axis=0) - whole).sum() < 0.02 * whole.sum()
+    assert np.abs(np.sum(sums, axis=1) / whole.sum() - 1).max() < 0.2
 
 
 @pytest.mark.parametrize("heavy", [0, 7, 1999])
@@ -52,7 +70,9 @@ def test_every_stretch_of_a_sample_holds_its_share_of_a_heavy_slice(heavy, grid)
     truth[1] = np.eye(2).repeat(200, axis=0) / 200
     truth[2][:] = 1 / 200
     tensor = Partitioned(*draw_counts(truth, 60_000, seed=2), shape, grid)
-    taken = sample(tensor, tensor.problem(Settings(rank=1)), False, [Cut(block, 0.5) for block in range(4)])
+    taken = sample(
+        tensor, tensor.problem(Settings(rank=1)), False, [Cut(block, 0.5, 0) for block in range(4)]
+    ).weighed()
     is_heavy = np.concatenate(tensor.rows[1])[taken.indices[:, 0]] < 200
     for stretch in np.array_split(np.arange(len(is_heavy)), 5):
         assert np.average(is_heavy[stretch], weights=taken.values[stretch]) == pytest.approx(0.5, abs=0.1)
@@ -63,10 +83,7 @@ def test_searchers_share_one_sample_and_have_their_own_to_train_on(monkeypatch):
     monkeypatch.setattr(samples, "VALIDATION", (0, 100, 100))
     coords, values = draw_counts(draw_factors((600, 9, 8), 2, 0), 2000, 0)
     problem = Partitioned(coords, values, (600, 9, 8), (8, 1, 1)).problem(Settings(rank=2))
-    assert [samples.training_cuts(problem, True, block) for block in (2, 5)] == [
-        (Cut(2, 1.0),),
-        (Cut(5, 1.0),),
-    ]
+    assert [[cut.block for cut in samples.training_cuts(problem, True, b)] for b in (2, 5)] == [[2], [5]]
     for cuts in (samples.validation_cuts(problem, True), samples.training_cuts(problem, False, 2)):
         assert sum(cut.part for cut in cuts) / 8 == pytest.approx(100 / len(values)) and len(cuts) == 8
 

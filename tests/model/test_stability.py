@@ -15,5 +15,5 @@ def test_a_component_that_was_split_in_two_recurs_only_once():
     assert matched(model, other)[1].tolist() == [1, 0, 1]
 
 
-def test_the_trial_that_the_model_descends_from_does_not_count():
-    assert stability([np.array([0.9, 0.1]), np.array([1.0, 1.0]), np.array([0.7, 0.3])]) == (0.8, 0.2)
+def test_stability_is_the_mean_likeness_in_the_other_lineages():
+    assert stability([np.array([0.9, 0.1]), np.array([0.7, 0.3])]) == (0.8, 0.2)

@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from elastic_cp.model.block import Array, Block
+from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.agglomeration import merged_down
@@ -19,10 +19,11 @@ from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.solvers.units import scaled
 from elastic_cp.model.training.scoring import poisson_null_losses
+from elastic_cp.model.training.slice_rows import slice_totals
 
 INNER = Inner(8, 0.05, floor=0.0)
-MEMORY_PER_ROW, MEMORY_SLICES_PER_COMPONENT = 40, 32
-LEAST_MEMORY, AMPLE_MEMORY, MOST_MEMORY = 30_000, 700_000, 800_000
+MEMORY_PER_ROW, MEMORY_SLICES_PER_COMPONENT = 15, 32
+LEAST_MEMORY, AMPLE_MEMORY, MOST_MEMORY = 30_000, 200_000, 800_000
 MOST_EFFORT = 4
 """The running average's memory is in nonzeros. It doubles with each generation, up to `MOST_EFFORT` times
 itself or to an ample one, so that only a hard tensor pays for precision. A trial's phases are in memories:"""
@@ -35,6 +36,8 @@ MOST_SPLITS = 64
 CUT = (0.15, 0.85)
 """The range of the part of an entry that a split gives to the new component."""
 COMPARED_SLICES = 3000
+MISFITS = 0.005
+"""The part of the slices from which a trial starts one new component."""
 
 
 class AnnealingSearcher:
@@ -62,12 +65,8 @@ class AnnealingSearcher:
             1.0, min(max(wanted, LEAST_MEMORY), MOST_MEMORY, len(training.values))
         )
         self._cursor, self._threads = 0, problem.threads
-        own = np.add.reduceat(np.append(validation.values, 0), validation.starts[:-1], dtype=np.float64)
-        own[np.diff(validation.starts) == 0] = 0
-        all_margins = [*margins[: problem.slice_mode], own, *margins[problem.slice_mode :]]
-        self._null = float(
-            poisson_null_losses(validation, all_margins, len(own), margins[0].sum(), 1.0).sum()
-        )
+        self._margins = margins
+        self._null = float(self._null_losses(validation).sum())
 
     def run(
         self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
@@ -95,7 +94,7 @@ class AnnealingSearcher:
             splits = min(
                 rank if parent is None or random.random() < 0.5 else math.ceil(rank / 2), MOST_SPLITS
             )
-            counts = _split(counts, splits, random)
+            counts = self._with_misfits(_split(counts, splits - 1, random), random)
             counts = self._train(counts, SPLIT, trial.heat, stopped)
             for size in dict.fromkeys((rank + splits // 2, rank)):
                 counts = merged_down(self._slice_rows(counts), counts, size)
@@ -132,6 +131,28 @@ class AnnealingSearcher:
         kernel.set_slices(own, np.full(own.shape[1], 1.0), own)
         kernel.gauge(slices)
         return own
+
+    def _with_misfits(self, counts: list[Array], random: np.random.Generator) -> list[Array]:
+        """One more component, from the slices that fit worst. No split leads to a small, separate group."""
+        sample, slices = self._training, len(self._training.starts) - 1
+        first = int(random.integers(max(1, slices - 4 * COMPARED_SLICES)))
+        some = run_of_slices(sample, first, min(slices, first + 4 * COMPARED_SLICES))
+        gains = self._null_losses(some) - self._kernel(some, counts, 0.0, self._memory).gauge(
+            len(some.starts) - 1
+        )
+        totals = slice_totals(some)
+        shortfalls = (totals * gains.sum() / (totals.sum() + 1e-30) - gains) / np.sqrt(totals + 1e-30)
+        worst = np.repeat(shortfalls >= np.quantile(shortfalls, 1 - MISFITS), np.diff(some.starts))
+        mass, found = MISFITS * float(column_sums(counts[0]).sum()), []
+        for rows, indices, share in zip(counts, some.indices[worst].T, self._shares, strict=True):
+            column = np.bincount(indices, some.values[worst], len(rows)) + share[:, 0]
+            found.append(np.column_stack([rows, column * (mass / column.sum())]).astype(np.float32))
+        return found
+
+    def _null_losses(self, sample: Block) -> Array:
+        mode, margins = sample.slice_mode, self._margins
+        all_margins = [*margins[:mode], own := slice_totals(sample), *margins[mode:]]
+        return poisson_null_losses(sample, all_margins, len(own), margins[0].sum(), 1.0)
 
     def _score(self, counts: list[Array]) -> tuple[float, list[Array]]:
         """After one step on the common sample, so that what is compared is not the noise of the others."""

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.kernel import Kernel
@@ -49,8 +50,11 @@ def counted(
     distance = float(np.sqrt(max(0.0, 1 - min(overlaps))))
     if not len(block.values):
         return Counted(np.zeros(rank), 0.0, distance)
+    # One more row stands for the labels that have gone, as in an assignment.
+    shared = [np.vstack([each, np.maximum(1 - each.sum(axis=0), 0)]) for each in shared]
+    sizes = tuple(size + (mode != block.slice_mode) for mode, size in enumerate(block.sizes))
     kernel, own = (
-        Kernel(block, rank, unit, threads=problem.threads),
+        Kernel(replace(block, sizes=sizes), rank, unit, threads=problem.threads),
         np.repeat(totals[:, None] / rank, rank, 1),
     )
     kernel.set_slices(own := own.astype(np.float32), np.ones(rank), own)

@@ -16,7 +16,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 
-TRAINING = (40, 2_000_000, 8_000_000)
+TRAINING = (40, 2_000_000, 16_000_000)
 VALIDATION = (15, 1_000_000, 4_000_000)
 """A sample's nonzeros: for each entry of the shared rows, at least, and at most."""
 COUNTED = 64_000_000
@@ -79,7 +79,13 @@ def training_cuts(problem: Problem, alike: bool, block: int) -> tuple[Cut, ...]:
         max(1, round(part * layers)) if alike else layers,
     )
     chosen = [(first + each) % layers for each in range(count)]
-    return _cuts(problem, chosen, part * layers / count, seed=1 + block * alike)
+    # Whole blocks cost less to give than most of each.
+    return _cuts(
+        problem,
+        chosen,
+        part * layers / count if part * layers < 0.75 * count else 1.0,
+        seed=1 + block * alike,
+    )
 
 
 def validation_cuts(problem: Problem, alike: bool) -> tuple[Cut, ...]:
@@ -106,11 +112,11 @@ def counting_cuts(problem: Problem, alike: bool, blocks: Sequence[int]) -> list[
 def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
     """`margins` are the slice mode's. Nothing else decides which slices come, and how often."""
     loss, totals, lengths = loss_of(problem), problem.totals, np.diff(block.starts)
-    if cut.part >= 1 and (cut.whole or not loss.nonnegative):
-        return Sample(block, np.ones(len(lengths), np.float32))
     random = np.random.default_rng([cut.seed, _layer(problem, cut.block, problem.slice_mode)])
     mean = totals.nnz / problem.shape[problem.slice_mode]
     usual = margins * (totals.nnz / totals.absolute)
+    if cut.part >= 1 and (cut.whole or not loss.nonnegative or usual.max(initial=0) <= LONG * mean):
+        return Sample(block, np.ones(len(lengths), np.float32))
     sizes, budgets = lengths if problem.has_private_slices else usual, cut.part * usual
     if cut.whole or not loss.nonnegative:
         # Only a loss that scales with its values lets a slice count for others.
@@ -143,7 +149,10 @@ def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
 
 
 def assemble(
-    problem: Problem, layer_sizes: Sequence[Sequence[int]], excerpts: Sequence[tuple[Cut, Sample]]
+    problem: Problem,
+    layer_sizes: Sequence[Sequence[int]],
+    alike: bool,
+    excerpts: Sequence[tuple[Cut, Sample]],
 ) -> Sample:
     """Each other mode has all its rows, one layer after another."""
     mode, blocks = problem.slice_mode, [each.block for _, each in excerpts]
@@ -160,6 +169,10 @@ def assemble(
         np.concatenate([np.diff(b.starts) for b in blocks]),
     )
 
+    scales = np.concatenate([each.scales for _, each in excerpts])
+    if alike and problem.has_private_slices:
+        return Sample(_block(blocks[0], problem.shape, lengths, indices, values), scales)
+
     # The layers' slices are interleaved, and the parts of one slice are joined.
     places = np.concatenate([(np.arange(len(each.scales)) + 0.5) / len(each.scales) for _, each in excerpts])
     layers = np.repeat(
@@ -169,7 +182,7 @@ def assemble(
     firsts, lengths = (np.cumsum(lengths) - lengths)[order], lengths[order]
     entries = np.repeat(firsts - (np.cumsum(lengths) - lengths), lengths) + np.arange(lengths.sum())
     begins = np.flatnonzero(np.diff(places[order], prepend=-1) + np.abs(np.diff(layers[order], prepend=-1)))
-    weighed = np.add.reduceat(np.concatenate([each.scales for _, each in excerpts])[order] * lengths, begins)
+    weighed = np.add.reduceat(scales[order] * lengths, begins)
     lengths = np.add.reduceat(lengths, begins)
     sample = _block(
         blocks[0],

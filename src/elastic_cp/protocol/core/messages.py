@@ -517,6 +517,8 @@ class SearchSetting(msgspec.Struct, frozen=True, kw_only=True):
     layer_sizes: tuple[tuple[int, ...], ...]
     dictionaries: tuple[Located, ...]
     """Of the shards of every mode but the slice mode, in order."""
+    alike: bool
+    """Whether each block is a fair sample."""
     training: tuple[Cut, ...]
     validation: tuple[Cut, ...]
     addresses: dict[int, str]

@@ -208,7 +208,9 @@ class Searching:
             return await session.threads.compute(lambda: packing.unpack(packed, samples.Sample))
 
         excerpts = list(zip(cuts, await every(map(fetch, cuts)), strict=True))
-        return await session.threads.compute(lambda: samples.assemble(problem, setting.layer_sizes, excerpts))
+        return await session.threads.compute(
+            lambda: samples.assemble(problem, setting.layer_sizes, setting.alike, excerpts)
+        )
 
     async def _labels(self, setting: m.SearchSetting) -> tuple[dict[str, Labels], list[Array]]:
         """Of each mode but the slice mode, with its margins."""

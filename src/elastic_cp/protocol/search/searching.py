@@ -209,6 +209,7 @@ def _setting(
         schema=layout.schema,
         layer_sizes=layout.layer_sizes,
         dictionaries=tuple(view.inventory.locate(layout.dictionaries, shard) for shard in shards),
+        alike=layout.alike,
         training=training,
         validation=validation,
         addresses={source: node.address for source, node in sources.items()},
