@@ -91,7 +91,8 @@ def test_dates_and_cards_are_left_out_and_the_list_is_not_kept(cluster, tmp_path
     result = Result(out)
     assert (margins(result)["card"], result.summary.dropped_rows) == ({"K1": 7, "K2": 7}, 16)
     assert verify(out, path).agrees and "STAFF" not in (out / "result.json").read_text()
-    assert result.summary.options["leave_out"] and not result.summary.without(["card"]).options["leave_out"]
+    assert result.summary.options["leave_out"][0][1]
+    assert result.summary.without(["card"]).options["leave_out"] == [("card", "")]
     assert inspect(path, modes=["card", "t:hour"], leave_out={"card": pd.Series(["K1"])}).rows == 20
     with pytest.raises(InputError, match="--since cannot be '3/3/2025'"):
         inspect(path, since="3/3/2025")

@@ -1,5 +1,6 @@
 """Reads input as a job does, for the readers' tests."""
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import pyarrow as pa
@@ -8,7 +9,7 @@ import pyarrow.parquet as pq
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.input.files import list_files
 from elastic_cp.tensor.input.formats import delimited, lines
-from elastic_cp.tensor.input.reading import merge_schemas, read_piece, read_schema
+from elastic_cp.tensor.input.reading import read_piece, read_schemas
 from elastic_cp.tensor.source import InputOptions, Schema
 
 
@@ -23,9 +24,8 @@ class Read:
 def read(path, loss="poisson", **options):
     options = InputOptions.for_new_job(options)
     files = list_files([str(each) for each in (path if isinstance(path, list) else [path])], None)
-    schema = merge_schemas(
-        [(file, schema) for file in files if (schema := read_schema(file, options))], options
-    )
+    with ThreadPoolExecutor(1) as pool:
+        schema = read_schemas(files, options, pool)
     result = Read(schema, [], 0, sum(file.pieces for file in files))
     for file in files:
         for piece in range(file.pieces):

@@ -126,7 +126,7 @@ def test_a_mismatch_names_both_files(tmp_path, one, two):
 
 def write_days(folder, rider, days=3, rows=500):
     for day in range(days):
-        write(folder / f"{day}.parquet", {"id": rider(day, rows), "stop": np.arange(rows) % 7})
+        write(folder / f"{day}.parquet", {"id": rider(day, rows), "stop": (day + np.arange(rows)) % 7})
     return folder
 
 

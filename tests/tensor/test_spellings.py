@@ -13,7 +13,7 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows
 from elastic_cp.tensor.labels import Labels
 from tests.tensor.reading_support import read, write
 
@@ -131,7 +131,6 @@ def test_an_all_empty_column_takes_the_type_of_the_other_files(tmp_path, cell, e
     ],
 )
 def test_a_warm_start_finds_an_id_under_another_spelling(earlier, now):
-    rows = np.zeros((3, 1))
     known = EarlierRows(Labels.from_arrow(pa.array(earlier)), np.array([[1.0], [2.0]]))
-    known.fill(rows, Labels.from_arrow(pa.array(now)))
-    assert rows.ravel().tolist() == [2, 0, 1]
+    rows = earlier_rows({"a": known}, "a", Labels.from_arrow(pa.array(now)), 1)
+    np.testing.assert_array_equal(rows.ravel(), [2, np.nan, 1])

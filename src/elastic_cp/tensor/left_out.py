@@ -8,32 +8,36 @@ from functools import lru_cache
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.tensor.arrays import as_numpy, text_array
+from elastic_cp.tensor.arrays import as_numpy, is_text, text_array
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.spellings import as_read
+from elastic_cp.tensor.spellings import as_read, without_idle_zeros
 
 _SIEVE_PLACES = 1 << 20
+_UNPADDED = np.uint64(1 << 63)
+"""Flipped in the hash of a listed id without its leading zeros."""
 
 
 def packed(labels: Sequence[str]) -> str:
     """Each label counts as it is written, as the readers would spell it, and as an integer."""
-    spelled = as_read(text_array(labels)).to_pylist()
-    numbers = [int(label) for label in spelled if re.fullmatch("-?[0-9]+", label)]
+    spelled = as_read(text_array(labels))
+    texts = spelled.to_pylist()
+    numbers = [int(label) for label in texts if re.fullmatch("-?0*[0-9]{1,19}", label)]
     integers = np.array([number for number in numbers if abs(number) < 2**63], np.int64)
-    hashes = np.union1d(
-        Labels.from_strings([*labels, *spelled, *map(str, numbers)]).hashes(), Labels(integers).hashes()
-    )
-    return base64.b64encode(hashes.astype("<u8").tobytes()).decode()
+    unpadded = Labels.from_strings(list({*without_idle_zeros(spelled).to_pylist()} - {*texts}))
+    hashes = Labels.from_strings([*labels, *texts]).hashes(), Labels(integers).hashes()
+    distinct = np.unique(np.concatenate([*hashes, unpadded.hashes() ^ _UNPADDED]))
+    return base64.b64encode(distinct.astype("<u8").tobytes()).decode()
 
 
-def among(column: pa.Array, listed: str) -> np.ndarray:
-    """Which labels of a batch are in a list that was `packed`."""
+def among(column: pa.Array, listed: str, *, but_for_zeros: bool = False) -> np.ndarray:
+    """Which labels of a batch are in a list that was `packed`, or would be if neither had leading zeros."""
     if pa.types.is_dictionary(column.type):
-        return among(column.dictionary, listed).take(as_numpy(column.indices))
+        return among(column.dictionary, listed, but_for_zeros=but_for_zeros).take(as_numpy(column.indices))
     known, sieve = _unpacked(listed)
-    hashes = Labels.from_arrow(column).hashes()
+    but_for_zeros = but_for_zeros and is_text(column.type)
+    hashes = Labels.from_arrow(without_idle_zeros(column) if but_for_zeros else column).hashes()
     found: np.ndarray = sieve.take((hashes & np.uint64(_SIEVE_PLACES - 1)).view(np.int64))
-    found[found] = np.isin(hashes[found], known)
+    found[found] = np.isin(hashes[found], np.append(known, known ^ _UNPADDED) if but_for_zeros else known)
     return found
 
 

@@ -57,6 +57,8 @@ def with_whole_numbers(column: pa.Array) -> pa.Array:
 
 
 def without_idle_zeros(column: pa.Array) -> pa.Array:
+    if not (_ends(words_of(column))[0] == ord("0")).any():
+        return column
     return _by_word(column, lambda words: pc.replace_substring_regex(words, r"^0+([0-9]+)$", r"\1"))
 
 

@@ -38,8 +38,8 @@ _FETCH_TIMEOUT_S = 30.0
 def continued(earlier: ResultFolder, options: Options) -> Options:
     """With the earlier loss and modes where none are given. The modes bring their column of values."""
     before, taken = earlier.summary.options, Options(loss=earlier.summary.loss_name)
-    if options.get("modes") is None and before.get("modes"):
-        options = options | {"modes": before["modes"]}
+    if options.get("modes") is None:
+        options = options | {"modes": before.get("modes")}
         if not (options.get("value") or options.get("count_rows")):
             options |= {"value": before.get("value"), "count_rows": before.get("count_rows", False)}
     return taken | options
@@ -49,10 +49,14 @@ def reading_as(earlier: ResultFolder, given: Mapping[str, Any]) -> InputOptions:
     """The options that are given, and the earlier result's for the rest. New modes may be of new columns."""
     before, own = earlier.summary.reading(), InputOptions.for_new_job(given)
     is_alike = tuple(given.get("modes") or ()) == (before.modes or ())
-    kept = [name for name in (*_SPELLING, *_COLUMNS * is_alike) if given.get(name) in (None, False)]
+    kept = [name for name in (*_SPELLING, *_COLUMNS * is_alike) if _is_unsaid(given.get(name))]
     options = replace(own, **{name: getattr(before, name) for name in kept})
     require_lists(earlier, options)
     return options
+
+
+def _is_unsaid(value: object) -> bool:
+    return value is None or value is False  # A first index of 0 is said.
 
 
 def require_lists(result: ResultFolder, options: InputOptions) -> None:

@@ -115,19 +115,20 @@ def _refuse_two_spellings(views: _Views) -> None:
     if pair := same_number(homes):
         places = " and ".join(sorted({homes[label] for label in pair}))
         raise InputError(f"{places}, column {column!r}: {pair[0]!r} and {pair[1]!r} {TWO_SPELLINGS}")
-    digits = [(file, found) for file, mode in views if (found := _evidence(mode).digits)]
-    unpadded = [(file, own) for file, own in digits if own.plain and not own.padded]
-    for one, own in digits:
-        for other, theirs in unpadded if own.padded else ():
-            twins = [label for label in own.padded if str(int(label)) in theirs.plain]
-            # Where only some labels were seen, a shorter one is enough of a sign.
-            if twins or (not (own.are_all and theirs.are_all) and len(theirs.plain[0]) < len(own.padded[0])):
-                pair = (twins[0], str(int(twins[0]))) if twins else (own.padded[0], theirs.plain[0])
-                raise InputError(
-                    f"{one.path} and {other.path}, column {column!r}: ids with leading zeros in the first, "
-                    f"and shorter ones without in the second, such as {pair[0]!r} and {pair[1]!r}, "
-                    f"{TWO_SPELLINGS}. --strip-zeros joins them"
-                )
+    digits = [(file.path, found) for file, mode in views if (found := _evidence(mode).digits)]
+    padded = {label: path for path, own in digits for label in own.padded}
+    plain = {label: path for path, own in digits if not own.padded for label in own.plain}
+    pairs = [(label, bare) for label in padded if (bare := label.lstrip("0") or "0") in plain]
+    if padded and plain and not all(own.are_all for _, own in digits):
+        # Where only some labels were seen, a shorter one is enough of a sign.
+        longest, shortest = max(padded, key=len), min(plain, key=len)
+        pairs += [(longest, shortest)] * (len(shortest) < len(longest))
+    for one, other in pairs:
+        raise InputError(
+            f"{padded[one]} and {plain[other]}, column {column!r}: ids with leading zeros in the first, and "
+            f"shorter ones without in the second, such as {one!r} and {other!r}, {TWO_SPELLINGS}. "
+            "--strip-zeros joins them"
+        )
 
 
 def _columns(schema: Schema) -> tuple[list[tuple[str, str]], str]:

@@ -72,7 +72,7 @@ class _Rows:
         self._drop_incomplete(self._columns, schema.value)
         for name, listed in options.leave_out:
             if mode := schema.mode_called(name):
-                self._leave_out(mode, partial(left_out.among, listed=listed))
+                self._leave_out(mode, partial(self._listed, mode, listed))
         dropped = rows_read - self._count, self._kept
         if not self._count:
             return Batch(_no_labels(schema), np.empty(0), *dropped)
@@ -113,6 +113,16 @@ class _Rows:
             advice = f"say --missing '' to keep it as a label, or --missing {marker} to drop its rows"
             raise self._error(row, name, f"{marker!r} may be a real label or a missing one; {advice}")
 
+    def _listed(self, mode: Mode, listed: str, labels: pa.Array) -> np.ndarray:
+        """As between two files, `007` and `7` are one id or two only once the user has said which."""
+        options = self._options
+        found = left_out.among(labels, listed, but_for_zeros=options.strip_zeros)
+        if options.reader_edition >= 3 and not (options.strip_zeros or options.exact_labels):
+            cause = f"and one in the list of --leave-out {cells.TWO_SPELLINGS}. --strip-zeros joins them"
+            with self._column(mode.source):
+                cells.refuse(labels, left_out.among(labels, listed, but_for_zeros=True) & ~found, cause)
+        return found
+
     def _leave_out(self, mode: Mode, unwanted: Callable[[pa.Array], np.ndarray]) -> None:
         if self._count and (rows := unwanted(self._labels(mode))).any():
             self._keep(~rows)
@@ -144,11 +154,10 @@ class _Rows:
             if mode.kind == "integer":
                 return column
             texts = cells.text_labels(column, hexadecimal=mode.as_hex)
-            if self._options.strip_zeros and not mode.as_hex:
-                texts = without_idle_zeros(texts)
-            if self._options.labels_as_written:
-                return texts
-            return cells.one_spelling(tidied(texts) if is_bytes(column.type) and not mode.as_hex else texts)
+            if not self._options.labels_as_written:
+                is_raw = is_bytes(column.type) and not mode.as_hex
+                texts = cells.one_spelling(tidied(texts) if is_raw else texts)
+            return without_idle_zeros(texts) if self._options.strip_zeros and not mode.as_hex else texts
 
     def _values(self, name: str | None, first_bad: FirstBad) -> np.ndarray:
         if name is None:

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from elastic_cp.tensor.arrays import as_hex, as_numpy, text_array
+from elastic_cp.tensor.arrays import as_hex, as_numpy, decoded, is_bytes, text_array
 
 INDEX_LEVEL = re.compile(r"__index_level_(\d+)__")
 _WRITERS_ZONE = b"writer.time.zone"
@@ -42,7 +42,8 @@ def meanings(footer: pq.FileMetaData, schema: pa.Schema, edition: int) -> dict[s
     for name in _utc_int96(footer):
         found[name] = _on_clock_of(zone) if zone else Meaning(utc, lambda column: column.view(utc))
     for field in schema:
-        if edition >= 3 and (pa.types.is_binary(field.type) or pa.types.is_large_binary(field.type)):
+        stored = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+        if edition >= 3 and is_bytes(stored):
             found[field.name] = Meaning(field.type, _text_if_it_is)
         extension, details = _extension(field)
         if extension == "arrow.uuid":
@@ -88,6 +89,7 @@ def _on_clock_of(zone: str) -> Meaning:
 
 def _text_if_it_is(column: pa.Array) -> pa.Array:
     """Impala stores text as plain bytes."""
+    column = decoded(column).cast(pa.binary())
     try:
         return column.cast(pa.string())
     except pa.ArrowInvalid:
