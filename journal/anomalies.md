@@ -30,12 +30,40 @@ A star marks a list that is not led by the event. Each row adds to the one above
   Raising the variation until the 99th percentile looks normal too left **10**, and an outage at the median station scores 42 where those have 7. The raise spares 200 cells,
   and is at most twofold, or an event would hide itself.
 
+## Holidays and short weeks
+
+That score had one variation for the whole week, so two holidays raised it until nothing was listed: not Christmas Day, with 150 trips against 1,126, nor an outage two days before
+Thanksgiving. One holiday was listed as 55 stations, and Monday to Friday as 107 outages at the weekend.
+
+The check is `benchmarks/anomalies.py` on the Bay Area bike trips of 2014, a fit of rank 4 for each week. On each day it removes one random station with 30 trips or more.
+It also cuts each week at a random time from Wednesday to Friday. The rules were made on weeks 4 to 25; these are weeks 26 to 50, with seed 1.
+
+| Rule | Outages found, of 148 | With four earlier weeks | Cells in the weeks as they were | Listed in cut weeks, whole days included |
+|---|---|---|---|---|
+| One variation for the week (56597c8) | 127 | | 16 | 18 |
+| Scale each day to its total; list an unusual day and skip its cells (04b87cf) | 137 | 140 | 7 | 30 |
+| **The same, with the three rules below** | **140** | **146** | **6** | **10** |
+
+On weeks 4 to 25 the three found 123, 124 and 135 of 145. The cells in untouched weeks have no truth: some may be real events.
+
+- **A day's level leaves out the labels that are far from its median label.** With plain totals, the outage of a hub that has most of the taps is listed as a holiday, and the hub is never named.
+- **An unusual day's cells are judged too,** with a variation of their own, and are excused as far as any other day's profile, scaled to that total, would explain them.
+  The first try took the model's habitual errors from the unusual days alone. One holiday has no like day, so by the hour those errors were listed again. They now come from all days.
+- **A day that the input begins or ends in is left out whole.** Masking only its empty hours failed: a low rank misplaces taps between morning and evening, which cancels over a day and not over half of one.
+  The empty hours are weighed at the day's own level, or a quiet Sunday night passes for the input's end. That last repair came after a look at the later weeks, and changed no figure in the table.
+
+`expected` stays the model's figure, unscaled, so that it means what it did. With four earlier weeks, the whole days listed from February on are Presidents' Day, Memorial Day, the Fourth of July,
+Labor Day, Thanksgiving and Christmas with some days beside them, and 13 others in February to April and December, the rainy months. With one, a rainy day is also listed again a week later, in reverse.
+26 December is missed: 329 trips, against a median of 577 over four wet or festive Fridays.
+
+On a new generated week of 149 million nonzeros and 12,000 stations, station × weekday lists 3 cells, and a closed hub leads its list, both as before.
+
 ## What it costs
 
 - A change that repeats on most working days, and keeps the station's weekly total, is taken for the model's error: a peak that moves by an hour, for one.
   The warm report shows that, as a fall in similarity.
-- With no hours or weekdays among the modes there is no control. Station × fare listed 0 to 4 of 300 cells in ordinary weeks.
-- An event across the whole network passes in part for variation. With Monday cut to 40% at all 12,000 stations, only 18 cells were listed. `--by weekday` and the warm report are for that.
+- With no hours or weekdays among the modes of `--by` there is no such control. Station × fare listed 0 to 4 of 300 cells in ordinary weeks.
+- A day must change by a factor of 1.7 to be listed, since seven totals cannot measure their own variation.
 - A fit to the very week absorbs part of its events. A stadium's evening then shows as too few taps at other stations. Compare with the week before.
 
 ## Why it is no job

@@ -104,6 +104,11 @@ def test_what_the_input_does_not_cover_is_named_and_not_judged(result, by, hours
         assert {station for station, _ in listed(result, rates, by)} == {STATIONS[BUSIEST]}
 
 
+def test_a_quiet_last_day_with_an_empty_night_is_a_holiday_and_no_gap(result):
+    rates = RATES * np.where(HOURS < 144, 1, 0.02) * (HOURS < 166)
+    assert listed(result, rates) == {(None, 6)}
+
+
 def test_less_than_a_day_gets_no_all_clear(result):
     with pytest.raises(InputError, match="at least one whole day"):
         listed(result, RATES * (HOURS < 12))

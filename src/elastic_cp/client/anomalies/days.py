@@ -22,12 +22,13 @@ def covered(seen: Array, model: Array) -> Array:
             gaps |= {day: name} if model[day].sum() >= 1 else {}
             continue
         first, last = np.flatnonzero(seen[day])[[0, -1]].tolist()
+        level = seen[day].sum() / max(model[day, first : last + 1].sum(), seen[day].sum())
         for neighbour, empty, words in (
             (day - 1, model[day, :first], f"before {first:02d}:00"),
             (day + 1, model[day, last + 1 :], f"after {last + 1:02d}:00"),
         ):
             is_edge = not (0 <= neighbour < len(seen) and has_day[neighbour])
-            if is_edge and plain_scores(np.zeros(()), empty.sum()) >= LEAST_SCORE:
+            if is_edge and plain_scores(np.zeros(()), level * empty.sum()) >= LEAST_SCORE:
                 gaps[day] = f"{name} {words}"
     has_day[list(gaps)] = False
     note = f"the input has nothing on {', '.join(gaps.values())}"
