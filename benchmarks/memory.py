@@ -28,6 +28,25 @@ CASES = {
     "three-large-beta": ("three-large", 3_000_000, 48, "beta"),
     "signed": ("signed", 20_000_000, 16, "gaussian"),
     "binary": ("binary", 10_000_000, 16, "bernoulli-odds"),
+    **{
+        f"visits-{loss}": ("visits", 4_000_000, 48, loss)
+        for loss in ("poisson-log", "huber", "negative-binomial", "beta")
+    },
+    "few-trips-poisson-log": ("few-trips", 3_000_000, 16, "poisson-log"),
+    "three-large-poisson-log": ("three-large", 3_000_000, 48, "poisson-log"),
+    "three-large-huber": ("three-large", 3_000_000, 48, "huber"),
+    "binary-logit": ("binary", 10_000_000, 16, "bernoulli-logit"),
+    "positive-gamma": ("positive", 5_000_000, 16, "gamma"),
+    "positive-rayleigh": ("positive", 5_000_000, 32, "rayleigh"),
+    **{
+        f"heavy-label-{loss}": ("heavy-label", 6_000_000, 24, loss)
+        for loss in ("poisson", "poisson-log", "gaussian", "negative-binomial")
+    },
+    "long-last-huber": ("long-last", 2_000_000, 40, "huber"),
+    "long-last-poisson-log": ("long-last", 2_000_000, 40, "poisson-log"),
+    "wide-two-huber": ("wide-two", 2_000_000, 16, "huber"),
+    "wide-two-beta": ("wide-two", 2_000_000, 16, "beta"),
+    "wide-two-poisson-log": ("wide-two", 2_000_000, 16, "poisson-log"),
     "taps": ("taps", 20_000_000, 32, "poisson"),
 }
 """The kind of tensor, its rows, the rank and the loss."""
@@ -56,7 +75,7 @@ def main() -> None:
         print(
             f"{name:22} {shape:30} {found.rows:>9} rows, {nodes_for([str(data)], None)} nodes: "
             f"estimate {found.memory_bytes / 1e9:.2f} GB, peak {peak_gb:.2f} GB, "
-            f"ratio {ratios[-1]:.2f}, {end}",
+            f"ratio {ratios[-1]:.2f}, {end} after {fit['seconds']:.1f} s",
             flush=True,
         )
     sys.exit(not all(1 <= ratio <= 1.5 for ratio in ratios))

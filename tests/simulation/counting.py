@@ -147,7 +147,7 @@ class Controller:
             msgspec.json.decode(memory, type=Memory).exchanges if memory else [0] * problem.blocks
         )
         self._steps = 0
-        self._stopping = self._refitted = False
+        self._deadline, self._refitted = math.inf, False
         self.plan = Plan(barrier=self._settings.method == "sync")
 
     def seal_at(self, ready, now):
@@ -166,15 +166,15 @@ class Controller:
             verdict = Verdict.DIVERGED
         elif self.plan.final:
             self._refitted, verdict = True, Verdict.CONVERGED if enough else Verdict.STOPPED
-        elif enough or self._stopping:
+        elif enough or now >= self._deadline:
             self.plan = Plan(barrier=True, refit=full, final=full)
         else:
             barrier = self._settings.method == "sync" or self._steps % BARRIER_EVERY == 0
             self.plan = Plan(barrier=barrier, passes=0.5 if self._steps % 7 > 3 else 1.0)
         return Decision(rule=Rule(), plan=self.plan, verdict=verdict)
 
-    def stop(self):
-        self._stopping = True
+    def keep_to(self, limit_s, left_s, now):
+        self._deadline = now + left_s
 
     def finish(self):
         self.plan = Plan(barrier=True, refit=True, final=True)

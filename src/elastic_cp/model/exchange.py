@@ -18,9 +18,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     anew: bool = False
     """With `barrier`: propose the block's whole part of the center, and not the change in that part."""
     refit: bool = False
-    """Fit every row of the slice mode, and leave the other modes alone. The budget does not apply."""
+    """Fit every row of the slice mode, and leave the other modes alone. The passes do not apply."""
     final: bool = False
     """With `refit`: no training follows, so negligible entries may be set to zero."""
+    seconds: float | None = None
+    """With `refit`, under a time limit: make only as many rounds as this allows, and at least one."""
     passes: float = 1.0
     """The period's length in passes over the block, unless the user gave a period."""
     step: float = 1.0

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import samples
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
@@ -22,8 +23,12 @@ POISSON_COPIES = (4.25, 20)
 those, the running averages, and the proposals on their way."""
 GENERAL_COPIES = (13, 26)
 """The same under the other losses."""
-SEARCH_COPIES = 12
-"""Of the whole shared modes, on a node that searches."""
+LOG_LINK_COPIES = (13, 46)
+"""With the sampler's tables, the pools and the conjugate gradients."""
+SEARCH_COPIES = (4.5, 12)
+"""On a node that searches: of a sample's slices, if all are solved at once, and of the shared modes."""
+SEARCH_WORK = (26, 3_000_000)
+"""Temporary arrays: bytes for each sampled entry, and the most entries that they cover."""
 
 
 class Extent(msgspec.Struct, frozen=True, array_like=True):
@@ -66,6 +71,8 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     modes = list(zip(extent.layers, extent.label_bytes, grid.counts, strict=True))
     row_bytes = 4 + sum(12 + 2.6 * length for _, length, _ in modes)
     private, shared = POISSON_COPIES if settings.is_poisson else GENERAL_COPIES
+    if loss_named(settings.loss).log_link:
+        private, shared = LOG_LINK_COPIES
     copies: list[float] = [shared] * len(modes)
     if grid.counts[grid.slice_mode] == grid.blocks:
         copies[grid.slice_mode] = private
@@ -73,19 +80,30 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
         layer * (4 * settings.rank * each + 64) for layer, each in zip(extent.layers, copies, strict=True)
     )
     labels = sum(layer * (96 + 4 * length) for layer, length, _ in modes)
-    shape = [layer * count for layer, _, count in modes]
-    shared_rows = sum(shape) - shape[grid.slice_mode]
-    sampled = sum(
-        min(extent.entries * grid.blocks, samples.wanted_entries(shared_rows, settings.rank, *sizes))
-        for sizes in (samples.TRAINING, samples.VALIDATION)
-    )
     return Memory(
         reading=int(min(extent.rows, ROWS_IN_FLIGHT) * row_bytes),
         building=int(extent.rows * (entry_bytes + 3) + labels),
         kept=extent.entries * entry_bytes,
-        searching=2 * sampled * entry_bytes + SEARCH_COPIES * 4 * settings.rank * shared_rows,
+        searching=_searching_bytes(extent, grid, settings, entry_bytes),
         fitting=int(factors),
     )
+
+
+def _searching_bytes(extent: Extent, grid: Grid, settings: Settings, entry_bytes: int) -> int:
+    shape = [layer * count for layer, count in zip(extent.layers, grid.counts, strict=True)]
+    shared_rows, entries = sum(shape) - shape[grid.slice_mode], max(1, extent.entries * grid.blocks)
+    training, validation = (
+        min(entries, samples.wanted_entries(shared_rows, settings.rank, *sizes))
+        for sizes in (samples.TRAINING, samples.VALIDATION)
+    )
+    row_bytes, work = 4 * settings.rank, SEARCH_WORK[0] * min(training + validation, SEARCH_WORK[1])
+    if not loss_named(settings.loss).signed:
+        return 2 * (training + validation) * entry_bytes + SEARCH_COPIES[1] * row_bytes * shared_rows + work
+    # Least squares grows twice the rank. It has its samples in 32 bits too, and one sorted by every mode.
+    held = (training + validation) * entry_bytes + (len(shape) * training + validation) * 4 * len(shape)
+    held += 16 * training  # The values are weighed in float64.
+    slices = shape[grid.slice_mode] * max(training, validation) / entries
+    return int(held + 2 * row_bytes * (SEARCH_COPIES[0] * slices + SEARCH_COPIES[1] * shared_rows) + work)
 
 
 def least_memory(rows: int, grid: Grid, settings: Settings) -> Memory:

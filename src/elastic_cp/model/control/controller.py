@@ -33,6 +33,7 @@ from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.choice import can_converge
+from elastic_cp.model.training.budget import REFIT_SHARE
 
 FORMAT = 2
 REPLICATED_STARTING_STEPS = 8
@@ -97,6 +98,9 @@ class Controller:
         """Passes."""
         self._spread = 0.0
         self._stopping = False
+        self._limit_s = self._deadline = math.inf
+        self._refit_s = 0.0
+        """Kept back for the last refit: half of what the first took, since its early rounds gain the most."""
         self._status: dict[str, float] = {}
         if self.stage is Stage.START and not _starting_steps(problem):
             self._memory.stage = Stage.TRAIN
@@ -117,6 +121,7 @@ class Controller:
         if not all(map(_is_finite, reports.values())):
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
+        self._stopping |= self._is_out_of_time(reports, now)
         # Out of time in START, whose refit of private rows is the one that FINISH would make.
         if done.final or (self._stopping and done.refit and self._problem.has_private_slices):
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
@@ -138,8 +143,13 @@ class Controller:
             # Late blocks would still move the shared rows, so gather them first.
             self.plan = replace(done, barrier=True, gauge=False)
         else:
-            self.plan = self._next_plan(first=done.refit)
+            self.plan = self._timed(self._next_plan(first=done.refit), now)
         return Decision(rule=rule, plan=self.plan, may_save=self.stage is not Stage.START)
+
+    def keep_to(self, limit_s: float, left_s: float, now: float) -> None:
+        """Before the first step: stop in time for the last refit to end with what is left of this limit."""
+        self._limit_s, self._deadline = limit_s, now + left_s
+        self.plan = self._timed(self.plan, now)
 
     def stop(self) -> None:
         """The time is up: refit the private rows, and give STOPPED."""
@@ -158,6 +168,18 @@ class Controller:
 
     def stragglers(self) -> list[int]:
         return sorted(self._quorum.behind)
+
+    def _is_out_of_time(self, reports: Mapping[int, Report], now: float) -> bool:
+        """Whether another period and the last refit would end too late. Unless timed, a refit is a period."""
+        took_s = max(report.seconds for report in reports.values())
+        if self.plan.refit:
+            self._refit_s = took_s / 2
+            return now + self._refit_s >= self._deadline
+        return now + took_s + (self._refit_s or took_s) >= self._deadline
+
+    def _timed(self, plan: Plan, now: float) -> Plan:
+        seconds = min(REFIT_SHARE * self._limit_s, self._deadline - now)
+        return replace(plan, seconds=seconds) if plan.refit and math.isfinite(seconds) else plan
 
     def _adapt(self, reports: Mapping[int, Report], done: Plan) -> None:
         memory, gauges = self._memory, self._gauges

@@ -13,6 +13,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import PoissonLog
 from elastic_cp.model.solvers.arithmetic import row_dots
+from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.linear import conjugate_gradients
 from elastic_cp.model.solvers.log_link import SampledLogLinkSteps
@@ -31,8 +32,9 @@ OTHERS_PRIOR = 1.0
 """The weight of the Hessian that all rows share, which covers the directions that the nonzeros do not."""
 SHORTER_STEPS = (0.3, 0.09, 0.0)
 LEAST_SLICE_STEP = 1 / 8
-FULL_REFIT_POOLS, FULL_REFIT_STEP = 8, 0.5
-"""A period that only refits can afford pools this many times as large, and so longer steps."""
+FULL_REFIT_POOLS, FULL_REFIT_STEP = (1, 1, 1, 2, 2, 4, 8, 8), 0.5
+"""A period that only refits can afford pools so many times as large, round by round, and so longer steps.
+New rows are too far off to mind a small pool's noise, which would spoil trained ones (journal/limits.md)."""
 JOLT = 4.0
 """A slice whose last move changed its model this many times as much as the median's has no momentum."""
 HOT = 10.0
@@ -64,12 +66,24 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         moves[squares > JOLT**2 * np.median(squares)] = 0
         return np.asarray(rows + np.float32(part) * moves)
 
-    def refit_fully(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        for _ in range(self.full_refits):
-            rows = self.refit(chunk, rows, max(step, FULL_REFIT_STEP), FULL_REFIT_POOLS)
-        return rows
+    def refit_efforts(self, final: bool) -> Sequence[int]:
+        return [FULL_REFIT_POOLS[-1]] * self.full_refits if final else FULL_REFIT_POOLS
+
+    def refit_alone(self, chunk: Chunk, rows: Array, step: float, effort: int) -> Array:
+        step = max(step, FULL_REFIT_STEP) if effort == FULL_REFIT_POOLS[-1] else FULL_REFIT_STEP
+        # Larger pools for fewer slices at a time take the usual memory.
+        size, moved = POOL_SLICES * math.ceil(len(rows) / POOL_SLICES / effort), np.empty_like(rows)
+        for first in range(0, len(rows), size):
+            starts, run = chunk.nonzeros.starts[first : first + size + 1], slice(first, first + size)
+            held = slice(starts[0], starts[-1])
+            part = Chunk(
+                Cells(starts - starts[0], chunk.nonzeros.indices[held]), chunk.x[held], chunk.first + first
+            )
+            moved[run] = self.refit(part, rows[run], step, effort)
+        return moved
 
     def refit(self, chunk: Chunk, rows: Array, step: float, pool_scale: int = 1) -> Array:
+        self._pools: list[Pool] = []  # The last chunk's, which would otherwise double the peak.
         level = self._level_rows(chunk)
         rows = (rows if rows.any() else level).copy()
         runs = [range(len(rows))[first : first + POOL_SLICES] for first in range(0, len(rows), POOL_SLICES)]

@@ -70,11 +70,13 @@ class Steps:
         """The chunk's rows after one step toward their optimum."""
         raise NotImplementedError
 
-    def refit_fully(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        """The chunk's private rows, in a period that does nothing else."""
-        for _ in range(self.full_refits):
-            rows = self.refit(chunk, rows, step)
-        return rows
+    def refit_efforts(self, final: bool) -> Sequence[int]:
+        """For private rows, in a period that does nothing else: each round's cost, in ordinary refits."""
+        return [1] * self.full_refits
+
+    def refit_alone(self, chunk: Chunk, rows: Array, step: float, effort: int) -> Array:
+        """One of those rounds."""
+        return self.refit(chunk, rows, step)
 
     def add(self, chunk: Chunk, rows: Array) -> None:
         """Adds the chunk that was just refitted to the gradients of the other modes."""

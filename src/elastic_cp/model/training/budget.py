@@ -2,10 +2,13 @@
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.problem import Settings
+
+REFIT_SHARE = 1 / 4
+"""Of a time limit: what the search leaves for a refit of the slice mode, and the most that one may take."""
 
 
 class Budget:
@@ -41,6 +44,15 @@ class Budget:
 
     def spend(self, entries: int) -> None:
         self.done += entries
+
+    def rounds(self, efforts: Sequence[int]) -> Iterator[int]:
+        """Those of a refit that are made: the first, and each next one if time is left for half of it."""
+        allowed_s, spent = self._plan.seconds, 0
+        for effort in efforts:
+            if spent and allowed_s is not None and self.seconds * (1 + effort / spent / 2) > allowed_s:
+                return
+            yield effort
+            spent += effort
 
     def more(self) -> bool:
         """Whether to run another mini-batch. A block with entries always runs one."""

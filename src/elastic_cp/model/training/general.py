@@ -108,7 +108,7 @@ class GeneralReplica:
                     if plan.gauge:
                         gauge = self._gauger.gauge(center, plan.step)
                     moved = (
-                        self._refit(center, budget, stopped)
+                        self._refit(plan, center, budget, stopped)
                         if plan.refit
                         else self._period(plan, center, budget)
                     )
@@ -183,17 +183,20 @@ class GeneralReplica:
             proposals[mode] = Proposal(rows, share)
         return proposals
 
-    def _refit(self, center: list[Array], budget: Budget, stopped: Callable[[], bool]) -> list[Array]:
+    def _refit(
+        self, plan: Plan, center: list[Array], budget: Budget, stopped: Callable[[], bool]
+    ) -> list[Array]:
         """Moves the slice mode's rows alone."""
-        rows = center[0].copy()
-        self._steps.begin(center[1:])
-        refit = self._steps.refit_fully if self._private else self._steps.refit
-        for run, chunk in self._chunker.chunks(len(rows)):
-            if stopped():
-                break
-            rows[run] = refit(chunk, rows[run], self._last_step)
-            self._keep_weights(run)
-            budget.spend(len(chunk.x))
+        rows, steps = center[0].copy(), self._steps
+        steps.begin(center[1:])
+        for effort in budget.rounds(steps.refit_efforts(plan.final) if self._private else [1]):
+            refit = functools.partial(steps.refit_alone, effort=effort) if self._private else steps.refit
+            for run, chunk in self._chunker.chunks(len(rows)):
+                if stopped():
+                    return [rows]
+                rows[run] = refit(chunk, rows[run], self._last_step)
+                self._keep_weights(run)
+        budget.spend(len(self._block.values))
         return [rows]
 
     def _keep_weights(self, run: slice) -> None:

@@ -331,22 +331,12 @@ class Coordinator:
         controller = self._cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
         if earned := self._earned.get(record.rank):
             controller.finish()
+        if (limit_s := view.spec.time_limit_s) is not None:
+            controller.keep_to(limit_s, limit_s - self._writer.seconds(), now())
         steps = Steps(view, layout, controller, start, resumable=not earned)
         versions = Versions(view, layout, steps, earned)
         self._fit = (controller, steps, versions)
-
-        async def keep_time() -> None:
-            if (limit_s := view.spec.time_limit_s) is not None:
-                await asyncio.sleep(limit_s - self._writer.seconds())
-                controller.stop()
-
-        background = every(
-            [
-                steps.run(versions.wants_pin, versions.take),
-                keep_time(),
-                self._rebalance(view, versions),
-            ]
-        )
+        background = every([steps.run(versions.wants_pin, versions.take), self._rebalance(view, versions)])
         await first(versions.run(), background)
 
     async def _rebalance(self, view: View, versions: Versions) -> None:
