@@ -11,6 +11,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from elastic_cp.tensor.source import NOTHING_SEEN, Seen
+
 
 class Stretch(msgspec.Struct, frozen=True, array_like=True):
     """Consecutive rows of a piece. Rows that were dropped as incomplete are not counted."""
@@ -20,7 +22,7 @@ class Stretch(msgspec.Struct, frozen=True, array_like=True):
     stop: int
     dropped: int | None = None
     """For the piece's last stretch: the rows dropped from the whole piece."""
-    days: frozenset[int] = frozenset()
+    seen: Seen = NOTHING_SEEN
     """Likewise, as in `Batch`. Each piece of a run of small files has those of all."""
 
 
@@ -32,7 +34,7 @@ class Receipts(msgspec.Struct):
     """The rows so far of the pieces that are not whole."""
     rows: int = 0
     dropped: int = 0
-    days: frozenset[int] = frozenset()
+    seen: Seen = NOTHING_SEEN
 
     @classmethod
     def none(cls, pieces: int) -> "Receipts":
@@ -55,7 +57,7 @@ class Receipts(msgspec.Struct):
             self.begun[each.piece] = each.stop
             if each.dropped is not None:
                 self.dropped += each.dropped
-                self.days |= each.days
+                self.seen |= each.seen
                 self.whole[each.piece // 8] |= 1 << each.piece % 8
                 del self.begun[each.piece]
         return True

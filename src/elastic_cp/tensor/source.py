@@ -173,6 +173,21 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         return next((mode for mode in self.modes if mode.time_part and not mode.undated), None)
 
 
+class Seen(msgspec.Struct, frozen=True, array_like=True):
+    """What some rows showed, besides their entries."""
+
+    days: frozenset[int] = frozenset()
+    """Of the first mode that is made from timestamps, counted from 1970."""
+    lists: frozenset[str] = frozenset()
+    """Those of `leave_out` that have a row's label."""
+
+    def __or__(self, other: "Seen") -> "Seen":
+        return Seen(self.days | other.days, self.lists | other.lists)
+
+
+NOTHING_SEEN = Seen()
+
+
 @dataclass(frozen=True)
 class Batch:
     """Checked rows of one file."""
@@ -185,5 +200,4 @@ class Batch:
     """Rows that were left out: as incomplete, by their date or by a label."""
     kept_at: np.ndarray | None = None
     """Positions among the rows read, unless all were kept."""
-    days: frozenset[int] = frozenset()
-    """Of the first mode that is made from timestamps, counted from 1970."""
+    seen: Seen = NOTHING_SEEN

@@ -26,7 +26,7 @@ from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.needs import Extent
 from elastic_cp.tensor.receipts import Receipts, Stretch
 from elastic_cp.tensor.shuffle import Chunk
-from elastic_cp.tensor.source import InputFile, InputOptions, Schema
+from elastic_cp.tensor.source import InputFile, InputOptions, Schema, Seen
 from elastic_cp.tensor.survey import Survey
 
 
@@ -462,7 +462,7 @@ class BuiltBlock(msgspec.Struct, frozen=True):
     dropped: int
     """From the whole input."""
     extent: Extent
-    days: frozenset[int] = frozenset()
+    seen: Seen
     """Likewise."""
 
 

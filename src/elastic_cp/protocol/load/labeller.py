@@ -161,8 +161,8 @@ class Labeller:
                     "`restart` fits the input as it is now"
                 )
             session.blocks[index] = HeldBlock(built.block, *_layers(sharding, index, own))
-            dropped, days = draft.receipts.dropped, draft.receipts.days
-            return m.BuiltBlock(index, hashed, built.totals, built.repeats, dropped, built.extent, days)
+            dropped, seen = draft.receipts.dropped, draft.receipts.seen
+            return m.BuiltBlock(index, hashed, built.totals, built.repeats, dropped, built.extent, seen)
 
         with span("finish"):
             return [await finish_one(*each) for each in list(self._drafts.by_block.items())]

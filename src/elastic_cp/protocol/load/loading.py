@@ -67,9 +67,10 @@ async def load(view: View, inputs: Inputs) -> None:
     )
     if problem.totals.nnz == 0:
         raise _no_entries(inputs)
-    if spec.options.leave_out and not (built[0].dropped or writer.record.warm_start):
+    unused = [name for name, _ in spec.options.leave_out if name not in built[0].seen.lists]
+    if unused and not writer.record.warm_start:
         raise InputError(
-            f"--leave-out {spec.options.leave_out[0][0]}: none of the labels is in the input; "
+            f"--leave-out {unused[0]}: none of the labels is in the input; "
             "check their spelling, or omit the option"
         )
     problem = await admitted(view, problem, inputs.schema, dictionaries)
@@ -88,7 +89,7 @@ async def load(view: View, inputs: Inputs) -> None:
         baseline=Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms)),
         repeats=sum(block.repeats for block in built),
         dropped=built[0].dropped,
-        days=tuple(sorted(built[0].days)),
+        days=tuple(sorted(built[0].seen.days)),
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),

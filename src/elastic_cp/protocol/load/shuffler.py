@@ -19,7 +19,7 @@ from elastic_cp.tensor.input import small_files
 from elastic_cp.tensor.input.reading import Joined
 from elastic_cp.tensor.needs import Extent
 from elastic_cp.tensor.receipts import Stretch
-from elastic_cp.tensor.source import Batch
+from elastic_cp.tensor.source import NOTHING_SEEN, Batch
 from elastic_cp.tensor.survey import Survey, survey
 
 SPLIT_ROWS = 2_000_000
@@ -142,7 +142,7 @@ class _Bundle:
         self._runs = {run[0].number: run for run in runs if len(run) > 1}
         self._ahead: Batch | None = None
         self._reached = self._dropped = 0
-        self._days: frozenset[int] = frozenset()
+        self._seen = NOTHING_SEEN
         """In the piece that is being read."""
 
     @property
@@ -161,7 +161,7 @@ class _Bundle:
                 break
             if (run := self._runs.pop(order.number, None)) and (joined := self._read_joined(run)):
                 for each, kept, dropped in zip(run, joined.rows, joined.dropped, strict=True):
-                    stretches[each.number] = Stretch(each.number, 0, kept, dropped, joined.batch.days)
+                    stretches[each.number] = Stretch(each.number, 0, kept, dropped, joined.batch.seen)
                 del self._unread[-len(run) :]
                 taken.append(joined.batch)
                 self.rows += len(joined.batch.values)
@@ -169,10 +169,10 @@ class _Bundle:
             batch, self._ahead = self._ahead or next(batches, None), None
             if batch is None:
                 stretches[order.number] = Stretch(
-                    order.number, start, self._reached, self._dropped, self._days
+                    order.number, start, self._reached, self._dropped, self._seen
                 )
                 self._unread.pop()
-                self._reached, self._dropped, self._days = 0, 0, frozenset()
+                self._reached, self._dropped, self._seen = 0, 0, NOTHING_SEEN
                 continue
             if self.rows >= enough:  # Only now, so that a piece's end needs no chunk of its own.
                 self._ahead = batch
@@ -180,7 +180,7 @@ class _Bundle:
             skipped = self._stop(order) - self._reached
             self._reached += len(batch.values)
             self._dropped += batch.dropped
-            self._days |= batch.days
+            self._seen |= batch.seen
             if skipped < len(batch.values):
                 taken.append(Batch([labels[skipped:] for labels in batch.labels], batch.values[skipped:]))
                 stretches[order.number] = Stretch(order.number, start, self._reached)

@@ -160,7 +160,7 @@ def _parse_numbers(texts: pa.Array, decimal_comma_likely: bool) -> pa.Array:
         return plain.cast(pa.float64())
     except pa.ArrowInvalid:
         row = first_failure(plain, lambda part: part.cast(pa.float64()))
-        raise bad_cell(texts, row, "is not a number; write values plainly, like 1234.5") from None
+        raise bad_cell(texts, row, "is not a number; write values like 1234.5, or say --thousands") from None
 
 
 def _ungrouped(texts: pa.Array, mark: str) -> pa.Array:

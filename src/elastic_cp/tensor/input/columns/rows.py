@@ -15,7 +15,7 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.input.columns import cells
 from elastic_cp.tensor.input.columns.timestamps import days_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
-from elastic_cp.tensor.source import Batch, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import Batch, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.spellings import tidied, without_idle_zeros, words_of
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
@@ -70,15 +70,18 @@ class _Rows:
             self._drop_incomplete(dated.sources, None)
             self._leave_out(replace(dated, time_part="date"), lambda days: _outside(days, options))
         self._drop_incomplete(self._columns, schema.value)
-        for name, listed in options.leave_out:
-            if mode := schema.mode_called(name):
-                self._leave_out(mode, partial(self._listed, mode, listed))
+        lists = frozenset(
+            name
+            for name, listed in options.leave_out
+            if (mode := schema.mode_called(name))
+            and self._leave_out(mode, partial(self._listed, mode, listed))
+        )
         dropped = rows_read - self._count, self._kept
         if not self._count:
-            return Batch(_no_labels(schema), np.empty(0), *dropped)
+            return Batch(_no_labels(schema), np.empty(0), *dropped, Seen(lists=lists))
         self._days = frozenset()  # Only those of the rows that are kept.
         labels = list(map(self._labels, schema.modes))
-        return Batch(labels, self._values(schema.value, first_bad), *dropped, days=self._days)
+        return Batch(labels, self._values(schema.value, first_bad), *dropped, Seen(self._days, lists))
 
     def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:
         gaps = {
@@ -123,9 +126,11 @@ class _Rows:
                 cells.refuse(labels, left_out.among(labels, listed, but_for_zeros=True) & ~found, cause)
         return found
 
-    def _leave_out(self, mode: Mode, unwanted: Callable[[pa.Array], np.ndarray]) -> None:
-        if self._count and (rows := unwanted(self._labels(mode))).any():
-            self._keep(~rows)
+    def _leave_out(self, mode: Mode, unwanted: Callable[[pa.Array], np.ndarray]) -> bool:
+        if not (self._count and (rows := unwanted(self._labels(mode))).any()):
+            return False
+        self._keep(~rows)
+        return True
 
     def _keep(self, wanted: np.ndarray) -> None:
         rows = np.flatnonzero(wanted)
