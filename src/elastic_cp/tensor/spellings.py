@@ -57,9 +57,14 @@ def with_whole_numbers(column: pa.Array) -> pa.Array:
 
 
 def without_idle_zeros(column: pa.Array) -> pa.Array:
-    if not (_ends(words_of(column))[0] == ord("0")).any():
-        return column
-    return _by_word(column, lambda words: pc.replace_substring_regex(words, r"^0+([0-9]+)$", r"\1"))
+    def strip(words: pa.Array) -> pa.Array:
+        return pc.if_else(
+            pc.ascii_is_decimal(words), pc.ascii_lpad(pc.ascii_ltrim(words, "0"), 1, "0"), words
+        )
+
+    if (words := words_of(column)) is not column:
+        return _by_word(column, strip)
+    return strip(words) if (_ends(words)[0] == ord("0")).any() else words
 
 
 def as_read(texts: pa.Array) -> pa.Array:
