@@ -15,6 +15,7 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.summary import LEAST_PREDICTIVE_FIT, Spread
 from elastic_cp.model.block import Array
+from elastic_cp.model.search.samples import COUNTED
 
 LEAST_STABILITY = 0.8
 LEAST_ENTRIES = 4
@@ -104,6 +105,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         unit=modes.unit(result),
         people=modes.plural(people) if people and spread else None,
         changes=changes(result, list(compared.values())),
+        is_sampled=summary.nnz > COUNTED,
         coverage=coverage(result, shown),
         indexes=[index(result, columns[0].mode) for columns in by_mode if columns[0].kind == "top"],
         least_predictive_fit=LEAST_PREDICTIVE_FIT,

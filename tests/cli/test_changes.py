@@ -1,0 +1,54 @@
+"""`changes`, against a count that is made here from the earlier result's files."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from elastic_cp import fit
+
+
+def week(seed, shares=(1, 1, 1, 1)):
+    """Four kinds of card whose stations and hours overlap, so that a fit of rank 3 has a choice."""
+    random = np.random.default_rng(seed)
+    card = np.repeat(np.arange(800), random.poisson(20 * np.resize(shares, 800)))
+    kind = np.where(random.random(len(card)) < 0.8, card % 4, random.integers(4, size=len(card)))
+    station, hour = (step * kind + random.integers(2 * step, size=len(card)) for step in (6, 4))
+    return pd.DataFrame({"card": card + 1000 * seed, "station": station, "hour": hour})
+
+
+def counted(result, taps):
+    """By EM on each card. A station that the result lacks speaks for no component."""
+    rows = [
+        result.factor(mode).to_pandas().set_index("label").reindex(taps[mode]).fillna(1).to_numpy(float)
+        for mode in ("station", "hour")
+    ]
+    patterns = split = pd.DataFrame(np.prod(rows, axis=0) + 1e-12, taps["card"])
+    for _ in range(100):
+        split = patterns * split.groupby("card").transform("sum").to_numpy()
+        split = split.div(split.sum(axis=1).to_numpy(), axis=0)
+    return split.sum().to_numpy()
+
+
+@pytest.fixture(scope="module")
+def earlier(cluster):
+    return fit(week(0), 3, cluster=cluster)
+
+
+def test_the_same_input_shows_no_change(earlier, cluster):
+    again = fit(week(0), warm_start=earlier, cluster=cluster, seed=5)
+    assert [(each.component, each.before) for each in again.summary.changes] == [*enumerate(earlier.weights)]
+    assert [each.after for each in again.summary.changes] == pytest.approx(earlier.weights, rel=0.005)
+    assert "None of these changed" in again.report().read_text()
+
+
+@pytest.mark.parametrize("grid", [None, [1, 2, 2]])
+def test_new_taps_are_counted_in_the_earlier_patterns_on_any_grid(earlier, cluster, grid):
+    taps = week(1, shares=(2, 1, 0.3, 1))
+    taps["station"] = taps["station"].replace({3: 99, 14: 15})
+    warm = fit(taps, warm_start=earlier, cluster=cluster, grid=grid)
+    assert [each.after for each in warm.summary.changes] == pytest.approx(counted(earlier, taps), rel=0.005)
+
+
+def test_weights_that_were_not_counts_give_no_changes(cluster):
+    warm = fit(week(0), warm_start=fit(week(0), 3, ridge=0.1, cluster=cluster), cluster=cluster)
+    assert warm.summary.changes == [] and "not compared for <bdi>components" in warm.report().read_text()
