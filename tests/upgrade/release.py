@@ -1,4 +1,4 @@
-"""The last release, built from the repository's history and run beside today's code."""
+"""A release, built from the repository's history and run beside today's code."""
 
 import fcntl
 import json
@@ -9,14 +9,14 @@ from pathlib import Path
 
 from tests.cli.running import COMMAND
 
-COMMIT = "55dcf9d"
+COMMITS = ("55dcf9d", "56597c8")
 ROOT = Path(__file__).parents[2]
 
-# Added to the release's protocol/versions.py. A fit is over too soon to be caught running, and on one host
+# Added to the release's versions.py. A fit is over too soon to be caught running, and on one host
 # it would store no blocks.
 STANDING_STILL = '''
 import os
-from elastic_cp.protocol import placement
+from PACKAGE import placement
 
 if "AS_SEPARATE_HOSTS" in os.environ:
     placement.share_a_host = lambda members: False
@@ -36,15 +36,15 @@ class Versions(Versions):
 '''
 
 
-def is_in_history():
-    found = subprocess.run(f"git cat-file -e {COMMIT}", shell=True, cwd=ROOT, capture_output=True)
+def is_in_history(commit):
+    found = subprocess.run(f"git cat-file -e {commit}", shell=True, cwd=ROOT, capture_output=True)
     return found.returncode == 0
 
 
 class Release:
-    def __init__(self, folder):
+    def __init__(self, commit, folder):
         """Builds it, unless another test process has."""
-        self.folder = folder
+        self.commit, self.folder = commit, folder
         self.environment = {"PYTHONPATH": str(folder / "src")}
         folder.mkdir(exist_ok=True)
         with open(folder / "lock", "w") as lock:
@@ -70,7 +70,7 @@ class Release:
         return done.stdout
 
     def _build(self):
-        archive = subprocess.run(["git", "archive", COMMIT], cwd=ROOT, check=True, capture_output=True)
+        archive = subprocess.run(["git", "archive", self.commit], cwd=ROOT, check=True, capture_output=True)
         subprocess.run(["tar", "-x"], input=archive.stdout, cwd=self.folder, check=True)
         setup = self.folder / "setup.py"
         setup.write_text(
@@ -79,6 +79,9 @@ class Release:
         subprocess.run(
             [sys.executable, "setup.py", "-q", "build_ext", "--inplace"], cwd=self.folder, check=True
         )
-        with open(self.folder / "src/elastic_cp/protocol/versions.py", "a") as source:
-            source.write(STANDING_STILL)
+        (versions,) = self.folder.glob("src/elastic_cp/protocol/**/versions.py")
+        (placement,) = self.folder.glob("src/elastic_cp/protocol/**/placement.py")
+        package = ".".join(placement.parent.relative_to(self.folder / "src").parts)
+        with open(versions, "a") as source:
+            source.write(STANDING_STILL.replace("PACKAGE", package))
         assert self.python("import elastic_cp; print(elastic_cp.__file__)").startswith(str(self.folder))

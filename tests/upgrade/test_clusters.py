@@ -1,4 +1,4 @@
-"""The last release fills a cluster's folders and is stopped. Today's code starts on them."""
+"""A release fills a cluster's folders and is stopped. Today's code starts on them."""
 
 import contextlib
 import glob

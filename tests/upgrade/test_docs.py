@@ -1,4 +1,4 @@
-"""The last release's documented commands and Python, on today's code."""
+"""Each release's documented commands and Python, on today's code."""
 
 from pathlib import Path
 

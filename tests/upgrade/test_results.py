@@ -1,4 +1,4 @@
-"""Results and parts that the last release wrote, read by today's code."""
+"""Results and parts that a release wrote, read by today's code."""
 
 import json
 
@@ -71,7 +71,7 @@ def test_results_and_parts_keep_every_figure(stored, tmp_path):
         json.loads((each / "result.json").read_text()) for each in (stored / "shared", tmp_path / "stripped")
     )
     lost = {key for key in before if not _holds(after[key], before[key])}
-    assert lost <= {"seconds"}  # Of another export.
+    assert lost <= {"seconds", "inputs"} and after["inputs"] == []  # Another export's time; files' names.
 
     run("assign", stored / "poisson", stored / "week-1", "--out", tmp_path / "cards")
     assert run_json("anomalies", stored / "poisson", stored / "week-0", "--by", "station,weekday") == []
