@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 
-from elastic_cp.cluster import parent
+from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.node import Node
 
 ENTRY = (__file__,)

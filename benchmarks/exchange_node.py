@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.cluster import parent
+from elastic_cp.cluster.processes import parent
 from elastic_cp.model.exchange import Decision, Plan, Proposal, Report, Rule
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP

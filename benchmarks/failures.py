@@ -20,8 +20,8 @@ import time
 from pathlib import Path
 
 from elastic_cp import Cluster, verify
-from elastic_cp.cluster import parent
-from elastic_cp.cluster.launch import Launch, NodePlan, Plan
+from elastic_cp.cluster.processes import parent
+from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
 from elastic_cp.cluster.setup import init
 from elastic_cp.model.search import tournament
 

@@ -20,12 +20,12 @@ import urllib.request
 from pathlib import Path
 
 from elastic_cp import Cluster
-from elastic_cp.cluster.launch import Launch, NodePlan, Plan
+from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
 from elastic_cp.cluster.setup import init
 from elastic_cp.errors import ElasticError
 
 HOSTS = [f"127.0.77.{number}" for number in (1, 2, 3)]
-ENTRY = ("-m", "elastic_cp.cluster.parent")
+ENTRY = ("-m", "elastic_cp.cluster.processes.parent")
 HEAD_START_S = 10
 METRICS = {
     "requests": "grpc_server_started_total",

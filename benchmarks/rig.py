@@ -24,7 +24,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from elastic_cp.cluster import local, node_process, parent
+from elastic_cp.cluster import local
+from elastic_cp.cluster.processes import node_process, parent
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.node import Node

@@ -14,10 +14,10 @@ import numpy as np
 import psutil
 import uvloop
 
-from elastic_cp.cluster import sockets
-from elastic_cp.cluster.server import serve
+from elastic_cp.cluster.network import sockets
+from elastic_cp.cluster.network.server import serve
+from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.cluster.setup import init
-from elastic_cp.cluster.transport import TcpNetwork
 from elastic_cp.protocol.core.ports import Request
 
 CONNECTIONS = 1000

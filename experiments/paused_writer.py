@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from elastic_cp.cluster import sqlite_ledger
+from elastic_cp.cluster.ledger import sqlite_ledger
 from elastic_cp.protocol.jobs.election import RENEW_EVERY_S
 
 

@@ -37,7 +37,7 @@ version 1, and a deleted one returned, in 3 of 3 tries. So it is not enough to r
 | Clients refuse a revision lower than they have seen | Comes after the election, so the returning log is already lost; and the fork's revisions soon overtake. |
 | Wait for all hosts, then start all | The two stale members can still elect each other before the third votes. |
 | Always wait for all, and start the newest first | Safe, but a power cut that kills one of three hosts stops 512 machines until somebody acts. |
-| **That, with witnesses standing in for an absent host** | Chosen: `cluster/resuming.py`. |
+| **That, with witnesses standing in for an absent host** | Chosen: `cluster/ledger/resuming.py`. |
 
 The options were reasoned, and only the last was built. Comparing logs before etcd runs needs their ends, which etcd tells only once it serves.
 `etcd_log.py` reads them from the write-ahead log. Starting a copy with `--force-new-cluster` would avoid knowing that format, but drops the entries

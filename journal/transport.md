@@ -19,7 +19,7 @@ cancelled sender only has to write one "abandon" frame. While sending 2 GB, the 
 The first version gave `ssl=` to uvloop. It looked fine with small calls. Then we sent 1 MB over each of 1,000
 connections:
 
-| Both ends together; two alternating runs of each | uvloop's layer | A record at a time (`cluster/tls.py`) |
+| Both ends together; two alternating runs of each | uvloop's layer | A record at a time (`cluster/network/tls.py`) |
 |---|---|---|
 | Memory a connection, fresh | 84 KB | 69 KB |
 | after 25 KB | 173 KB | 113 KB |

@@ -91,7 +91,7 @@ def test_the_protocol_has_no_sockets_threads_or_database_of_its_own():
     ("modules", "spared"),
     [
         (
-            "cluster.parent protocol.node",
+            "cluster.processes.parent protocol.node",
             "elastic_cp.client elastic_cp.cli cryptography jinja2 pandas rich typer",
         ),
         ("cluster.local", "numpy aiohttp"),

@@ -5,7 +5,7 @@ import gc
 import os
 import sys
 
-from elastic_cp.cluster import parent_process
+from elastic_cp.cluster.processes import parent_process
 
 
 def main() -> None:

@@ -4,7 +4,7 @@ import asyncio
 
 import numpy as np
 
-from elastic_cp.cluster import parent
+from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.core.ports import Member, Request
 
 ENTRY = (__file__,)

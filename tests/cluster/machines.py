@@ -5,7 +5,7 @@
         cluster.wait_ready()
         ... --cluster cluster.path
 
-`entry` names a script that calls `elastic_cp.cluster.parent.main(make_node)`, to wrap the Host or the Node.
+`entry` names a script that calls `parent.main(make_node)`, to wrap the Host or the Node.
 """
 
 import contextlib
@@ -22,12 +22,12 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from elastic_cp.cluster import disk
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
 from elastic_cp.cluster.machine import MachineOptions, run_machine
-from elastic_cp.cluster.parent_process import DEFAULT_ENTRY
+from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
 from elastic_cp.cluster.setup import init
+from elastic_cp.cluster.storage import disk
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from tests.cluster.waiting import eventually, has_ended
 

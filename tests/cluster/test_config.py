@@ -6,8 +6,8 @@ from cryptography import x509
 
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.machine import MachineOptions, run_machine
+from elastic_cp.cluster.network.tls import Tls
 from elastic_cp.cluster.setup import init
-from elastic_cp.cluster.tls import Tls
 from elastic_cp.errors import InputError
 
 

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from elastic_cp.cluster import disk, files
-from elastic_cp.cluster.disk import FolderDisk
+from elastic_cp.cluster.storage import disk, files
+from elastic_cp.cluster.storage.disk import FolderDisk
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Member
 

@@ -3,10 +3,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from elastic_cp.cluster import etcd_log, founding
-from elastic_cp.cluster.etcd_member import EtcdMember
-from elastic_cp.cluster.etcd_process import find_program
-from elastic_cp.cluster.founding import Standing
+from elastic_cp.cluster.ledger import etcd_log, founding
+from elastic_cp.cluster.ledger.etcd_member import EtcdMember
+from elastic_cp.cluster.ledger.etcd_process import find_program
+from elastic_cp.cluster.ledger.founding import Standing
 from elastic_cp.errors import InputError
 
 

@@ -4,7 +4,7 @@ import time
 import psutil
 import pytest
 
-from elastic_cp.cluster.etcd_process import EtcdProcess, LedgerHost, Program
+from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost, Program
 from elastic_cp.cluster.setup import init
 
 STUBBORN = """#!/bin/sh

@@ -3,9 +3,9 @@ import random
 
 import pytest
 
-from elastic_cp.cluster import frames
-from elastic_cp.cluster.frames import HEADER, Assembler, Kind
-from elastic_cp.cluster.handshake import Handshake
+from elastic_cp.cluster.network import frames
+from elastic_cp.cluster.network.frames import HEADER, Assembler, Kind
+from elastic_cp.cluster.network.handshake import Handshake
 
 
 def random_stream(rng):

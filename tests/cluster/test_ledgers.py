@@ -7,8 +7,9 @@ import sys
 import pytest
 import uvloop
 
-from elastic_cp.cluster import etcd_ledger, local
+from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
+from elastic_cp.cluster.ledger import etcd_ledger
 from elastic_cp.protocol.core.ports import Entry
 from tests.cluster.echo import ENTRY
 from tests.cluster.machines import Machines

@@ -141,7 +141,7 @@ def test_a_mount_point_may_have_any_name(tmp_path):
 def test_the_parent_of_real_nodes_has_one_thread_when_it_forks(tmp_path):
     script = tmp_path / "entry.py"
     script.write_text(
-        "import os\nfrom elastic_cp.cluster import parent\n"
+        "import os\nfrom elastic_cp.cluster.processes import parent\n"
         f"threads = open({str(tmp_path / 'threads')!r}, 'a')\n"
         "note = lambda: print(len(os.listdir('/proc/self/task')), end='', file=threads, flush=True)\n"
         "os.register_at_fork(before=note)\nparent.main()\n"
@@ -162,7 +162,7 @@ def test_a_node_that_is_killed_for_memory_starts_again_and_says_so(folder, tmp_p
     script, kills = tmp_path / "entry.py", tmp_path / "kills"
     kills.write_text("7")
     script.write_text(
-        "from elastic_cp.cluster import memory_kills, parent\n"
+        "from elastic_cp.cluster.processes import memory_kills, parent\n"
         f"memory_kills.count = lambda: int(open({str(kills)!r}).read())\nparent.main()\n"
     )
     local.up(folder, 2, entry=[str(script)])

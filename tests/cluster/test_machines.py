@@ -12,7 +12,7 @@ import pytest
 import uvloop
 
 from elastic_cp.cluster.config import connect
-from elastic_cp.cluster.etcd_ledger import EtcdLedger, Gateway
+from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, Gateway
 from elastic_cp.cluster.machine import MachineOptions, run_machine
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable

@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 import pytest
 
-from elastic_cp.cluster import resuming
-from elastic_cp.cluster.etcd_log import Position
-from elastic_cp.cluster.founding import Standing
+from elastic_cp.cluster.ledger import resuming
+from elastic_cp.cluster.ledger.etcd_log import Position
+from elastic_cp.cluster.ledger.founding import Standing
 
 EMPTY, WHOLE = 0, 100
 """A log of WHOLE or more has all that was committed."""

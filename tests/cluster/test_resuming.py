@@ -10,9 +10,9 @@ import pytest
 import uvloop
 
 from elastic_cp import Cluster
-from elastic_cp.cluster import etcd_log, founding
-from elastic_cp.cluster.etcd_log import Position
-from elastic_cp.cluster.operating import resume_ledger
+from elastic_cp.cluster.ledger import etcd_log, founding
+from elastic_cp.cluster.ledger.etcd_log import Position
+from elastic_cp.cluster.ledger.operating import resume_ledger
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access import control
 from tests.cluster.machines import Machines

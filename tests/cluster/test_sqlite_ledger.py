@@ -5,7 +5,8 @@ import sqlite3
 
 import pytest
 
-from elastic_cp.cluster import files, sqlite_ledger
+from elastic_cp.cluster.ledger import sqlite_ledger
+from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
 

@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from elastic_cp.cluster.threads import ThreadPools
+from elastic_cp.cluster.processes.threads import ThreadPools
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux gives each thread a priority")

@@ -14,10 +14,10 @@ import psutil
 import pytest
 import uvloop
 
-from elastic_cp.cluster import connection, frames, server, sockets, transport
-from elastic_cp.cluster.server import serve
+from elastic_cp.cluster.network import connection, frames, server, sockets, transport
+from elastic_cp.cluster.network.server import serve
+from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.cluster.setup import init
-from elastic_cp.cluster.transport import TcpNetwork
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Refused, Request, Unreachable
 from tests.cluster.echo import Echo

@@ -6,7 +6,8 @@ import shutil
 import signal
 from unittest import mock
 
-from elastic_cp.cluster import disk, local
+from elastic_cp.cluster import local
+from elastic_cp.cluster.storage import disk
 from tests.cluster.machines import ROOT
 from tests.faults.testbed import Testbed, until
 

@@ -6,7 +6,7 @@ import os
 
 from msgspec.structs import replace
 
-from elastic_cp.cluster import parent
+from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.node import Node

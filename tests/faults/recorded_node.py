@@ -19,7 +19,7 @@ from pathlib import Path
 import xxhash
 from msgspec.structs import replace
 
-from elastic_cp.cluster import parent
+from elastic_cp.cluster.processes import parent
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.exchange import Plan
 from elastic_cp.protocol.core import mesh, packing

@@ -91,7 +91,7 @@ def resume(
     """Start the ledger without the ledger hosts that it waits for."""
     import asyncio
 
-    from elastic_cp.cluster.operating import resume_ledger
+    from elastic_cp.cluster.ledger.operating import resume_ledger
 
     asyncio.run(resume_ledger(ClusterConfig.load(cluster), lose_history=lose_history))
     answer("the ledger has resumed")

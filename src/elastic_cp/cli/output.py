@@ -6,7 +6,7 @@ import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
-from elastic_cp.cluster import json_files
+from elastic_cp.cluster.storage import json_files
 
 FAILED = 1
 BAD_INPUT = 2

@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from elastic_cp import objects
-from elastic_cp.cluster import files
+from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 
 FOREIGN_AGE_S = 24 * 3600.0

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from elastic_cp.cluster import files, json_files
+from elastic_cp.cluster.storage import files, json_files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Ledger, Network
 
@@ -100,10 +100,10 @@ class ClusterConfig:
     def open_ledger(self) -> Ledger:
         # Imported here because aiohttp is slow to import, and a local cluster never needs it.
         if self.caller_tls is None:
-            from elastic_cp.cluster.sqlite_ledger import SqliteLedger
+            from elastic_cp.cluster.ledger.sqlite_ledger import SqliteLedger
 
             return SqliteLedger(self.sqlite_path)
-        from elastic_cp.cluster.etcd_ledger import EtcdLedger
+        from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
 
         return EtcdLedger(self.file.ledger_hosts, self.caller_tls)
 
@@ -140,7 +140,7 @@ def _read_key(keys: Keys) -> bytes:
 @contextlib.asynccontextmanager
 async def connect(config: ClusterConfig) -> AsyncIterator[tuple[Network, Ledger]]:
     # Imported here so that a client can start a local cluster before it has imported NumPy.
-    from elastic_cp.cluster.transport import TcpNetwork
+    from elastic_cp.cluster.network.transport import TcpNetwork
 
     network, ledger = TcpNetwork(config.key, config.caller_tls), config.open_ledger()
     try:

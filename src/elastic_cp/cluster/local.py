@@ -18,10 +18,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from elastic_cp import resources
-from elastic_cp.cluster import disk, files, sqlite_ledger
 from elastic_cp.cluster.config import FORMAT, KEY_BYTES, LOCAL_FILE_NAME, ClusterConfig, ClusterFile, Keys
-from elastic_cp.cluster.launch import Launch, NodePlan, Plan
-from elastic_cp.cluster.parent_process import DEFAULT_ENTRY
+from elastic_cp.cluster.ledger import sqlite_ledger
+from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
+from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
+from elastic_cp.cluster.storage import disk, files
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.ports import Member
 

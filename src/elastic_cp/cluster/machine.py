@@ -13,13 +13,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from elastic_cp import resources
-from elastic_cp.cluster import addresses, files
-from elastic_cp.cluster.backoff import Backoff
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.etcd_member import EtcdMember
-from elastic_cp.cluster.etcd_process import EtcdProcess, LedgerHost, find_program, ledger_hosts_of
-from elastic_cp.cluster.launch import Launch, NodePlan, Plan
-from elastic_cp.cluster.parent_process import DEFAULT_ENTRY
+from elastic_cp.cluster.ledger.etcd_member import EtcdMember
+from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost, find_program, ledger_hosts_of
+from elastic_cp.cluster.network import addresses
+from elastic_cp.cluster.processes.backoff import Backoff
+from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
+from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
+from elastic_cp.cluster.storage import files
 from elastic_cp.errors import ElasticError, InputError
 
 log = logging.getLogger(__name__)

@@ -13,7 +13,6 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from elastic_cp import objects
-from elastic_cp.cluster import files, sockets
 from elastic_cp.cluster.config import (
     DEFAULT_LEDGER_PORT,
     DEFAULT_NODE_PORT,
@@ -24,6 +23,8 @@ from elastic_cp.cluster.config import (
     ClusterFile,
     Keys,
 )
+from elastic_cp.cluster.network import sockets
+from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 
 VALID_BEFORE = datetime.timedelta(days=365)

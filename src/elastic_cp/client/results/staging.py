@@ -10,7 +10,7 @@ from pathlib import Path
 from elastic_cp import objects
 from elastic_cp.client.results import layout, remote
 from elastic_cp.client.scratch import scratch, set_aside
-from elastic_cp.cluster import files
+from elastic_cp.cluster.storage import files
 from elastic_cp.errors import ElasticError, InputError, require_local, require_utf8
 
 _SYNC_THREADS = 16

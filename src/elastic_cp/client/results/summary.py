@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.results.layout import SUMMARY
-from elastic_cp.cluster import json_files
+from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON
 from elastic_cp.tensor.source import DateOrder, InputOptions

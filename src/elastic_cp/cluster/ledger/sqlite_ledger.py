@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from elastic_cp.cluster import files
+from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
 

@@ -14,8 +14,8 @@ from collections.abc import Mapping
 
 import msgspec
 
-from elastic_cp.cluster.etcd_log import Position
-from elastic_cp.cluster.founding import Standing
+from elastic_cp.cluster.ledger.etcd_log import Position
+from elastic_cp.cluster.ledger.founding import Standing
 
 
 class Report(msgspec.Struct, frozen=True):

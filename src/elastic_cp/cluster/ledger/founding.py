@@ -14,8 +14,8 @@ from typing import TypeVar
 
 import msgspec
 
-from elastic_cp.cluster import files, json_files
-from elastic_cp.cluster.etcd_log import has_log
+from elastic_cp.cluster.ledger.etcd_log import has_log
+from elastic_cp.cluster.storage import files, json_files
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Network, Request
 from elastic_cp.protocol.core.tasks import every

@@ -20,18 +20,18 @@ from typing import NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.cluster import node_process
-from elastic_cp.cluster.backoff import Backoff
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.launch import READY, NodePlan, Plan
-from elastic_cp.cluster.memory_kills import FORGET_KILLS_S, MemoryKills
-from elastic_cp.cluster.node_process import MakeNode
+from elastic_cp.cluster.processes import node_process
+from elastic_cp.cluster.processes.backoff import Backoff
+from elastic_cp.cluster.processes.launch import READY, NodePlan, Plan
+from elastic_cp.cluster.processes.memory_kills import FORGET_KILLS_S, MemoryKills
+from elastic_cp.cluster.processes.node_process import MakeNode
 
 MAX_OPEN_FILES = 65_536
 _LAUNCHER = 0
 """Standard input. It becomes readable, and stays so, when the launcher ends or asks for a stop."""
 
-log = logging.getLogger("elastic_cp.cluster.parent")
+log = logging.getLogger("elastic_cp.cluster.processes.parent")
 
 
 def main(make_node: MakeNode | None = None) -> None:
@@ -62,7 +62,7 @@ def _read_plan() -> Plan:
 
 def _prepare(config: ClusterConfig) -> None:
     """Does once what every node would otherwise do for itself."""
-    importlib.import_module("elastic_cp.cluster.transport")
+    importlib.import_module("elastic_cp.cluster.network.transport")
     config.open_ledger()  # Imports the store and loads the certificates; it connects only on first use.
     _ = config.server_tls
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)

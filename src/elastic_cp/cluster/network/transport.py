@@ -9,9 +9,9 @@ import ssl
 from collections.abc import Callable
 from typing import TypeVar, cast
 
-from elastic_cp.cluster import sockets
-from elastic_cp.cluster.connection import Connection
-from elastic_cp.cluster.frames import Kind, Message
+from elastic_cp.cluster.network import sockets
+from elastic_cp.cluster.network.connection import Connection
+from elastic_cp.cluster.network.frames import Kind, Message
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core.ports import Refused, Request, Unreachable

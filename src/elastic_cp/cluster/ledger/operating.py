@@ -4,13 +4,13 @@ import asyncio
 import time
 from collections.abc import Sequence
 
-from elastic_cp.cluster import resuming
 from elastic_cp.cluster.config import ClusterConfig, connect
-from elastic_cp.cluster.etcd_ledger import serves
-from elastic_cp.cluster.etcd_log import Position
-from elastic_cp.cluster.etcd_process import LedgerHost, ledger_hosts_of
-from elastic_cp.cluster.founding import ask_each
-from elastic_cp.cluster.resuming import Report
+from elastic_cp.cluster.ledger import resuming
+from elastic_cp.cluster.ledger.etcd_ledger import serves
+from elastic_cp.cluster.ledger.etcd_log import Position
+from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
+from elastic_cp.cluster.ledger.founding import ask_each
+from elastic_cp.cluster.ledger.resuming import Report
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Network, Request

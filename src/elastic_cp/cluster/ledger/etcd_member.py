@@ -17,15 +17,17 @@ from typing import Any
 
 import msgspec
 
-from elastic_cp.cluster import etcd_log, files, founding, resuming, sockets
-from elastic_cp.cluster.backoff import STEADY_S, Backoff
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.etcd_ledger import EtcdLedger, serves
-from elastic_cp.cluster.etcd_process import EtcdProcess, LedgerHost, ledger_hosts_of
-from elastic_cp.cluster.operating import AskReport, Resume, ask_reports
-from elastic_cp.cluster.resuming import Report
-from elastic_cp.cluster.server import serve
-from elastic_cp.cluster.transport import TcpNetwork
+from elastic_cp.cluster.ledger import etcd_log, founding, resuming
+from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, serves
+from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost, ledger_hosts_of
+from elastic_cp.cluster.ledger.operating import AskReport, Resume, ask_reports
+from elastic_cp.cluster.ledger.resuming import Report
+from elastic_cp.cluster.network import sockets
+from elastic_cp.cluster.network.server import serve
+from elastic_cp.cluster.network.transport import TcpNetwork
+from elastic_cp.cluster.processes.backoff import STEADY_S, Backoff
+from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Request
 from elastic_cp.protocol.core.tasks import first

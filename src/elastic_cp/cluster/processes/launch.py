@@ -10,7 +10,7 @@ from typing import IO
 
 import msgspec
 
-from elastic_cp.cluster import parent_process
+from elastic_cp.cluster.processes import parent_process
 from elastic_cp.errors import ElasticError
 
 READY = "ready"

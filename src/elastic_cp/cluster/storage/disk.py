@@ -22,7 +22,7 @@ from typing import TypeVar
 
 import msgspec
 
-from elastic_cp.cluster import files
+from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Member
 

@@ -6,10 +6,10 @@ import ssl
 from collections.abc import Sequence
 from typing import cast
 
-from elastic_cp.cluster import frames
-from elastic_cp.cluster.frames import Kind, Message
-from elastic_cp.cluster.handshake import Handshake
-from elastic_cp.cluster.tls import Tls
+from elastic_cp.cluster.network import frames
+from elastic_cp.cluster.network.frames import Kind, Message
+from elastic_cp.cluster.network.handshake import Handshake
+from elastic_cp.cluster.network.tls import Tls
 
 HANDSHAKE_S = 60.0
 """Long, because a machine packed with nodes may not run one for many seconds."""

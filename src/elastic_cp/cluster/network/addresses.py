@@ -5,7 +5,7 @@ import ipaddress
 import socket
 from collections.abc import Sequence
 
-from elastic_cp.cluster import sockets
+from elastic_cp.cluster.network import sockets
 from elastic_cp.errors import InputError
 
 

@@ -15,11 +15,12 @@ from typing import Any, Protocol
 import uvloop
 
 from elastic_cp import objects, resources
-from elastic_cp.cluster import disk, sockets
 from elastic_cp.cluster.config import ClusterConfig, connect
-from elastic_cp.cluster.launch import NodePlan
-from elastic_cp.cluster.server import serve
-from elastic_cp.cluster.threads import ThreadPools
+from elastic_cp.cluster.network import sockets
+from elastic_cp.cluster.network.server import serve
+from elastic_cp.cluster.processes.launch import NodePlan
+from elastic_cp.cluster.processes.threads import ThreadPools
+from elastic_cp.cluster.storage import disk
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
 
 LOG_BYTES = 2 << 20

@@ -14,8 +14,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from elastic_cp.cluster import sockets
 from elastic_cp.cluster.config import ClusterConfig, Keys
+from elastic_cp.cluster.network import sockets
 from elastic_cp.errors import InputError
 
 STOP_S = 3.0

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Iterator, Sequence
 from typing import IO
 
-DEFAULT_ENTRY = ("-m", "elastic_cp.cluster.parent")
+DEFAULT_ENTRY = ("-m", "elastic_cp.cluster.processes.parent")
 """The interpreter's arguments. A test can name a script that calls `parent.main` with a node of its own."""
 
 _ONE_THREAD = dict.fromkeys(

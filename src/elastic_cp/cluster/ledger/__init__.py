@@ -1,0 +1,1 @@
+"""The stores of the ledger, and the life of etcd's members."""

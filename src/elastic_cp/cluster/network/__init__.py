@@ -1,0 +1,1 @@
+"""Calls between processes, over sockets."""

@@ -1,0 +1,1 @@
+"""Starting a host's nodes, and keeping them running."""
