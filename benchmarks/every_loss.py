@@ -83,15 +83,19 @@ def continued(problem: Problem, model: Model) -> Model:
     return Model(np.ones(rank), [rows.astype(np.float64) for rows in factors])
 
 
-def audit(problem: Problem, model: Model) -> dict[str, float]:
-    loss = loss_named(problem.loss_name)
+def null_losses(problem: Problem, loss: Loss) -> np.ndarray:
     total = np.abs(problem.values).sum()
     margins = [np.bincount(indices, np.abs(problem.values)) / total for indices in problem.coords.T]
     means = Model(np.array([0.0 if loss.signed else total]), [margin[:, None] for margin in margins])
-    null = slice_losses(problem, loss, means, loss.model_for)
+    return slice_losses(problem, loss, means, loss.model_for)
+
+
+def audit(problem: Problem, model: Model) -> dict[str, float]:
+    loss = loss_named(problem.loss_name)
+    null, activity = null_losses(problem, loss), np.bincount(problem.coords[:, 0], np.abs(problem.values))
     before, after = (slice_losses(problem, loss, each) for each in (model, continued(problem, model)))
     return {
-        name: round(100 * gain, 2) for name, gain in gains_by_group(null, before, after, margins[0]).items()
+        name: round(100 * gain, 2) for name, gain in gains_by_group(null, before, after, activity).items()
     }
 
 

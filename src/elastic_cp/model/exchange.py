@@ -33,6 +33,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Start beyond the center by this part of its latest move, or by as much as the solver bears."""
     pull: float = 0.0
     """For `elastic`, the spring's strength; for `tied`, the part of the way that a replica is pulled in."""
+    tolerance: float = 1.0
+    """Poisson: multiplies the tolerances to which a slice's own row is fitted."""
     gauge: bool = True
     """Whether to report how well the center fits."""
 
@@ -43,6 +45,7 @@ class Gauge(msgspec.Struct, frozen=True, eq=False):
     loss: float
     """With the ridge penalty."""
     null: float
+    """Raised by what the gauge cannot resolve, so that rounding is never a large part of a gain."""
     groups: np.ndarray | None = None
     """What it gains on the null model in each group of slices."""
 

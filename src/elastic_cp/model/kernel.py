@@ -37,8 +37,9 @@ class Inner(NamedTuple):
     """EM steps."""
     tolerance: float = 0.0
     """They stop at one that moves less than this part of the row's sum."""
-    floor: float = 1e-3
-    """Before the first, entries are raised to this part of the row's mean, so that they can grow again."""
+    floor: float = 0.0
+    """After each, an entry that would double is raised to this part of the row's mean, and one that grows
+    more slowly in proportion. So entries near zero come back soon, and the optimum stays where it is."""
 
 
 class Ending(NamedTuple):

@@ -34,6 +34,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.choice import can_converge
 from elastic_cp.model.training.budget import REFIT_SHARE
+from elastic_cp.model.training.groups import gauged_part
 
 FORMAT = 2
 REPLICATED_STARTING_STEPS = 8
@@ -56,6 +57,7 @@ TIED_RATE = 0.9
 number of workers."""
 AVERAGE_STEP = 1 / 16
 """The largest at which a pass of `average` is precise. Coming down to it takes a third more exchanges."""
+LEAST_TOLERANCE = 0.01
 MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
 LEAST_MASS = 1e-9
@@ -80,6 +82,7 @@ class Memory(msgspec.Struct):
     passes: float = 0.0
     barriers: int = 0
     converged: bool = False
+    tolerance: float = 1.0
 
 
 class Controller:
@@ -193,6 +196,9 @@ class Controller:
         if not done.gauge:
             return
         self._status["probe_loss"] = gauges.rounds[-1].loss
+        # A row that moves by a part x gains about x² of each count, which must be small beside what is explained.
+        gauged = gauged_part(self._problem) * self._problem.totals.nnz
+        memory.tolerance = min(max(math.sqrt(gauges.explained / gauged), LEAST_TOLERANCE), 1.0)
         loss = loss_of(self._problem)
         rise = RISE[self._settings.is_poisson or loss.quadratic or loss.positive]
         if gauges.gain >= -rise:
@@ -235,19 +241,20 @@ class Controller:
     def _next_plan(self, *, first: bool) -> Plan:
         """The `first` training of an epoch hears from every block, and later ones build on that."""
         memory, settings = self._memory, self._settings
+        common = Plan(step=memory.step, tolerance=memory.tolerance)
         if self.stage is not Stage.TRAIN:
             final = self.stage is Stage.FINISH
-            return Plan(barrier=True, anew=True, refit=True, final=final, step=memory.step, gauge=False)
+            return replace(common, barrier=True, anew=True, refit=True, final=final, gauge=False)
         # Only counts can be kept up block by block. Other steps add up to the right one only all together.
         waits = first or settings.method in ("sync", "average")
         waits |= settings.method == "elastic" and not settings.is_poisson
         gauge = self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1
         if gauge:
             self._ungauged = 0
-        return Plan(
+        return replace(
+            common,
             barrier=waits,
             anew=waits,
-            step=memory.step,
             caution=self._caution,
             momentum=self._momentum(),
             pull=self._pull(),

@@ -20,8 +20,8 @@ OVERALL_GAIN = 0.01
 """Of the gain over the null model. A fit is at rest if `HORIZON` passes at its present pace gain no more."""
 GROUP_GAIN = 0.12
 """The same for a group. Half of what "converged" allows, since neighbouring labels may gain together."""
-QUIET_GROUP = {True: 1e-10, False: 1e-6}
-"""Of the mean group, by whether the loss is signed. A smaller change is rounding."""
+QUIET_GROUP = 1e-10
+"""Of the mean group. A smaller change is rounding."""
 SHORT_FIT = 5
 """Rounds. The window is a third of those beyond them."""
 LONGEST_WINDOW = 100
@@ -46,7 +46,6 @@ class Round(NamedTuple):
 class Stationarity:
     def __init__(self, problem: Problem) -> None:
         self.rounds: list[Round] = []
-        self._quiet = QUIET_GROUP[loss_of(problem).signed]
         self._losses = np.zeros((problem.blocks, 2))
         self._groups: dict[int, Array] = {}
         self._entries = np.zeros(problem.blocks)
@@ -136,7 +135,7 @@ class Stationarity:
         overall = (abs(loss_slope[0]) + 2 * doubt[0]) / self.explained / OVERALL_GAIN
         self._overall_pace = float(HORIZON * overall)
         groups = groups.reshape(len(groups), -1)
-        rounding = self._quiet * self.explained / groups.shape[1]
+        rounding = QUIET_GROUP * self.explained / groups.shape[1]
         gains = _slopes(travelled, groups)[0] - rounding / np.ptp(travelled)
         by_group = np.max(gains / (np.abs(groups[0]) + rounding)) / GROUP_GAIN
         return float(HORIZON * max(overall, by_group))

@@ -31,6 +31,7 @@ class Gauger:
         self._groups = Groups(problem, index, block, margins)
         self._steps, self._chunker, self._private = steps, chunker, problem.has_private_slices
         unit, mode = unit_of(problem), block.slice_mode
+        self._unit = unit
         self._loss, self._ridge = loss_of(problem).in_units(unit), ridge_in_units(problem)
         shares = [margin[:, None] / problem.totals.absolute for margin in margins]
         level = 0.0 if self._loss.signed else problem.totals.absolute / unit
@@ -57,7 +58,8 @@ class Gauger:
         total = float(losses.sum())
         if self._ridge:
             total += self._ridge * float(np.prod([column_sums(x * x) for x in (rows, *others)], axis=0).sum())
-        return Gauge(total, float(self._null.sum()), self._groups.sums(self._null - losses, rows))
+        nulls = self._groups.raised(self._null, self._unit)
+        return Gauge(total, float(nulls.sum()), self._groups.sums(nulls - losses, rows))
 
     def _slice_losses(
         self, others: Sequence[Array], near_zero: NearZero | None, link: Callable[[Array], Array]

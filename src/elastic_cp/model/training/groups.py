@@ -16,6 +16,9 @@ from elastic_cp.model.problem import Problem
 GAUGED_PART = 1 / 16
 LEAST_GAUGED = {False: 1 << 20, True: 1 << 22}
 """Nonzeros over all blocks, by whether the loss is signed, where one slice may sway a group."""
+FAINTEST = {False: 1e-4, True: 1e-9}
+"""The least gain that is told from none, as a part of a slice's size, by whether the loss is signed. The others
+change in proportion to the rounding of float32 rows, and a hundredth of this is still ten times that."""
 GROUPS = (32, 512)
 """The least and the most."""
 REPORTED_GROUPS = 1 << 14
@@ -35,6 +38,8 @@ class Groups:
         mode, part = block.slice_mode, gauged_part(problem)
         self.slices = math.ceil(part * block.sizes[mode])
         self._activity = margins[mode][: self.slices]
+        self._faintest = FAINTEST[loss_of(problem).signed]
+        self._parts = problem.blocks // problem.grid[mode]
         self._count = min(max(REPORTED_GROUPS // problem.blocks, GROUPS[0]), GROUPS[1])
         if not (problem.settings.is_poisson or loss_of(problem).quadratic):
             self._count = min(self._count, max(1, int(part * problem.shape[mode]) // LEAST_NOISY_SLICES))
@@ -43,6 +48,10 @@ class Groups:
         places = (np.arange(self.slices) + offset) / max(1, self.slices)
         self._groups = (places * self._count).astype(np.int64)
         self._orders: list[Array] = []
+
+    def raised(self, nulls: Array, unit: float) -> Array:
+        """The slices' losses under the null model, and the faintest gain on top."""
+        return np.asarray(nulls + self._faintest * (np.abs(nulls) + self._activity / unit / self._parts))
 
     def sums(self, by_slice: Array, rows: Array) -> Array:
         """A row of groups by activity, and one by the likeness of the first `rows` that are given."""

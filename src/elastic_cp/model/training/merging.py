@@ -8,7 +8,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal
 
 EVEN_WEIGHT = 1e-9
-"""Of a component's mean curvature, given to every block so that the weights always have an inverse."""
+"""Of a component's mean curvature, added so that the weights always have an inverse."""
 
 
 def pack_share(fraction: float, curvature: Array) -> Array:
@@ -48,10 +48,9 @@ def merge_by_curvature(center: Array, proposals: Sequence[Proposal], rate: float
 
     step = np.zeros_like(center)
     if is_matrix:
-        curvatures += np.diag(EVEN_WEIGHT * sizes)
-        lengths = np.sqrt(sizes)
-        outer = np.outer(lengths, lengths)
-        inverse = np.linalg.inv(curvatures.sum(axis=0) / outer) / outer
+        # That weight goes to the center. A block that hardly holds a component may propose anything for it.
+        outer = np.sqrt(np.outer(sizes, sizes))
+        inverse = np.linalg.inv((curvatures.sum(axis=0) + np.diag(EVEN_WEIGHT * sizes)) / outer) / outer
         for proposal, curvature in zip(proposals, curvatures, strict=True):
             step += (proposal.rows - center) @ (fraction * curvature @ inverse).astype(np.float32)
         return np.asarray(center + step)

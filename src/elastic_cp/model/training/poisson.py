@@ -24,7 +24,7 @@ from elastic_cp.model.training.scoring import poisson_null_losses, poisson_score
 FIRST_INNER = Inner(16, 0.01, floor=0.1)
 INNER = Inner(8, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
-REPLICATED_INNER = Inner(1)
+REPLICATED_INNER = Inner(1, floor=1e-3)
 """Solved to its own block's optimum, a row that blocks share would stall the fit."""
 MEMORY = 0.25
 """The time constant of a replica's running average, in passes, at a step of 1."""
@@ -71,6 +71,7 @@ class PoissonReplica:
         self._total = float(block.values.sum(dtype=np.float64))
         self._groups = Groups(problem, index, block, margins)
         self._nulls: Array | None = None
+        self._tolerance = 1.0
         self._momentum = Momentum()
         self._held: dict[int, Array] = {}
         """By mode: the counts that the center holds for this block."""
@@ -90,7 +91,7 @@ class PoissonReplica:
         if self._problem.threads > 1:
             batches = 1  # Such a block has few nonzeros a row, and no other blocks to save exchanges with.
         budget = Budget(self._settings, plan, entries, math.ceil(entries / batches), stopped)
-        center = self._start(factors)
+        center, self._tolerance = self._start(factors), plan.tolerance
         # Private rows are refitted in place, and those that a period does not reach stay as they were.
         own = center.own.copy() if self._private else self._replicated_counts(center)
         if plan.refit:
@@ -141,6 +142,7 @@ class PoissonReplica:
         """Gives the kernel the slices' rows to start from. It writes each slice's counts to `own`."""
         if self._private:
             self._kernel.set_slices(start.own if own is None else own, np.ones(self._settings.rank), own)
+            inner = inner._replace(tolerance=inner.tolerance * self._tolerance)
             self._kernel.set_inner(inner, self._settings.ridge)
         else:
             self._kernel.set_slices(start.own, start.exposure, own)
@@ -151,8 +153,11 @@ class PoissonReplica:
         if not self._total:
             return Gauge(float(center.own[:slices].sum(axis=0) @ center.exposure) / self._unit, 0.0)
         if self._nulls is None:
-            self._nulls = poisson_null_losses(
-                self._block, self._margins, slices, self._problem.totals.total, self._unit
+            self._nulls = self._groups.raised(
+                poisson_null_losses(
+                    self._block, self._margins, slices, self._problem.totals.total, self._unit
+                ),
+                self._unit,
             )
         # Private rows were fitted to other shared rows than these, which would hide the center's progress.
         self._load_slices(center, own if self._private else None, REFIT_INNER)

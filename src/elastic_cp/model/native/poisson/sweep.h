@@ -264,11 +264,9 @@ INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *bef
     vector growth[MOST_VECTORS];
     read_own_row(s, slice, own, n);
     EACH(v) before[v] = own[v];
-    float mass = total(own, n);
     for (int step = 0; step < s->most_inner; step++) {
-        /* An entry at zero could never grow again. Padding has no exposure, and stays at zero. */
-        vector least = splat((step ? 0 : mass * s->slice_floor) + 1e-12f);
-        EACH(v) before[v] = larger((vector)((mask)least & (exposure[v] > 0)), own[v]);
+        /* Padding has no exposure, and stays at zero. */
+        EACH(v) before[v] = larger((vector)((mask)splat(1e-12f) & (exposure[v] > 0)), own[v]);
         find_growth(s, first, end, step > 0, before, growth, n);
         vector change = splat(0);
         EACH(v) {
@@ -279,14 +277,17 @@ INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *bef
             }
             change += magnitude(own[v] - before[v]);
         }
-        mass = total(own, n);
-        if (step + 1 == s->most_inner || sum(change) <= mass * (float)s->tolerance) break;
-        if (step > 0) {
-            /* EM creeps, so go on in the same direction. */
-            EACH(v) own[v] *= 1 - OVERSHOOT * larger(1 - growth[v], splat(-1));
-            float rescale = mass / (total(own, n) + 1e-30f);
-            EACH(v) own[v] *= rescale;
+        const float mass = total(own, n);
+        const int settled = step + 1 == s->most_inner || sum(change) <= mass * (float)s->tolerance;
+        /* EM creeps, so go on in the same direction. And it would take long to raise an entry from near zero. */
+        const float onward = step > 0 && !settled ? OVERSHOOT : 0, lift = mass * (float)s->slice_floor;
+        EACH(v) {
+            const vector rise = -larger(1 - growth[v], splat(-1));
+            own[v] = larger(own[v] * (1 + onward * rise), lift * rise);
         }
+        const float rescale = mass / (total(own, n) + 1e-30f);
+        EACH(v) own[v] *= rescale;
+        if (settled) break;
     }
 }
 
