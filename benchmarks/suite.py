@@ -1,4 +1,4 @@
-"""Fits seeded tensors of many kinds in one process, and judges each fit. Run it on any change to the optimiser.
+"""Fits seeded tensors of many kinds in one process, and judges each fit. For any change to the optimiser.
 
     python -m benchmarks.suite [TEXT ...] [--seeds 3] [--first-seed 0] [--cores 4]
 
@@ -31,7 +31,7 @@ from tests.model.inprocess import Job, Partitioned
 MOST_SHORTFALL = MOST_GAIN = 0.01
 MOST_GROUP_GAIN = 0.25
 NOTHING = 1e-6
-"""Of the tensor's sum. A model that gains less on the null model has nothing that a ratio could be taken of."""
+"""Of the tensor's sum. A model that gains less on the null model has no gain to take a ratio of."""
 
 
 class Drawn(Problem):
@@ -59,7 +59,7 @@ def columns(rng: np.random.Generator, sizes: tuple[int, ...], rank: int, spread:
 
 
 def riders(rng, count, sizes, rank, mean, spread=0.1, mixing=0.02, heavy=0.0) -> Drawn:
-    """Patterns overlap with `spread`, and riders follow several with `mixing`. One has `heavy` of the taps."""
+    """Patterns overlap with `spread`, and riders mix them with `mixing`. One has `heavy` of the taps."""
     expected = mean * rng.dirichlet(np.full(rank, mixing), count)
     if heavy:
         expected[:, 0] = 0

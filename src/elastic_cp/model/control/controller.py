@@ -196,7 +196,7 @@ class Controller:
         if not done.gauge:
             return
         self._status["probe_loss"] = gauges.rounds[-1].loss
-        # A row that moves by a part x gains about x² of each count, which must be small beside what is explained.
+        # A row that moves by a part x gains about x² a count. That must be small beside what is explained.
         gauged = gauged_part(self._problem) * self._problem.totals.nnz
         memory.tolerance = min(max(math.sqrt(gauges.explained / gauged), LEAST_TOLERANCE), 1.0)
         loss = loss_of(self._problem)

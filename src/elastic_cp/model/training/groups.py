@@ -17,8 +17,8 @@ GAUGED_PART = 1 / 16
 LEAST_GAUGED = {False: 1 << 20, True: 1 << 22}
 """Nonzeros over all blocks, by whether the loss is signed, where one slice may sway a group."""
 FAINTEST = {False: 1e-4, True: 1e-9}
-"""The least gain that is told from none, as a part of a slice's size, by whether the loss is signed. The others
-change in proportion to the rounding of float32 rows, and a hundredth of this is still ten times that."""
+"""The least gain that is told from none, as a part of a slice's size, by whether the loss is signed. The
+others change in proportion to the rounding of float32 rows, and a hundredth of this is ten times that."""
 GROUPS = (32, 512)
 """The least and the most."""
 REPORTED_GROUPS = 1 << 14
