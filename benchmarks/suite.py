@@ -117,7 +117,7 @@ CASES = {
     "many taps": Case(partial(riders, count=300, sizes=(60, 48), rank=6, mean=5000, spread=1, mixing=1), 6),
     "one giant": Case(partial(COMMUTERS, heavy=0.7), 8),
     "one giant, rank 1": Case(partial(COMMUTERS, heavy=0.9), 1, most_exchanges=10),
-    "overlap": Case(partial(OVERLAP, count=5000), 8, fast=True),
+    "overlap": Case(partial(OVERLAP, count=5000), 8),
     "overlap, few riders": Case(partial(OVERLAP, count=600), 8),
     "tiny": Case(partial(riders, count=12, sizes=(5, 4), rank=2, mean=30, spread=0.5), 2, fast=True),
     "table of one pattern": Case(partial(table, rank=1, contrast=0), 3, most_exchanges=100, fast=True),

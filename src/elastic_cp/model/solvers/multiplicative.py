@@ -140,13 +140,8 @@ class MultiplicativeSteps(Steps):
             fall *= _narrow(scale_error ** (scale_shares[mode] - 1))
             mean_rise = self._mean_rises[mode] = blend(self._mean_rises[mode], rise / fraction + TINY, rate)
             ratio = np.maximum(1 + (rate / fraction) * (fall - rise) / mean_rise, 0)
-            moves.append(
-                (
-                    self._revived(other * self._limited(self._damped(ratio)), mean_rise, self._products[mode])
-                    - other
-                )
-                / rate
-            )
+            moved = self._revived(other * self._limited(self._damped(ratio)), mean_rise, self._products[mode])
+            moves.append((moved - other) / rate)
         return moves
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:

@@ -257,13 +257,27 @@ INLINE void find_growth(struct state *s, int64_t first, int64_t end, int gathere
     }
 }
 
+/* How many EM steps the next move should be worth, from how the growth changed over the last one (Barzilai and
+ * Borwein, "Two-point step size gradient methods", 1988). Where components overlap, that is hundreds. */
+INLINE float stride(const vector *row, const vector *growth, const vector *last_row, const vector *last_growth,
+                    int64_t n) {
+    vector along = splat(0), bend = splat(0);
+    EACH(v) {
+        const vector fall = last_growth[v] - growth[v];
+        along += (row[v] - last_row[v]) * fall;
+        bend += row[v] * fall * fall;
+    }
+    const float steps = sum(along) / (sum(bend) + 1e-37f);
+    return steps > 1 ? steps : 1;
+}
+
 /* Takes EM steps on a slice's row until it settles. `before` is the row before the last step. */
 INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *before, int64_t n) {
     const int64_t first = s->starts[slice], end = s->starts[slice + 1];
     const vector *exposure = (const vector *)s->exposure;
-    vector growth[MOST_VECTORS];
+    vector growth[MOST_VECTORS], last_row[MOST_VECTORS], last_growth[MOST_VECTORS];
     read_own_row(s, slice, own, n);
-    EACH(v) before[v] = own[v];
+    EACH(v) before[v] = last_row[v] = last_growth[v] = own[v];
     for (int step = 0; step < s->most_inner; step++) {
         /* Padding has no exposure, and stays at zero. */
         EACH(v) before[v] = larger((vector)((mask)splat(1e-12f) & (exposure[v] > 0)), own[v]);
@@ -280,10 +294,13 @@ INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *bef
         const float mass = total(own, n);
         const int settled = step + 1 == s->most_inner || sum(change) <= mass * (float)s->tolerance;
         /* EM creeps, so go on in the same direction. And it would take long to raise an entry from near zero. */
-        const float onward = step > 0 && !settled ? OVERSHOOT : 0, lift = mass * (float)s->slice_floor;
+        float onward = step > 0 && !settled ? OVERSHOOT : 0, lift = mass * (float)s->slice_floor;
+        if (step > 1 && !settled) onward = stride(before, growth, last_row, last_growth, n) - 1;
         EACH(v) {
             const vector rise = -larger(1 - growth[v], splat(-1));
-            own[v] = larger(own[v] * (1 + onward * rise), lift * rise);
+            const vector further = larger(-larger(-onward * rise, splat(-OVERSHOOT)), splat(-OVERSHOOT));
+            own[v] = larger(own[v] * (1 + further), lift * rise);
+            last_row[v] = before[v], last_growth[v] = growth[v];
         }
         const float rescale = mass / (total(own, n) + 1e-30f);
         EACH(v) own[v] *= rescale;
