@@ -17,7 +17,6 @@ import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
-from elastic_cp import objects
 from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 
@@ -36,7 +35,7 @@ def scratch(parent: Path, mode: int = 0o700) -> Iterator[Path]:
     with contextlib.ExitStack() as cleanup:
         while True:
             folder = parent / _new_name()
-            cleanup.enter_context(removed_at_death(folder))
+            cleanup.enter_context(removed_at_death(str(folder), by=__name__))
             folder.mkdir(mode)
             cleanup.callback(_remove, folder)
             with contextlib.suppress(FileNotFoundError):
@@ -75,19 +74,9 @@ def set_aside(path: Path, folder: Path) -> None:
 
 
 @contextlib.contextmanager
-def removed_at_death(folder: Path | str) -> Iterator[None]:
-    """The shell costs a millisecond. It starts Python only if its input ends without a line."""
-    command = [
-        "/bin/sh",
-        "-c",
-        'read _ || exec "$@"',
-        "sh",
-        sys.executable,
-        "-P",
-        "-m",
-        __name__,
-        str(folder),
-    ]
+def removed_at_death(place: str, by: str) -> Iterator[None]:
+    """A shell, which costs a millisecond, runs the module `by` if its input ends without a line."""
+    command = ["/bin/sh", "-c", 'read _ || exec "$@"', "sh", sys.executable, "-P", "-m", by, place]
     nowhere = subprocess.DEVNULL
     janitor = subprocess.Popen(
         command, stdin=subprocess.PIPE, stdout=nowhere, stderr=nowhere, start_new_session=True
@@ -145,9 +134,4 @@ def _host() -> str:
 
 
 if __name__ == "__main__":
-    if objects.is_url(sys.argv[1]):
-        from elastic_cp.client.results.remote import discard
-
-        discard(sys.argv[1])
-    else:
-        _remove(Path(sys.argv[1]))
+    _remove(Path(sys.argv[1]))

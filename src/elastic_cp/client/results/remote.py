@@ -10,6 +10,7 @@ import contextlib
 import contextvars
 import os
 import re
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -65,7 +66,7 @@ def staged_prefix(url: str) -> Iterator[tuple[Path, str]]:
     """A hidden folder of this machine, and a hidden prefix of the same name under the result's."""
     with (
         scratch.working_folder(work_folder()) as folder,
-        scratch.removed_at_death(hidden := hidden_prefix(url, folder)),
+        scratch.removed_at_death(hidden := hidden_prefix(url, folder), by=__name__),
     ):
         objects.put(f"{hidden}/{objects.OPEN}", bytes(folder))
         try:
@@ -223,3 +224,7 @@ def _explained(url: str, what: str, kind: type[ElasticError]) -> Iterator[None]:
         yield
     except OSError as error:
         raise kind(f"{url}: {what}: {error}") from None
+
+
+if __name__ == "__main__":
+    discard(sys.argv[1])
