@@ -51,6 +51,7 @@ async def export_into(
     staging, for_nodes = places
     export_began = time.monotonic()
     folder = staging / rendering.RESULT
+    summary: Summary | None = None
 
     def prepare(folders: list[str]) -> None:
         for name in (FACTORS, *folders):
@@ -60,19 +61,26 @@ async def export_into(
     async def write(path: str, data: memoryview) -> None:
         await asyncio.to_thread(rendering.write_staged, staging, path, data)
 
+    async def describe(exported: Exported) -> None:
+        nonlocal summary
+        record, layout = exported.record, exported.layout
+        inputs = await control.inputs(record)
+        if inputs and not inputs.sources:
+            raise InputError(f"job {job} was deleted during its export")
+        summary = _summary(exported, inputs)
+        summary = summary.without(omit) if omit else summary
+        if record.warm_start:
+            names = [mode.name for mode in layout.schema.modes]
+            kept = [name for name in names if name not in omit and name != names[layout.grid.slice_mode]]
+            await warm_start.keep_previous(control, record.warm_start, kept, folder)
+            summary.write(folder)
+            summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))
+
     try:
-        destination = Destination(write, prepare, for_nodes, omit, progress)
-        exported = await export(control, job, version, destination, stall_timeout_s)
+        destination = Destination(write, prepare, for_nodes, omit, progress, describe)
+        record = (await export(control, job, version, destination, stall_timeout_s)).record
     except ExportStalled as error:
         raise Stalled(str(error)) from None
-    record, layout = exported.record, exported.layout
-    if record.warm_start:
-        names = [mode.name for mode in layout.schema.modes]
-        kept = [name for name in names if name not in omit and name != names[layout.grid.slice_mode]]
-        await warm_start.keep_previous(control, record.warm_start, kept, folder)
-    inputs = await control.inputs(record)
-    if inputs and not inputs.sources:
-        raise InputError(f"job {job} was deleted during its export")
 
     seconds = {
         "load": sum(record.seconds.get(phase, 0.0) for phase in LOAD_PHASES),
@@ -86,10 +94,8 @@ async def export_into(
     else:
         total_s = time.monotonic() - began
     seconds |= {"wait": max(0.0, total_s - worked_s), "total": total_s}
-    summary = _summary(exported, inputs, seconds)
-    (summary.without(omit) if omit else summary).write(folder)
-    if record.warm_start:
-        await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)).write(folder))
+    assert summary is not None
+    msgspec.structs.replace(summary, seconds=seconds).write(folder)
 
 
 def history_of(record: JobRecord) -> list[SavedVersion]:
@@ -117,7 +123,7 @@ def _ranks(exported: Exported) -> list[FittedRank]:
     return fitted
 
 
-def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float]) -> Summary:
+def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
     record, layout, manifest, spec = exported.record, exported.layout, exported.manifest, exported.record.spec
     assert spec is not None
     modes = [mode.name for mode in layout.schema.modes]
@@ -154,7 +160,7 @@ def _summary(exported: Exported, inputs: Inputs | None, seconds: dict[str, float
         barriers=barriers_in(manifest.controller),
         search_trials=found.standings.trials,
         bytes_exchanged=manifest.bytes_exchanged,
-        seconds=seconds,
+        seconds={},
         phase_seconds=record.seconds,
         copies_on_one_host=record.one_host,
         options={

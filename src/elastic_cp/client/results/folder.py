@@ -75,7 +75,8 @@ class ResultFolder:
         """The factor that the job was warm-started from. A result keeps all but the long mode's."""
         path = previous_file(self.path, mode)
         with damage_named(path):
-            return pq.read_table(path) if path.exists() else None
+            # `read_table` would import Arrow's datasets, and pandas with them: a quarter of a second.
+            return pq.ParquetFile(path).read() if path.exists() else None
 
     def mode_index(self, mode: str) -> int:
         if mode not in self.modes:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,8 +17,16 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Refused, Unreachable
-from elastic_cp.protocol.core.records import RENEW_HOLD_S, SUCCEEDED, Hold, JobRecord, Layout, Manifest
-from elastic_cp.protocol.core.tasks import every, first, now
+from elastic_cp.protocol.core.records import (
+    RENEW_HOLD_S,
+    SUCCEEDED,
+    Folder,
+    Hold,
+    JobRecord,
+    Layout,
+    Manifest,
+)
+from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.nodes import standby
 from elastic_cp.protocol.nodes.roll_call import RollCall
@@ -37,6 +45,17 @@ class ExportStalled(ElasticError):
 
 
 @dataclass(frozen=True)
+class Exported:
+    record: JobRecord
+    layout: Layout
+    manifest: Manifest
+    weights: Array
+    converged: bool
+    order: tuple[int, ...]
+    """The center's component in each exported column."""
+
+
+@dataclass(frozen=True)
 class Destination:
     write: Callable[[str, memoryview], Awaitable[None]]
     """Takes a file that a node sent, by its path within the result."""
@@ -47,17 +66,8 @@ class Destination:
     omit: Collection[str] = ()
     """Names of modes to leave out."""
     progress: Callable[[int, int], None] = lambda done, total: None
-
-
-@dataclass(frozen=True)
-class Exported:
-    record: JobRecord
-    layout: Layout
-    manifest: Manifest
-    weights: Array
-    converged: bool
-    order: tuple[int, ...]
-    """The center's component in each exported column."""
+    describe: Callable[[Exported], Awaitable[None]] = lambda exported: asyncio.sleep(0)
+    """Runs once the short modes are written, while the long one's rows still arrive."""
 
 
 async def export(
@@ -93,16 +103,23 @@ async def export(
         version = record.holds[key].version if key in record.holds else version
     manifest, layout = _manifest(record, version), record.layout
     assert layout is not None
+    outcome = record.state if manifest is record.manifests[-1] and not manifest.outcome else manifest.outcome
+
+    async def describe() -> None:
+        await rendering.until_short_modes_written()
+        await destination.describe(exported)
+
     try:
         weights, scales, order = _normalise(layout, manifest)
+        exported = Exported(record, layout, manifest, weights, outcome == "converged", order)
         rendering = _Rendering(control, job, layout, manifest, destination, scales, order)
-        await first(rendering.run(stall_timeout_s), *([keep_holding()] if needs_hold else []))
+        work: list[Awaitable[object]] = [both(rendering.run(stall_timeout_s), describe())]
+        await first(*work, *([keep_holding()] if needs_hold else []))
     finally:
         if needs_hold:
             with contextlib.suppress(InputError, LedgerUnavailable):
                 await control.update(job, release)
-    outcome = record.state if manifest is record.manifests[-1] and not manifest.outcome else manifest.outcome
-    return Exported(record, layout, manifest, weights, outcome == "converged", order)
+    return exported
 
 
 async def keep_connected(control: Control) -> None:
@@ -140,6 +157,17 @@ def _normalise(layout: Layout, manifest: Manifest) -> tuple[Array, Array, tuple[
     return weights[order], 1 / np.where(norms > 0, norms, np.inf), tuple(order.tolist())
 
 
+def _as_recorded(folders: Iterable[Folder], alive: list[Member]) -> Inventory:
+    by_id = {member.id: member for member in alive}
+    return Inventory(
+        {
+            name: [by_id[holder] for holder in file.holders if holder in by_id]
+            for folder in folders
+            for name, file in folder.saved().items()
+        }
+    )
+
+
 class _Rendering:
     def __init__(
         self,
@@ -160,18 +188,31 @@ class _Rendering:
         self._folders = {
             mode: mode_folder(name) for mode, name in enumerate(names) if name not in destination.omit
         }
+        sharding = layout.sharding
+        self._left = {
+            each for each in range(sharding.count) if self._folders.keys() & sharding.modes_of(each)
+        }
+        self._written = Signal()
+
+    async def until_short_modes_written(self) -> None:
+        await self._written.until(lambda: all(map(self._is_long, self._left)))
+
+    def _is_long(self, shard: int) -> bool:
+        return self._layout.sharding.modes_of(shard) == (self._layout.grid.slice_mode,)
 
     async def run(self, stall_timeout_s: float) -> None:
         self._destination.prepare(list(self._folders.values()))
-        sharding, folders = self._layout.sharding, (self._manifest.shards, self._layout.dictionaries)
-        left = {shard for shard in range(sharding.count) if self._folders.keys() & sharding.modes_of(shard)}
-        total, moved_at = len(left), now()
-        while True:
+        left, folders = self._left, (self._manifest.shards, self._layout.dictionaries)
+        total = len(left)
+        # The ledger is nearly always right about the holders, and asking waits for the slowest node.
+        await self._render_all(_as_recorded(folders, await self._control.alive()), total)
+        moved_at = now()
+        while left:
             before = len(left)
             alive = await self._control.alive()
             paths = [folder.path for folder in folders]
             inventory = await Inventory.take(self._control.network, alive, paths, INVENTORY_TIMEOUT_S)
-            await self._render_all(inventory, left, total)
+            await self._render_all(inventory, total)
             if not left:
                 return
             _manifest(await self._control.job(self._job), self._manifest.version)
@@ -182,9 +223,10 @@ class _Rendering:
                 raise ExportStalled(f"no copy of shard {shards} of version {version} can be reached")
             await asyncio.sleep(0.25)
 
-    async def _render_all(self, inventory: Inventory, left: set[int], total: int) -> None:
+    async def _render_all(self, inventory: Inventory, total: int) -> None:
         """One try for each shard at each of its holders."""
-        turns = asyncio.Semaphore(SHARDS_AT_ONCE)
+        left = self._left
+        turns = {kind: asyncio.Semaphore(SHARDS_AT_ONCE) for kind in (False, True)}
         given: Counter[Member] = Counter()
         roll_call = RollCall(self._control.alive)
 
@@ -194,7 +236,7 @@ class _Rendering:
                 holder = min(holders, key=lambda node: given[node])
                 holders.remove(holder)
                 given[holder] += 1
-                async with turns:
+                async with turns[self._is_long(shard)]:
                     lost = roll_call.until_lost(holder.incarnation)
                     files = await first(self._ask(holder, inventory, shard), lost)
                     if files is None:
@@ -202,6 +244,7 @@ class _Rendering:
                     for path, data in files.items():
                         await self._destination.write(path, data.data)
                 left.discard(shard)
+                self._written.notify()
                 self._destination.progress(total - len(left), total)
                 return
 
@@ -226,7 +269,7 @@ class _Rendering:
             inventory.locate(layout.dictionaries, shard),
         )
         # After a warm start the client compares the short modes with their earlier selves, so it needs them.
-        is_compared = layout.problem.warm and modes.keys() != {layout.grid.slice_mode}
+        is_compared = layout.problem.warm and not self._is_long(shard)
         staging = None if is_compared else self._destination.staging
         request = m.Render(rows, dictionary, modes, self._order, staging)
         try:
