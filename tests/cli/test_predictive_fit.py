@@ -5,6 +5,7 @@ import pytest
 
 from elastic_cp import fit
 from tests.model.planted import events, planted
+from tests.model.second_draw import draws, true_fit
 
 SHAPE = (1500, 40, 30)
 
@@ -60,3 +61,50 @@ def test_a_dense_signed_tensor_predicts_nearly_as_well_as_it_fits(cluster):
         for values in (data.ravel(), np.random.default_rng(0).normal(size=data.size))
     )
     assert real.predictive_fit == pytest.approx(real.fit, abs=0.05) and noise.predictive_fit < 0.02
+
+
+@pytest.mark.parametrize(
+    ("loss", "shape", "mean"),
+    [
+        ("poisson", (3000, 40, 30), 0.012),
+        ("poisson", (300, 24, 20), 1.0),
+        ("negative-binomial", (3000, 40, 30), 0.012),
+        ("gaussian", (3000, 40, 30), 0.012),
+        ("huber", (300, 24, 20), 1.0),
+    ],
+)
+def test_it_is_what_the_model_gains_on_a_second_draw(cluster, loss, shape, mean):
+    seen, unseen = draws(np.random.default_rng(2), loss, shape, mean)
+    result = fit((np.argwhere(seen), seen[seen != 0]), 4, loss=loss, cluster=cluster)
+    assert result.predictive_fit == pytest.approx(true_fit(result, loss, seen, unseen), abs=0.02)
+
+
+def test_a_rank_that_learns_the_stations_by_heart_predicts_worse_than_none(cluster):
+    """With two trips for each number in the shared rows. One week is too few to tell to 0.02."""
+    errors = []
+    for seed in range(3):
+        seen, unseen = draws(np.random.default_rng(seed), "poisson", (400, 70, 100), 0.002)
+        result = fit((np.argwhere(seen), seen[seen != 0]), 16, cluster=cluster)
+        assert result.fit > 0.2 and result.predictive_fit < 0
+        errors.append(result.predictive_fit - true_fit(result, "poisson", seen, unseen))
+    assert abs(np.mean(errors)) < 0.02
+
+
+def test_a_giant_slice_does_not_skew_it(cluster):
+    random = np.random.default_rng(0)
+    seen, unseen = draws(random, "poisson", (3000, 40, 30), 0.02)
+    giant = 600_000 * np.outer(*(random.dirichlet(np.full(size, 0.1)) for size in (40, 30)))
+    seen[0], unseen[0] = random.poisson(giant), random.poisson(giant)
+    result = fit((np.argwhere(seen), seen[seen != 0]), 5, cluster=cluster)
+    assert result.predictive_fit == pytest.approx(true_fit(result, "poisson", seen, unseen), abs=0.02)
+
+
+@pytest.mark.parametrize("loss", ["poisson", "gaussian", "huber"])
+def test_patterns_that_lie_on_a_few_labels_are_all_chosen(cluster, loss):
+    random = np.random.default_rng(0)
+    riders = random.integers(15_000, size=120_000)
+    pattern = riders % 6
+    labels = [random.dirichlet(np.full(size, 0.05), 6).cumsum(axis=1)[pattern] for size in (200, 100)]
+    drawn = [(each < random.random((len(pattern), 1))).sum(axis=1) for each in labels]
+    rows = np.column_stack([riders, *drawn])
+    assert fitted(cluster, rows, [3, 6, 12], loss=loss).rank == 6

@@ -46,7 +46,7 @@ def test_planted_components_recur_and_those_fitted_to_noise_do_not(cluster):
     )
     assert len(real.stability) == 4 and min(real.stability) > 0.95
     assert real.ranks[0].stability == pytest.approx(np.mean(real.stability), abs=1e-3)
-    assert shuffled.ranks[0].stability < 0.7
+    assert (shuffled.stability, shuffled.ranks[0].stability) == ([], None)
 
 
 def test_without_independent_searches_there_is_no_stability(cluster, taps_csv):

@@ -1,63 +1,79 @@
-"""Cross-validation of a Poisson model on one block.
-
-A tenth of the nonzeros is held out, and their slices' rows are fitted afresh to the rest. The other modes
-cannot be refitted on one block, but their rows are sums of counts, so each held-out entry's own part is taken
-out of them.
-"""
+"""What a Poisson model gains on the null model at held-out counts. Both are told each count's slice."""
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from elastic_cp.model.block import Array, Block, run_of_slices
-from elastic_cp.model.kernel import Inner
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.prediction import afresh
 from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
-from elastic_cp.model.solvers.chunks import slices_holding
-from elastic_cp.model.training.slice_rows import expected_counts, selected, slice_of_entries
+from elastic_cp.model.prediction.splitting import Held, margins_of, without
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.training.slice_rows import expected_counts
 
-FOLDS = 10
-INNER = Inner(12, 0.01, floor=0.0)
 TINY = 1e-300
 
 
-def held_out_gain(
-    block: Block, margins: Sequence[Array], factors: Sequence[Array], sums: Array, unit: float, wanted: int
-) -> tuple[float, float]:
-    """For about `wanted` entries: their log-likelihood over the null model's, and the sum of their values.
+def gain_afresh(problem: Problem, tensor: Block, held: Held, seed: int) -> float:
+    """Of a new fit to the rest, scaled to the whole tensor."""
+    factors = afresh.fitted(problem, seen := without(tensor, held), seed)
+    model = _Model(problem, factors, np.array([rows.sum(axis=0, dtype=np.float64) for rows in factors]))
+    gains = model.smoothed_gains(held, margins_of(seen), model.counts, np.zeros(len(held.x)))
+    return float(gains @ held.x * problem.totals.total / held.x.sum())
 
-    Both models are told each entry's slice. `sums` holds each mode's column sums over the whole tensor, and
-    `unit` is its mean nonzero.
-    """
-    sample = run_of_slices(block, 0, slices_holding(block, 0, FOLDS * wanted))
-    modes = [mode for mode in range(len(factors)) if mode != block.slice_mode]
-    weights = sums.prod(axis=0)
-    shared = [(factors[mode] / (sums[mode] + TINY)).astype(np.float32) for mode in modes]
-    exposures = [rows.sum(axis=0, dtype=np.float64) for rows in shared]
-    shares = weights * np.prod(exposures, axis=0) + TINY
-    shares /= shares.sum()
 
-    slices = slice_of_entries(sample)
-    fold_of = np.random.default_rng(0).permutation(len(slices)) % FOLDS
-    gain = total = 0.0
-    for fold in range(min(FOLDS, max(1, round(FOLDS * wanted / len(slices))))):
-        held = fold_of == fold
-        x, cells = sample.values[held].astype(np.float64), sample.indices[held].T
-        chances = [rows[at] for rows, at in zip(shared, cells, strict=True)]
+def optimism(
+    problem: Problem,
+    block: Block,
+    held: Held,
+    margins: Sequence[Array],
+    factors: Sequence[Array],
+    sums: Array,
+) -> float:
+    """How much more the block's counts gain for having been fitted. `sums` are the factors' column sums."""
+    model = _Model(problem, factors, sums)
+    counts = expected_counts(without(block, held), list(model.shared.values()), model.shares)
+    lost = model.gains(held, margins) - model.smoothed_gains(held, margins, counts, held.x)
+    return float(lost @ (held.x * held.stands_for))
 
-        # The part of each component that is this entry's, as the saved model has it.
-        parts = factors[block.slice_mode][slices[held]] / (sums[block.slice_mode] + TINY)
-        for chance in chances:
-            parts *= chance
-        parts *= (x / (parts @ weights + TINY))[:, None]
 
-        counts = expected_counts(selected(sample, ~held), shared, shares, INNER)
-        lifts, known = smoothed_mix(counts[slices[held]], shares, unit), np.ones(len(x), bool)
-        for mode, chance, exposure, at in zip(modes, chances, exposures, cells, strict=True):
-            rest = margins[mode][at] - x
-            known &= rest > 1e-9 * x  # Neither model could expect a label that is nowhere else.
-            null = np.maximum(rest, TINY) / np.maximum(margins[mode].sum() - x, TINY)
-            left = np.maximum(chance - parts, 0)
-            lifts *= left / (np.maximum(exposure - parts, left) * null[:, None] + TINY)
-        gain += float(x[known] @ np.log(blended(lifts[known].sum(axis=1), 1.0)))
-        total += float(x.sum())
-    return gain, total
+class _Model:
+    """On one block, which may have only a layer of each mode."""
+
+    def __init__(self, problem: Problem, factors: Sequence[Array], sums: Array) -> None:
+        self._own, self._unit = problem.slice_mode, problem.totals.total / problem.totals.nnz
+        columns = [
+            (rows / (each + TINY)).astype(np.float32) for rows, each in zip(factors, sums, strict=True)
+        ]
+        self.shared = {mode: rows for mode, rows in enumerate(columns) if mode != self._own}
+        self._exposures = {mode: rows.sum(axis=0, dtype=np.float64) for mode, rows in self.shared.items()}
+        self._weights, self._rows = sums.prod(axis=0), columns[self._own]
+        in_block = self._weights * np.prod(list(self._exposures.values()), axis=0) + TINY
+        self.shares, self.counts = in_block / in_block.sum(), self._rows * in_block
+
+    def gains(self, held: Held, margins: Sequence[Array]) -> Array:
+        """For each count, as `fit` has it."""
+        lifts = self._chances(held) @ self._weights / (self.counts[held.cells[self._own]].sum(axis=1) + TINY)
+        for mode in self.shared:
+            lifts *= margins[mode].sum() / margins[mode][held.cells[mode]]
+        return np.asarray(np.log(lifts + 1e-30))
+
+    def smoothed_gains(self, held: Held, margins: Sequence[Array], counts: Array, seen: Array) -> Array:
+        """With these `counts` of the slices. Shared rows are sums of counts: `seen` is taken out of them."""
+        parts = self._chances(held)
+        parts *= (seen / (parts @ self._weights + TINY))[:, None]
+        counts = counts[held.cells[self._own]]
+        lifts, known = smoothed_mix(counts, self.shares, self._unit), counts.any(axis=1)
+        for mode, rows in self.shared.items():
+            rest = margins[mode][held.cells[mode]] - seen
+            known &= rest > 1e-9 * seen  # Neither model could expect a label that is nowhere else.
+            null = np.maximum(rest, TINY) / np.maximum(margins[mode].sum() - seen, TINY)
+            left = np.maximum(rows[held.cells[mode]] - parts, 0)
+            lifts *= left / (np.maximum(self._exposures[mode] - parts, left) * null[:, None] + TINY)
+        return np.asarray(np.where(known, np.log(blended(lifts.sum(axis=1), 1.0)), 0.0))
+
+    def _chances(self, held: Held) -> Array:
+        chances = self._rows[held.cells[self._own]].astype(np.float64)
+        for mode, rows in self.shared.items():
+            chances *= rows[held.cells[mode]]
+        return np.asarray(chances)

@@ -681,6 +681,9 @@ class CrossValidate(Request[HeldOut], frozen=True):
     step: int
     block: int
     whole: HoldingOut
+    layer_sizes: tuple[tuple[int, ...], ...]
+    addresses: tuple[str, ...]
+    """Of every block, if the whole tensor is to be gathered."""
 
 
 # An epoch: between nodes.

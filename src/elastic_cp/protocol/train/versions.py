@@ -141,7 +141,7 @@ class Versions:
             sums, squares = np.array([(each.sums, each.squares) for each in norms]).swapaxes(0, 1)
             if not np.isfinite(squares).all():
                 raise Diverged
-            predictive_fit = await self._cross_validate(pin, sums)
+            validated = await self._cross_validate(pin, sums)
             score = await scoring
         finally:
             abandon(scoring)
@@ -160,7 +160,7 @@ class Versions:
             controller=pin.controller,
             bytes_exchanged=pin.bytes_exchanged,
             objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
-            predictive_fit=predictive_fit,
+            predictive_fit=held_out.predictive_fit(layout.baseline, score.loss, validated),
             undone_exchanges=latest.undone_exchanges if latest else 0.0,
             stability=(latest or found).stability,
         )
@@ -197,15 +197,16 @@ class Versions:
         )
         return Score(sum(term.loss for term in terms), sum(term.variance for term in terms))
 
-    async def _cross_validate(self, pin: Pin, sums: Array) -> float:
+    async def _cross_validate(self, pin: Pin, sums: Array) -> list[held_out.HeldOut]:
         view, layout = self._view, self._layout
-        whole = held_out.holding_out(layout.problem, layout.baseline, sums, pin.verdict in FINAL_STATES)
+        is_final, counts_rows = pin.verdict in FINAL_STATES, layout.schema.value is None
+        whole = held_out.HoldingOut(sums, layout.baseline, counts_rows, is_final)
+        sources = tuple(node.address for node in view.blocks if held_out.is_fitted_afresh(layout.problem))
         requests = (
-            m.CrossValidate(view.epoch, pin.step, block, whole)
+            m.CrossValidate(view.epoch, pin.step, block, whole, layout.layer_sizes, sources)
             for block in held_out.validated_blocks(layout.problem)
         )
-        terms = await view.calls([(view.blocks[request.block], request) for request in requests])
-        return held_out.predictive_fit(layout.baseline, terms)
+        return await view.calls([(view.blocks[request.block], request) for request in requests])
 
     async def _end(self, manifest: Manifest, verdict: Verdict) -> None:
         """Commits the final version, unless a better one is yet to be refitted or trained on."""

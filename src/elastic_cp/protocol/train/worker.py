@@ -1,13 +1,16 @@
 """A node's blocks in one epoch: training on them, exchanging with the center, and scoring versions."""
 
-from elastic_cp.model.block import Array
+from itertools import starmap
+
+from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.prediction.held_out import HeldOut, validated_blocks
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.search import samples
 from elastic_cp.model.training.replica import Replica
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.records import Stored
-from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import HeldBlock, Session
 from elastic_cp.protocol.train.link import Link
@@ -84,11 +87,30 @@ class Working:
         await self._scored.until(lambda: self._to_validate.get(request.block, (None,))[0] == request.step)
         session, link = self._session, self._links[request.block]
         held, (_, factors) = session.blocks[request.block], self._to_validate.pop(request.block)
-        return await session.threads.compute(
-            lambda: session.numerics.held_out(
-                link.work.problem, request.block, held.block, held.margins, factors, request.whole
+        problem = link.work.problem
+
+        async def validate(block: Block) -> HeldOut:
+            return await session.threads.compute(
+                lambda: session.numerics.held_out(
+                    problem, request.block, block, held.margins, factors, request.whole
+                )
             )
-        )
+
+        async def fetch(block: int, address: str) -> tuple[samples.Cut, samples.Sample]:
+            cut = samples.Cut(block, 1.0, 0, whole=True)
+            return cut, await session.peers.insist(address, m.GetExcerpt(session.epoch, problem, cut))
+
+        async def afresh() -> HeldOut:
+            parts = await every(starmap(fetch, enumerate(request.addresses)))
+            tensor = await session.threads.compute(
+                lambda: samples.assemble(problem, request.layer_sizes, False, parts)
+            )
+            return await validate(tensor.block)
+
+        with span("cross-validate", block=request.block):
+            if request.addresses:
+                return await session.scope.once(("fit afresh", request.block), afresh)
+            return await validate(held.block)
 
     async def _replica(self, problem: Problem, index: int) -> Replica:
         session = self._session
