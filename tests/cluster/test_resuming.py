@@ -166,6 +166,21 @@ def test_status_says_who_is_awaited_and_its_advice_keeps_the_last_write(cluster,
     assert count_up(cluster) == 6
 
 
+def test_the_one_disk_that_is_left_brings_the_ledger_back(cluster):
+    survivor = cluster.leader()
+    count_up(cluster, 5)
+    for machine in cluster:
+        machine.kill()
+    for machine in cluster:
+        if machine is not survivor:
+            machine.wipe()
+        machine.start()
+    eventually(lambda: all("to join" in machine.log() for machine in cluster if machine is not survivor))
+    resume(cluster)
+    survivor.kill()
+    assert count_up(cluster) == 6
+
+
 def test_a_member_that_was_paused_while_the_ledger_resumed_joins_anew(cluster):
     identity = member_id(cluster, 0)
     count_up(cluster)
@@ -218,6 +233,26 @@ def test_the_end_of_a_log_is_where_etcd_says_and_damage_never_raises(cluster):
         cut = data[: draw.randrange(len(data))]
         is_torn = time % 2
         path.write_bytes(cut + (bytes(len(data)) if is_torn else draw.randbytes(500)))
-        os.utime(path, ns=(time, time))
         found = etcd_log.end_of(folder)
         assert not is_torn or found is None or found <= end
+
+
+def test_a_log_is_read_once_however_often_it_is_looked_at(cluster, monkeypatch):
+    """Hosts wait for each other's reports, and a file of the log grows to 64 MB."""
+    count_up(cluster, 20)
+    status = cluster.status(0)
+    cluster[0].kill()
+    folder = cluster[0].data_dir / "etcd"
+    (path,) = folder.glob("member/wal/*.wal")
+    data, fields, parsed = path.read_bytes()[: 1 << 16].rstrip(b"\0") + bytes(8), etcd_log._fields, []
+    monkeypatch.setattr(etcd_log, "_fields", lambda message: parsed.append(message) or fields(message))
+    ends = []
+    for length in (len(data) // 2, len(data), len(data), len(data) // 2):
+        path.write_bytes(data[:length])
+        os.utime(path, ns=(0, 0))  # Two writes can fall within one tick of the clock.
+        parsed.clear()
+        ends.append((etcd_log.end_of(folder), len(parsed)))
+    half, whole, again, restored = ends
+    assert restored[0] == half[0] < whole[0] == again[0]
+    assert whole[0] == Position(int(status["raftTerm"]), int(status["raftIndex"]))
+    assert again[1] <= 2 < whole[1]

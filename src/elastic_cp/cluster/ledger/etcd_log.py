@@ -5,11 +5,11 @@ record each, and then zeros. A record has a type, the running CRC-32C, and data.
 """
 
 import contextlib
-import functools
 import os
 import struct
+import threading
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import google_crc32c
 
@@ -31,6 +31,13 @@ class _Tail(NamedTuple):
     checksum: int
     last: dict[int, bytes]
     """By type, the data of the last record."""
+    final: bytes
+    """The last frame. Its checksum covers all before it."""
+
+
+_NOTHING = _Tail(0, 0, {}, b"")
+_known: dict[Path, _Tail] = {}
+_reading = threading.Lock()
 
 
 def has_log(folder: Path) -> bool:
@@ -42,7 +49,7 @@ def end_of(folder: Path) -> Position | None:
     """That of the last entry, or of a later snapshot from the leader. None if the log cannot be read."""
     with contextlib.suppress(OSError):
         for path in reversed(_files(folder)):
-            last = _tail(path, path.stat().st_mtime_ns).last
+            last = _tail(path).last
             # A later entry replaces earlier ones, whatever its index. Own snapshots lie behind the end.
             ends = [
                 Position(fields[2], fields[index])
@@ -61,7 +68,7 @@ def commit_all(folder: Path) -> None:
     """
     path, end = _files(folder)[-1], end_of(folder)
     assert end is not None
-    tail = _tail(path, path.stat().st_mtime_ns)
+    tail = _tail(path)
     term = max(end.term, _fields(tail.last.get(_STATE, b""))[0].get(1, 0))
     state = _integers(term, 0, end.entry)
     record = _integers(_STATE, google_crc32c.extend(tail.checksum, state)) + bytes([26, len(state)]) + state
@@ -77,18 +84,32 @@ def _files(folder: Path) -> list[Path]:
     return sorted(folder.glob("member/wal/*.wal"))
 
 
-@functools.lru_cache(maxsize=2)
-def _tail(path: Path, _mtime_ns: int) -> _Tail:
-    data, offset, checksum, last = path.read_bytes(), 0, 0, {}
+def _tail(path: Path) -> _Tail:
+    """Goes on from the last look, since a whole file takes seconds, and other hosts wait for the answer."""
+    with _reading, open(path, "rb") as file:
+        known = _known.get(path, _NOTHING)
+        file.seek(known.length - len(known.final))
+        if file.read(len(known.final)) != known.final:
+            known = _NOTHING
+            file.seek(0)
+        _known[path] = _extended(known, file)
+        return _known[path]
+
+
+def _extended(known: _Tail, file: BinaryIO) -> _Tail:
+    offset, checksum, last, final = known.length, known.checksum, dict(known.last), known.final
+    size = os.fstat(file.fileno()).st_size
     with contextlib.suppress(LookupError, struct.error):
-        while frame := _FRAME.unpack_from(data, offset)[0]:
-            start, length = offset + _FRAME.size, frame & (1 << 56) - 1
-            integers, strings = _fields(data[start : start + length])
+        while frame := _FRAME.unpack(head := file.read(_FRAME.size))[0]:
+            length = frame & (1 << 56) - 1
+            record = file.read(min(size, padded := length + (frame >> 56 & 7)))
+            integers, strings = _fields(record[:length])
             kind, said, body = integers[1], integers[2], strings.get(3, b"")
-            if kind != _CHECKSUM and google_crc32c.extend(checksum, body) != said:
+            if len(record) < padded or (kind != _CHECKSUM and google_crc32c.extend(checksum, body) != said):
                 break
-            offset, checksum, last[kind] = start + length + (frame >> 56 & 7), said, body
-    return _Tail(offset, checksum, last)
+            final = head + record
+            offset, checksum, last[kind] = offset + len(final), said, body
+    return _Tail(offset, checksum, last, final)
 
 
 def _fields(message: bytes) -> tuple[dict[int, int], dict[int, bytes]]:

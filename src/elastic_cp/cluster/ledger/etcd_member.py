@@ -157,6 +157,7 @@ class EtcdMember:
                     if not status.get("isLearner"):
                         await ledger.peek("probe")
                         self._amend(served_with=self._etcd.setup, is_learner=False)
+                        log.info("this member serves")
                         break
                 async with self._ledger(host.client_address for host in self._others) as others:
                     me = {"ID": status["header"]["member_id"]}
