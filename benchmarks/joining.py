@@ -11,21 +11,17 @@ import contextlib
 import json
 import os
 import re
-import signal
-import subprocess
-import sys
 import tempfile
 import time
-import urllib.request
 from pathlib import Path
+
+import ledger_hosts
 
 from elastic_cp import Cluster
 from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
-from elastic_cp.cluster.setup import init
+from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
 from elastic_cp.errors import ElasticError
 
-HOSTS = [f"127.0.77.{number}" for number in (1, 2, 3)]
-ENTRY = ("-m", "elastic_cp.cluster.processes.parent")
 HEAD_START_S = 10
 METRICS = {
     "requests": "grpc_server_started_total",
@@ -34,30 +30,9 @@ METRICS = {
 }
 
 
-@contextlib.contextmanager
-def ledger(config, folder, core):
-    command = ["taskset", "-c", str(core), sys.executable, "-m", "elastic_cp", "node", "--nodes", "0"]
-    hosts = [
-        subprocess.Popen(
-            [*command, "--cluster", config.path, "--data-dir", folder / host, "--address", host],
-            stderr=subprocess.DEVNULL,
-            start_new_session=True,
-        )
-        for host in HOSTS
-    ]
-    try:
-        yield
-    finally:
-        for host in hosts:
-            os.killpg(host.pid, signal.SIGKILL)
-            host.wait()
-
-
-def ledger_counts(config):
+def ledger_counts(hosts):
     """Since the members started. Requests and core-seconds are those of all three."""
-    handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=config.caller_tls)
-    opener = urllib.request.build_opener(*handlers)
-    pages = [opener.open(f"https://{host}/metrics").read().decode() for host in config.file.ledger_hosts]
+    pages = [host.ask("metrics") for host in hosts]
     return {
         name: round(sum(float(value) for value in re.findall(rf"^{metric}\S* (\S+)$", "".join(pages), re.M)))
         for name, metric in METRICS.items()
@@ -69,18 +44,21 @@ def start(config, folder, count, core, limit_s):
         NodePlan(id=f"m{i:04}", machine=f"m{i:04}", data_dir=str(folder / str(i)), nodes_on_host=count)
         for i in range(count)
     ]
-    launch = Launch(Plan(cluster_file=str(config.path), nodes=nodes, ends_with_launcher=True), ENTRY)
+    launch = Launch(Plan(cluster_file=str(config.path), nodes=nodes, ends_with_launcher=True), DEFAULT_ENTRY)
     try:
         launch.wait()
         time.sleep(HEAD_START_S)
         began, alive = time.monotonic(), 0
-        with ledger(config, folder, core), Cluster(config.path) as cluster:
+        with (
+            ledger_hosts.running(config, ["taskset", "-c", str(core)]) as hosts,
+            Cluster(config.path) as cluster,
+        ):
             while alive < count and time.monotonic() < began + limit_s:
                 time.sleep(0.5)
                 with contextlib.suppress(ElasticError):
                     listed = cluster.nodes()
                     alive = sum(node.alive for node in listed) * any(node.roles for node in listed)
-            return {"joined": alive, "seconds": round(time.monotonic() - began, 1)} | ledger_counts(config)
+            return {"joined": alive, "seconds": round(time.monotonic() - began, 1)} | ledger_counts(hosts)
     finally:
         launch.stop()
 
@@ -94,12 +72,12 @@ def main():
     os.sched_setaffinity(0, others)
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        config = init(folder / "cluster.json", HOSTS, [])
+        config = ledger_hosts.new_cluster(folder)
         committed = 0
         for kind in ("founding", "power cut"):
             figures = start(config, folder, args.nodes, core, args.limit_s)
             # Each member counts every entry since the founding.
-            total = figures["log_entries"] // len(HOSTS)
+            total = figures["log_entries"] // len(config.file.ledger_hosts)
             figures["log_entries"], committed = total - committed, total
             print(json.dumps({"start": kind, "nodes": args.nodes} | figures), flush=True)
 
