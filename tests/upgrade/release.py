@@ -27,7 +27,8 @@ class Versions(Versions):
 
     def wants_pin(self):
         step = self._layout.problem.settings.seed
-        return self._pin is None and self._steps.sealed + 1 >= step if step else super().wants_pin()
+        sealed = self._steps.sealed if hasattr(self._steps, "sealed") else self._steps.step
+        return self._pin is None and sealed + 1 >= step if step else super().wants_pin()
 
     def take(self, pin):
         if self._layout.problem.settings.seed:

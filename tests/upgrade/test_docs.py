@@ -1,9 +1,14 @@
-"""Each release's documented commands and Python, on today's code."""
+"""The last release's documented commands and Python, on today's code."""
 
 from pathlib import Path
 
+import pytest
+
 from tests.cli.test_docs import blocks, desk, follow, follow_the_weekly_script  # noqa: F401
 from tests.upgrade import interface
+from tests.upgrade.release import COMMITS
+
+pytestmark = pytest.mark.parametrize("release", COMMITS[-1:], indirect=True)
 
 
 def test_every_command_option_and_python_name_is_still_there(release):

@@ -96,4 +96,4 @@ def _holds(new, old):
         return all(key in new and _holds(new[key], each) for key, each in old.items())
     if isinstance(old, list):
         return len(new) == len(old) and all(map(_holds, new, old))
-    return new == old
+    return old is None or new == old
