@@ -19,7 +19,7 @@ These were reasoned, not built. The chosen rule has a race: once the first host 
 the list may still take part. A wiped disk has a new mark, and must be removed and added again by a serving majority.
 The marks also make etcd's cluster token, so members of two foundings cannot talk to each other.
 
-A wiped member was serving again 0.9 to 1.3 s after its command started (`benchmarks/ledger.py`). etcd's strict
+etcd's strict
 reconfiguration check is off: it refuses additions unless all members are connected, which would block a replacement
 while another of five is down. We only add back a seat that we just removed, through a majority that has just committed
 without it.
@@ -36,20 +36,51 @@ version 1, and a deleted one returned, in 3 of 3 tries. So it is not enough to r
 | Have the others commit without it, and else trust the disk | The first half is kept. The second half was the bug. |
 | Clients refuse a revision lower than they have seen | Comes after the election, so the returning log is already lost; and the fork's revisions soon overtake. |
 | Wait for all hosts, then start all | The two stale members can still elect each other before the third votes. |
-| Always wait for all, and start the newest first | Safe, but a power cut that kills one of three hosts stops 512 machines until somebody acts. |
-| **That, with witnesses standing in for an absent host** | Chosen: `cluster/ledger/resuming.py`. |
+| **Always wait for all, and let the newest log win** | Chosen in the end: `cluster/ledger/resuming.py`. A power cut that kills one of three hosts stops 512 machines until somebody acts. |
+| That, with witnesses standing in for an absent host | Built and released (commit 56597c8). It lost converged jobs in 5 of 5 tries: see below. |
 
-The options were reasoned, and only the last was built. Comparing logs before etcd runs needs their ends, which etcd tells only once it serves.
-`etcd_log.py` reads them from the write-ahead log. Starting a copy with `--force-new-cluster` would avoid knowing that format, but drops the entries
-past the last recorded commit, which are those that matter.
+The first four were reasoned, not built. Comparing logs before etcd runs needs their ends, which etcd tells only once it serves, so
+`etcd_log.py` reads them from the write-ahead log.
 
-Witnesses learn the position in the pulse, and only after a write to a job's record, so an idle cluster writes nothing and the lease's renewals cost no node an fsync.
-Hosts ask the witnesses, and not the reverse, since only then is it known when all have been heard. A sample of 32 keeps that cost flat.
+### Why witnesses went
 
-A start without one host can reuse a term that the absent log has. Raft would then take two different entries for the same. So such a start is numbered, with the
-position it began from, and a host that missed it and ends later than that joins as a new member.
+Each node recorded how far the ledger had got, and a majority of hosts could start if most of up to 32 such nodes had seen nothing newer. Each start
+without a host was numbered, to tell logs that had forked. Six stories on five machines showed two wrong guesses:
 
-What it costs: three machines alone need all three, or `cluster resume`, when one is down and another restarts.
+- **We took "has seen nothing newer" for evidence.** A node that was down cannot know what it missed. With an old disk, a lagging host and two such witnesses, six converged jobs
+  vanished, one version number was issued twice, and the only correct log was set aside. Leaving absent witnesses out does not help, since their list is on the old disk too.
+- **We took "missed two numbered starts" for a fork.** A log that was only behind then kept a sound majority down, even after `cluster resume`. And a member
+  that thought itself forked stopped because "the others serve", which they did only with its own vote.
+
+### The rule now
+
+A host that starts with a log votes when the others commit without it, or when all hosts answer. In the second case, those who vote without the newest log must be too few to elect one
+of their own; members that never stopped count among them. Order matters: plain etcd with one old, one lagging and one current disk lost writes in 4 of 12 trials when started at once, and in none of 12 with the two newest first.
+
+Anything else takes the operator. `resume` does not let a majority vote as it is, since the absent log may hold other entries under a term that would be used again. The newest log at hand begins a new
+generation alone (`--force-new-cluster`), and all others join it empty, as learners. So no code has to tell a fork from a lag. That option drops entries past the last recorded
+commit, which a client may have been told of, so `commit_all` first appends a record that commits them.
+
+`tests/cluster/test_restart_rules.py` drives the real rule through every order of faults: 695 states for three hosts, and 5,907 for five, with at most two lengths of whole log and one newcomer.
+It catches three planted bugs. It does not model Raft's terms, or a crash in the middle of `resume`.
+
+The restart code went from 712 lines to 666, and the protocol lost its hooks. The cost: with one host down, the restart of another stops a ledger of three until someone acts. And for the
+seconds after `resume`, the ledger is on one disk.
+
+### A long log
+
+Every test had a young ledger. But the lease is renewed twice a second, so a real log file is anywhere up to 64 MB, and each report parsed the whole of it in Python: 1.5 s for 25 MB.
+A cache by the file's time never hit on a running member. Those who ask give up after 3 s and ask again, while the abandoned parse goes on. That cache could also miss a second write in one tick of the clock,
+and `commit_all` would then have cut it off (reasoned, not seen).
+
+A look now goes on from the last one, if the last frame is still in its place: 0.3 ms. With `benchmarks/ledger.py --entries 300000`, five trials each. The machine was busy, and more so for the end of the first column:
+
+| Seconds | Whole file each time | From the last look |
+|---|---|---|
+| A restarted member serves | 8.0–12.8 | 3.6–6.4 |
+| All serve after a power cut | 13.6–34.0 | 4.9–7.3 |
+
+The first look after a start still parses everything, about 4 s for a full file by extrapolation. Checking only the end would need a bound on how far back a crash can tear. Not built.
 
 ## An upgrade is not a bad log either
 
