@@ -98,7 +98,7 @@ def recovery(cluster: elastic_cp.Cluster, job, path: Path) -> list[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("count", type=int)
-    parser.add_argument("--direct", action="store_true", help="without relays and heads of rows")
+    parser.add_argument("--direct", action="store_true", help="without relays and the tree")
     parser.add_argument("--one-host", action="store_true", help="do not pretend that hosts are separate")
     parser.add_argument("--method", default="elastic", help="sync exchanges behind a barrier")
     parser.add_argument("--kill", action="store_true", help="then show the calls of a recovery")

@@ -14,8 +14,8 @@ Each shard's owner called it with its own labels, `07` and `7` hash to different
 Nor can a shard tell that nothing matches. So one node matches each whole mode once, and saves the rows under the new labels.
 Matching only exactly would need no such step, but would lose a warm start whenever an export changes an id's spelling.
 
-Dates are all new each week, so they are exempt from "nothing matches". They are known by the name `date`, so a
-partition called `day` is wrongly refused. A mode that counts weeks in integers is still refused.
+Dates are all new each week, so they are exempt from "nothing matches". The first version knew them by the name `date`, and so
+refused a partition called `day`. They are known by their type. A mode that counts weeks in integers is still refused.
 
 ## A list to leave out cannot use that rule
 

@@ -53,6 +53,15 @@ def test_input_with_none_of_the_labels_is_refused(later, tmp_path):
         later(write(tmp_path / "a.csv", week(("MIL", "QUA", "PIE", "PAR"))))
 
 
+def test_new_dates_are_no_sign_of_other_codes(cluster, tmp_path):
+    def days(start):
+        text = week(header="card,stop,day", more=lambda n: f",2025-03-{start + n % 7}")
+        return write(tmp_path / f"{start}.csv", text)
+
+    result = fit(days(17), warm_start=fit(days(10), 2, cluster=cluster), cluster=cluster)
+    assert result.weights.sum() == pytest.approx(400, rel=1e-3)
+
+
 def test_a_new_label_does_not_take_the_row_of_one_that_is_still_there(cluster, first, tmp_path):
     path = write(tmp_path / "a.csv", week() + "N1,07\n" * 10 + "N2,55\n" * 10)
     rows = pq.read_table(assign(first, path, out=tmp_path / "out", cluster=cluster)).to_pylist()

@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 
+import elastic_cp.protocol.node  # noqa: F401 (It defines the requests.)
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol.core import messages
 from elastic_cp.protocol.core.ports import Request
 from tests.simulation import inputs
 from tests.simulation.network import Weather
 
-REQUESTS = sorted(name for name, kind in Request.kinds.items() if kind.__module__ == messages.__name__)
+REQUESTS = sorted(
+    name for name, kind in Request.kinds.items() if kind.__module__.startswith("elastic_cp.protocol.")
+)
 """Not those that other tests define, or a seed would depend on what else has been imported."""
 SHORT_S, MEDIUM_S, LONG_S = 0.3, 5.0, 15.0
 

@@ -6,10 +6,9 @@ import contextlib
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core import mesh
 from elastic_cp.protocol.load import shuffler
-from elastic_cp.protocol.nodes import standby
 from tests.simulation import inputs, users
 from tests.simulation.faults import Faults
-from tests.simulation.world import World, narrow_rows
+from tests.simulation.world import World, narrow_rows, narrow_tree
 
 GRIDS = (None, None, None, (1, 1, 1), (2, 1, 1), (3, 1, 1), (2, 2, 1), (1, 3, 1), (1, 1, 5), (3, 2, 1))
 
@@ -37,7 +36,7 @@ def make_world(seed, log=None):
         for place in world.places:
             place.clock_rate, place.wall_skew_s = draw.uniform(0.8, 1.25), draw.uniform(-3600, 3600)
     if seed % 4 == 2:
-        world.limits.append((standby, "MOST_NODES_WITHOUT", 0))
+        world.limits += narrow_tree(2)
     if seed % 7 in (1, 4):
         world.limits += narrow_rows(2 if seed % 7 == 1 else 3)
     return world

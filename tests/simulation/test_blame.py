@@ -1,7 +1,8 @@
 """Which end of a cut the leader sets aside."""
 
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.nodes.membership import TICK_S, Membership
+from elastic_cp.protocol.nodes.heartbeats import TICK_S, Line
+from elastic_cp.protocol.nodes.membership import Membership
 
 NAMES = ("leader", "faulty", "a", "b", "c")
 LEADER, FAULTY, *HEALTHY = NODES = [
@@ -14,7 +15,7 @@ def blamed_for_cut(members, caller, callee):
     """The caller complains of that one peer, until either is set aside."""
     for _ in range(100):
         for node in NODES:
-            members.hear(node, (callee.address,) if node == caller else ())
+            members.hear(Line(node, (callee.address,) if node == caller else ()), node.address)
         members.tick(members.clock + TICK_S)
         members.mend_cuts(LEADER)
         if aside := [end for end in (caller, callee) if members.is_aside(end)]:

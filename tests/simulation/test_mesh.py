@@ -11,7 +11,7 @@ from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.placement import keepers
 from tests.simulation.scenarios import scenario
 from tests.simulation.test_placement import cluster
-from tests.simulation.test_standby import A_ROUND_OF_GREETINGS_S, watch_connections
+from tests.simulation.test_tree import A_ROUND_OF_GREETINGS_S, watch_connections
 
 
 def addressed(machines):

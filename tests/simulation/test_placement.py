@@ -4,8 +4,10 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
-from elastic_cp.protocol.core.placement import keepers, place_blocks, spared
+from elastic_cp.protocol.core.mesh import arrange
+from elastic_cp.protocol.core.placement import keepers, owner_rota, place_blocks
 from elastic_cp.protocol.core.ports import Member
 
 
@@ -57,15 +59,15 @@ def test_a_lost_nodes_block_goes_to_a_holder_of_its_copy():
     assert after[-1] in on_disk[8]
 
 
-def test_the_coordinator_of_a_large_cluster_keeps_only_a_block_that_has_no_stored_copy():
-    nodes = cluster(120, 1)
-    first, second = nodes[7], nodes[8]
-    assert spared(nodes[:100], first) is None
-    blocks = place_blocks(119, nodes, {}, {}, spared(nodes, first))
-    assert set(blocks) == set(nodes) - {first}
-
-    left = [node for node in nodes if node != first]
-    in_memory = {block: [node] for block, node in enumerate(blocks)}
-    assert place_blocks(119, left, in_memory, {}, spared(left, second)) == blocks
-    after = place_blocks(119, left, in_memory, in_memory, spared(left, second))
-    assert [old for old, new in zip(blocks, after, strict=True) if old != new] == [second]
+def test_a_lost_machine_changes_only_its_own_triple_and_its_own_shards():
+    nodes = [replace(node, address=node.id) for node in cluster(120, 1)]
+    whole = arrange(nodes, nodes)
+    owners, kept_by = owner_rota(nodes, nodes, whole)[: whole.width], keepers(nodes)
+    for lost in (nodes[7], owners[3]):
+        left = [node for node in nodes if node != lost]
+        after = owner_rota(left, left, arrange(nodes, left))[: whole.width]
+        assert [old for old, new in zip(owners, after, strict=True) if old != new] == [lost] * (
+            lost in owners
+        )
+        moved = [node for node, own in keepers(left, nodes).items() if own[:2] != kept_by[node][:2]]
+        assert len(moved) == 2

@@ -13,12 +13,12 @@ BLOCKS = 6
 
 
 def watch_work(world):
-    """The list that collects the orders of every epoch to blocks on other nodes than their caller."""
-    orders = []
+    """The list that collects the orders of every later epoch to blocks on other nodes than their caller."""
+    orders, begun = [], {job: record.epoch for job, record in world.records.items()}
 
     def note(seen):
-        if request("Work")(seen):
-            orders.append(seen.detail.request)
+        if request("Work")(seen) and (order := seen.detail.request).epoch.number > begun[order.epoch.job]:
+            orders.append(order)
 
     world.watchers.append(note)
     return orders

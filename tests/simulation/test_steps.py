@@ -54,12 +54,20 @@ def watch_peers(world):
 
 @scenario(machines=9, width=3)
 async def test_in_rows_each_node_talks_to_its_row_and_column_alone(world):
+    """And the leader to the first of each row."""
     peers = watch_peers(world)
     await finished(world, await users.submit(world, grid=(8, 1, 1)))
     members = [place.member for place in world.places]
     mesh = arrange(members, members)
     for place, others in peers.items():
-        assert {other.member.address for other in others} <= set(mesh.peers(place.member.address))
+        in_tree = (
+            set(world.places[::3])
+            if place is world.leader
+            else {world.leader}
+            if place in world.places[::3]
+            else set()
+        )
+        assert {other.member.address for other in others - in_tree} <= set(mesh.peers(place.member.address))
 
 
 @scenario(machines=6, width=3)

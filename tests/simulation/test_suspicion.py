@@ -18,7 +18,6 @@ MACHINES = 40
 @pytest.fixture(autouse=True)
 def _timing_of_512_nodes(monkeypatch):
     monkeypatch.setattr(membership.Membership, "patience_s", 8.0)
-    monkeypatch.setattr(membership.Membership, "interval_s", 1.0)
 
 
 async def long_job(world):
@@ -128,7 +127,9 @@ def test_a_stall_shows_within_5_seconds_however_many_fall_silent_and_its_reason_
 
 @scenario(machines=MACHINES)
 async def test_a_node_that_is_cut_off_from_the_leader_alone_shows_within_5_seconds(world):
-    job, far = await long_job(world), plain_followers(world)[0]
+    """One that speaks to the root. The others do not need the leader."""
+    job = await long_job(world)
+    far = next(place for place in followers(world) if place.node._following.pulse.successor)
     mend = world.wires.cut([far], [world.leader])
     assert await seconds_until(world, lambda record: record.state == "stalled") < 5
     assert far.id in world.records[job].reason

@@ -12,7 +12,7 @@ from unittest import mock
 import xxhash
 
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core import mesh
+from elastic_cp.protocol.core import mesh, tree
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Host, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
@@ -43,9 +43,14 @@ class Happening:
     detail: object
 
 
+def narrow_tree(width):
+    """Limits with which a few nodes make a tree of several levels."""
+    return [(tree, "WIDEST", width), (tree, "LARGEST_GROUP", width)]
+
+
 def narrow_rows(width):
     """Limits with which a few nodes have the relays and heads of a large cluster."""
-    return [(mesh, "MOST_IN_ONE_ROW", 1), (mesh, "_width", lambda _: width)]
+    return [(mesh, "MOST_IN_ONE_ROW", 1), (mesh, "_width", lambda _: width), *narrow_tree(width)]
 
 
 class Place:

@@ -3,15 +3,14 @@
 import asyncio
 import contextlib
 import dataclasses
-import functools
 import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
 from elastic_cp.protocol.access.rendering import Renderer
 from elastic_cp.protocol.access.summing import Summer
-from elastic_cp.protocol.core import forwarding
 from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
 from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
@@ -28,10 +27,11 @@ from elastic_cp.protocol.load.labeller import Labeller
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.following import Following
-from elastic_cp.protocol.nodes.observing import Observing
-from elastic_cp.protocol.nodes.standby import Standby
+from elastic_cp.protocol.nodes.greeting import keep_greeting
+from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse
 from elastic_cp.protocol.search.searcher import Searches, Searching
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.storage.sweeping import Retentions
 from elastic_cp.protocol.train.announcing import Announcing
 from elastic_cp.protocol.train.owner import Rows
 from elastic_cp.protocol.train.serving import Serving
@@ -45,6 +45,10 @@ SWEEP_EVERY_S = 60.0
 RELEASE_AFTER_S = 0.5
 
 log = logging.getLogger(__name__)
+
+
+async def _acknowledge(_: Request[None]) -> None:
+    pass
 
 
 class Roles:
@@ -61,7 +65,7 @@ class Roles:
             m.CompareTrials: searching.compare_trials,
             m.GetPackedExcerpt: searching.packed_excerpt,
             m.EndSearch: searching.end,
-            m.Confirm: self._confirm,
+            m.Confirm: _acknowledge,
             m.SurveyPiece: shuffler.survey_piece,
             m.Deliver: shuffler.deliver,
             m.Offers: labeller.take_offers,
@@ -118,9 +122,6 @@ class Roles:
 
         return await self.session.scope.once((kind, *details.values()), timed)
 
-    async def _confirm(self, _: m.Confirm) -> None:
-        pass
-
 
 class Node:
     def __init__(self, host: Host, numerics: Numerics = GENERALIZED_CP) -> None:
@@ -131,20 +132,24 @@ class Node:
         self._peers = Peers(host, self.handle)
         self._store = Store(host, self._peers)
         self._reader = Reader(host, self._store)
-        self._observing = Observing(self._peers)
-        self._following = Following(host, self._peers, self._observing.missed)
+        self._forwarder = Forwarder(host.me, self._peers)
+        self._following = Following(host.me, self._peers)
+        self._retentions = Retentions(self._peers, self._following)
         self._peers.on_gone = self._following.hurry
         self._election = Election(host.me, self._registry, self._following, self._make_leader)
-        self._standby = Standby(host.me, self._peers, lambda: self._following.pulse)
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
         self._handlers: dict[type, Handler] = {
-            m.Probe: self._probe,
-            m.Greet: self._standby.answer,
-            m.GreetUrgently: self._standby.answer,
+            Probe: self._probe,
+            Heartbeat: self._following.hear,
+            Rouse: self._following.roused,
+            Forward: self._forwarder.forward,
+            Replied: self._forwarder.replied,
+            m.Sweep: self._pass_sweep_on,
+            m.Greet: _acknowledge,
+            m.GreetUrgently: _acknowledge,
             m.Open: self._open,
             m.StageAndRead: self._stage_and_read,
-            m.Forward: functools.partial(forwarding.forward, self._peers),
             m.Put: self._store.put,
             m.Get: self._store.get,
             m.Copy: self._store.copy,
@@ -163,9 +168,8 @@ class Node:
     async def run(self) -> None:
         try:
             following = self._following
-            observing = self._observing.run(lambda: following.pulse, following.hurry)
-            duties = (self._election.run(), self._keep_sweeping(), self._standby.keep_greeting())
-            await every([following.run(), observing, *duties])
+            duties = (self._election.run(), self._keep_sweeping(), following.branch.run())
+            await every([following.run(), keep_greeting(self._host.me, self._peers, following), *duties])
         finally:
             for roles in self._roles.values():
                 roles.session.scope.close()
@@ -178,12 +182,12 @@ class Node:
         return reply
 
     def _handler_for(self, request: Request[Any]) -> Handler:
-        if handler := self._handlers.get(type(request)):
-            return handler
-        if isinstance(request, Leader.REQUESTS):
+        if isinstance(request, Leader.REQUESTS) or getattr(request, "to_leader", False):
             if self._election.leader is None:
                 raise Refused("stale", f"{self._host.me.id} does not lead")
             return self._election.leader.handle
+        if handler := self._handlers.get(type(request)):
+            return handler
         epoch: m.Epoch = request.epoch  # type: ignore[attr-defined]
         roles = self._roles.get(epoch.job)
         if roles is None or roles.session.epoch != epoch or roles.session.scope.closed:
@@ -191,7 +195,9 @@ class Node:
         return roles.handle
 
     def _make_leader(self, lease: Lease) -> Leader:
-        return Leader(self._host, self._registry, self._peers, self._numerics, lease.term, self._timelines)
+        return Leader(
+            self._host, self._registry, self._forwarder, self._numerics, lease.term, self._timelines
+        )
 
     async def _render(self, request: m.Render) -> object:
         job, _, name = request.rows.name.partition("/")
@@ -201,10 +207,14 @@ class Node:
     async def _timeline(self, request: m.GetTimeline) -> m.NodeTimeline:
         return m.NodeTimeline(self._host.wall_clock(), self._timelines.spans(request.job))
 
-    async def _probe(self, request: m.Probe) -> Member:
-        if request.lease is not None:
-            self._election.hear_call(request.lease)
+    async def _probe(self, _: Probe) -> Member:
         return self._host.me
+
+    async def _pass_sweep_on(self, request: m.Sweep) -> dict[str, m.Retention]:
+        try:
+            return await self._retentions.of(request)
+        except (Unreachable, TimeoutError) as error:
+            raise Refused("missing", str(error)) from None
 
     async def _stage_and_read(self, request: m.StageAndRead) -> Rows:
         stage = request.stage
@@ -279,10 +289,7 @@ class Node:
         jobs = tuple(sorted({*self._roles, *stored}))
         if not jobs:
             return
-        if self._following.lease is None:
-            raise Unreachable("there is no leader")
-        async with asyncio.timeout(10):
-            retentions = await self._peers.call(self._following.lease.leader.address, m.Sweep(jobs))
+        retentions = await self._retentions.of(m.Sweep(jobs, self._following.pulse.catalog))
         for job, retention in retentions.items():
             self._open_from[job] = max(self._open_from.get(job, 0), retention.open_from)
             roles = self._roles.get(job)

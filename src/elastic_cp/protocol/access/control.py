@@ -26,6 +26,7 @@ from elastic_cp.protocol.core.records import (
 )
 from elastic_cp.protocol.core.registry import Explain, Registry
 from elastic_cp.protocol.core.tasks import every, first, now
+from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
 
@@ -154,7 +155,7 @@ class Control:
 
         async def probe(member: Member) -> Member | None:
             async with turns:
-                return await ask(self.network, member.address, m.Probe(), ASK_TIMEOUT_S)
+                return await ask(self.network, member.address, Probe(), ASK_TIMEOUT_S)
 
         answers = await every(map(probe, members))
         return [

@@ -15,6 +15,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import (
@@ -28,7 +29,6 @@ from elastic_cp.protocol.core.records import (
 )
 from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
 from elastic_cp.protocol.epochs.view import some
-from elastic_cp.protocol.nodes import standby
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor.factor_files import mode_folder
@@ -132,7 +132,7 @@ async def keep_connected(control: Control) -> None:
 
     while True:
         with contextlib.suppress(LedgerUnavailable):
-            if standby.is_needed(alive := await control.alive()):
+            if not placement.share_a_host(alive := await control.alive()):
                 await every(map(greet, alive))
         await asyncio.sleep(GREET_EVERY_S)
 

@@ -1,54 +1,183 @@
-"""Calls to many nodes, by way of one node in each row of the mesh.
+"""Calls down the tree. Those that are made together travel together, and so do their replies.
 
-The way is only a shortcut. Whatever fails to get through on it is sent again directly, which every request
+The tree is only a shortcut. Whatever fails to get through on it is sent again directly, which every request
 allows, so a cut is still reported by the caller and a lost node is still the coordinator's to give up.
 """
 
+import asyncio
 import contextlib
-from collections.abc import Sequence
-from typing import Any, TypeVar
+import itertools
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Any, TypeAlias, TypeVar
+
+import numpy as np
 
 from elastic_cp.protocol.core import codec, packing
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Request, Unreachable
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
+from elastic_cp.protocol.core.tasks import abandon, now
+from elastic_cp.protocol.core.tree import Tree
 
 T = TypeVar("T")
+Path: TypeAlias = tuple[str, ...]
+Replies: TypeAlias = dict[int, np.ndarray]
+"""Encoded, by the number of the call."""
+
+LINGER_S, LINGER_SHARE = 0.02, 0.25
+"""An early reply waits for others this long, or this share of the time that it took."""
 
 
-async def call_by_way_of(peers: Peers, hop: str, calls: Sequence[tuple[str, Request[T]]]) -> list[T]:
-    """The replies of the addressed nodes. A request that goes to several travels to `hop` once."""
-    if len(calls) == 1 and calls[0][0] == hop:  # Every step of a small cluster comes this way.
-        return [await peers.insist(*calls[0])]
-    if all(address == hop for address, _ in calls):
-        return await every(peers.insist(*call) for call in calls)
-    distinct = {id(request): request for _, request in calls}
-    numbers = {key: number for number, key in enumerate(distinct)}
-    bundle = m.Forward(
-        tuple((type(each).__name__, packing.as_array(codec.dumps(each))) for each in distinct.values()),
-        tuple((address, numbers[id(request)]) for address, request in calls),
-    )
-    try:
-        replies = await peers.call(hop, bundle)
-    except Unreachable:
-        replies = {}
-    missing = [index for index in range(len(calls)) if index not in replies]
-    direct = dict(zip(missing, await every(peers.insist(*calls[index]) for index in missing), strict=True))
-    return [
-        direct[index] if index in direct else codec.loads(replies[index].data, request.reply_type)
-        for index, (_, request) in enumerate(calls)
-    ]
+class Forward(Request[Replies], frozen=True):
+    """Asks a node to make calls. Answered when all are, or one has failed, with the replies not yet sent."""
+
+    requests: tuple[tuple[str, np.ndarray], ...]
+    """Each one's kind, and its encoding."""
+    calls: tuple[tuple[int, Path, int], ...]
+    """A number, the way on from the callee, and the position of the request."""
+    sender: tuple[str, str] | None
+    """Its address and incarnation, if it wants replies as they come."""
 
 
-async def forward(peers: Peers, bundle: m.Forward) -> dict[int, Any]:
-    """Ends at the first call that fails, since the others may be waiting for that one's work."""
-    requests = [codec.loads(body.data, Request.kinds[kind]) for kind, body in bundle.requests]
-    replies = {}
+class Replied(Request[None], frozen=True):
+    incarnation: str
+    replies: Replies
 
-    async def call(index: int, address: str, number: int) -> None:
-        replies[index] = packing.as_array(codec.dumps(await peers.call(address, requests[number])))
 
-    with contextlib.suppress(Unreachable):
-        await every(call(index, *target) for index, target in enumerate(bundle.targets))
-    return replies
+@dataclass
+class _Call:
+    number: int
+    path: Path
+    request: Request[Any]
+    reply: "asyncio.Future[np.ndarray | None]"
+
+
+class Forwarder:
+    def __init__(self, me: Member, peers: Peers) -> None:
+        self.peers, self.me = peers, me
+        self._numbers = itertools.count()
+        self._waiting: dict[int, _Call] = {}
+        self._unsent: dict[tuple[str, bool], list[_Call]] = {}
+        self._sending: set[asyncio.Task[None]] = set()
+
+    async def pass_down(self, path: Path, request: Request[Any], *, singly: bool) -> np.ndarray | None:
+        """The encoded reply, or None if it did not get through. `singly`: do not wait for other replies."""
+        call = _Call(next(self._numbers), path[1:], request, asyncio.get_running_loop().create_future())
+        if (path[0], singly) not in self._unsent:
+            self._sending.add(task := asyncio.create_task(self._send(path[0], singly)))
+            task.add_done_callback(self._sending.discard)
+        self._unsent.setdefault((path[0], singly), []).append(call)
+        self._waiting[call.number] = call
+        try:
+            return await call.reply
+        finally:
+            del self._waiting[call.number]
+
+    async def replied(self, request: Replied) -> None:
+        if request.incarnation == self.me.incarnation:
+            self._settle(request.replies)
+
+    async def forward(self, bundle: Forward) -> Replies:
+        """Ends at the first call that fails, since the others may be waiting for that one's work."""
+        requests = [codec.loads(body.data, Request.kinds[kind]) for kind, body in bundle.requests]
+        began, replies, left = now(), {}, len(bundle.calls)
+        arrived, ended = asyncio.Event(), asyncio.Event()
+
+        async def call(number: int, path: Path, position: int) -> None:
+            nonlocal left
+            try:
+                if (
+                    reply := await self._reach(path, requests[position], bundle.sender is not None)
+                ) is not None:
+                    replies[number], left = reply, left - 1
+                    arrived.set()
+                    if left:
+                        return
+            except Exception:  # Sent again directly, the request shows its caller the error.
+                pass
+            ended.set()
+
+        async def send_early(address: str, incarnation: str) -> None:
+            with contextlib.suppress(Unreachable, Refused):
+                while await arrived.wait():
+                    await asyncio.sleep(max(LINGER_S, LINGER_SHARE * (now() - began)))
+                    arrived.clear()
+                    await self.peers.call(address, Replied(incarnation, sent := dict(replies)))
+                    for number in sent:
+                        del replies[number]
+
+        tasks = [asyncio.create_task(call(*each)) for each in bundle.calls]
+        tasks += [asyncio.create_task(send_early(*bundle.sender))] if bundle.sender else []
+        try:
+            await ended.wait()
+        finally:
+            for task in tasks:
+                abandon(task)
+        return replies
+
+    async def _reach(self, path: Path, request: Request[Any], singly: bool) -> np.ndarray | None:
+        if len(path) > 1:
+            return await self.pass_down(path, request, singly=singly)
+        return packing.as_array(codec.dumps(await self.peers.call(path[0], request)))
+
+    async def _send(self, hop: str, singly: bool) -> None:
+        calls = self._unsent.pop((hop, singly))
+        distinct = {id(call.request): call.request for call in calls}
+        positions = {key: position for position, key in enumerate(distinct)}
+        answer: asyncio.Future[Replies] | None = None
+        try:
+            bundle = Forward(
+                tuple(
+                    (type(each).__name__, packing.as_array(codec.dumps(each))) for each in distinct.values()
+                ),
+                tuple((call.number, call.path or (hop,), positions[id(call.request)]) for call in calls),
+                (self.me.address, self.me.incarnation) if singly else None,
+            )
+            answer = asyncio.ensure_future(self.peers.call(hop, bundle))
+            wanted = asyncio.ensure_future(asyncio.wait([call.reply for call in calls]))
+            await asyncio.wait([answer, wanted], return_when=asyncio.FIRST_COMPLETED)
+            if answer.done() and not answer.exception():
+                self._settle(answer.result())
+        finally:
+            if answer:
+                abandon(answer)
+            for call in calls:
+                if not call.reply.done():
+                    call.reply.set_result(None)
+
+    def _settle(self, replies: Replies) -> None:
+        for number, reply in replies.items():
+            if (call := self._waiting.get(number)) and not call.reply.done():
+                call.reply.set_result(reply)
+
+
+class Downward:
+    """The leader's way to call the nodes of one tree."""
+
+    def __init__(self, forwarder: Forwarder, tree: Tree) -> None:
+        self.tree = tree
+        self._forwarder = forwarder
+        self._speakers = set(tree.parents.values()) - {forwarder.me.address}
+
+    async def call(self, address: str, request: Request[T]) -> T:
+        """One attempt."""
+        return await self._call(address, request, self._forwarder.peers.call, singly=True)
+
+    async def insist(self, address: str, request: Request[T], *, singly: bool = True) -> T:
+        return await self._call(address, request, self._forwarder.peers.insist, singly=singly)
+
+    async def _call(
+        self,
+        address: str,
+        request: Request[T],
+        directly: Callable[[str, Request[T]], Awaitable[T]],
+        *,
+        singly: bool,
+    ) -> T:
+        path = self.tree.path(self._forwarder.me.address, address)
+        if path[0] in self._speakers:
+            encoded = await self._forwarder.pass_down(path, request, singly=singly)
+            if encoded is not None:
+                reply: T = codec.loads(encoded.data, request.reply_type)
+                return reply
+        return await directly(address, request)

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.tree import side_for
 
 MOST_IN_ONE_ROW = 48
 """So many peers has a node among 512, so a smaller cluster needs no second hop."""
@@ -83,5 +84,4 @@ def arrange(known: Iterable[Member], present: Collection[Member], width: int | N
 
 
 def _width(count: int) -> int:
-    """A multiple of three, so that the machines of a triple, which keep each other's copies, share a row."""
-    return max(1, count) if count <= MOST_IN_ONE_ROW else 3 * math.ceil(math.sqrt(count) / 3)
+    return max(1, count) if count <= MOST_IN_ONE_ROW else side_for(count)

@@ -18,7 +18,7 @@ from elastic_cp.model.search.samples import Cut, Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member, Request
-from elastic_cp.protocol.core.records import Lease, Norms, Source, Stored
+from elastic_cp.protocol.core.records import Norms, Source, Stored
 from elastic_cp.protocol.core.timeline import TimedSpan
 from elastic_cp.tensor.dictionary import Dictionary, Offer
 from elastic_cp.tensor.grid import Grid, Sharding
@@ -55,53 +55,11 @@ class Keeper(msgspec.Struct, frozen=True, array_like=True):
         return cls(member.id, member.incarnation, member.address)
 
 
-# Membership: from any node or client to the leader, and the leader's probe.
-
-
-class Pulse(msgspec.Struct, frozen=True):
-    interval_s: float
-    patience_s: float
-    """How long a silence is taken for a failure, at this cluster's size."""
-    successor: bool
-    """Whether this node is among the first to take over."""
-    fit_to_lead: bool
-    """Whether the leader reaches the ledger, and the receiver should not take its lease over a cut."""
-    catalog: str
-    """Changes whenever a node should `Sweep` again."""
-    silence_s: float = 4.0
-    """How long a silence is taken for a failure at present, if others confirm it. At most a patience."""
-    subjects: tuple[Keeper, ...] = ()
-    """The nodes that this one is to observe."""
-    deputy: str | None = None
-    """The address of the successor that goes first, and keeps its connections with every node open."""
-    leader: str | None = None
-    """The sender's address, if its connections with every node are to be kept open too."""
-    neighbours: tuple[str, ...] = ()
-    """The addresses of the node's peers in the mesh. None where all share a host."""
-
-
-class Heartbeat(Request[Pulse], frozen=True):
-    urgent = True
-    member: Member
-    unreachable: tuple[str, ...]
-    """Addresses that the node keeps failing to call."""
-    missed: tuple[str, ...] = ()
-    """The incarnations that it observes and does not hear."""
-
-
-class Probe(Request[Member], frozen=True):
-    """Asks who listens, and tells a node that has no leader to look for one."""
-
-    lease: Lease | None = None
-    """The caller's, if it leads."""
-    urgent = True
+# From any node or client, mostly to the leader.
 
 
 class Greet(Request[None], frozen=True):
     """Opens a connection, or keeps it from falling idle."""
-
-    back: str | None = None
-    """The caller's address, if it is to be greeted in turn."""
 
 
 class GreetUrgently(Request[None], frozen=True):
@@ -125,6 +83,8 @@ class Retention(msgspec.Struct, frozen=True):
 
 class Sweep(Request[dict[str, Retention]], frozen=True):
     jobs: tuple[str, ...]
+    catalog: str
+    to_leader: bool = False
 
 
 class Nudge(Request[None], frozen=True):
@@ -174,15 +134,6 @@ class AwaitChange(Request[bool], frozen=True):
 
 class GetProgress(Request[Progress | None], frozen=True):
     job: str
-
-
-class Forward(Request[dict[int, np.ndarray]], frozen=True):
-    """Asks a node to make calls. Answered with the encoded replies that came, by the target's position."""
-
-    requests: tuple[tuple[str, np.ndarray], ...]
-    """Each one's kind, and its encoding."""
-    targets: tuple[tuple[str, int], ...]
-    """An address, and the position of the request for it."""
 
 
 class NodeTimeline(msgspec.Struct, frozen=True):
@@ -615,7 +566,7 @@ class Serve(Request[None], frozen=True):
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):
-    """The node that announces a row's exchanges."""
+    """A node that announces the exchanges of so many blocks."""
 
     address: str
     blocks: int
@@ -632,7 +583,8 @@ class Work(Request[None], frozen=True):
     plan: Plan
     relays: dict[int, str]
     """By shard, where the block does not go to the owner itself."""
-    head: Head | None
+    heads: tuple[Head, ...]
+    """On the way up the tree."""
     step: int
     snapshot: bytes | None
     """As of that step, from which the epoch starts."""
@@ -770,11 +722,11 @@ class Announcement(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Announce(Request[Sealed], frozen=True):
-    """To the head of a row, which passes it on in a `Ready`."""
+    """To the first of the heads, which passes it on. The last sends a `Ready`."""
 
     epoch: Epoch
-    exchange: Announcement
-    row_blocks: int
+    exchanges: tuple[Announcement, ...]
+    heads: tuple[Head, ...]
 
 
 class Ready(Request[Sealed], frozen=True):

@@ -5,14 +5,12 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
-from elastic_cp.protocol.core import mesh as meshes
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.tensor.grid import Sharding
 
 STAND_IN_KEEPERS = 3
 ROWS_PER_SMALLEST_BLOCK = 5_000
-MOST_HOSTS_UNSPARED = 100
 
 
 def share_a_host(members: Sequence[Member]) -> bool:
@@ -36,23 +34,27 @@ def spread(members: Sequence[Member]) -> list[Member]:
     return [member for slot in itertools.zip_longest(*by_machine(members)) for member in slot if member]
 
 
-def keepers(members: Sequence[Member]) -> dict[str, list[Member]]:
+def keepers(members: Sequence[Member], known: Sequence[Member] = ()) -> dict[str, list[Member]]:
     """For each node, who keeps its copies: the other two machines of its triple, then stand-ins.
 
     Disjoint triples lose data far less often than a ring does when several machines fail at once. The last
-    group takes the one or two machines that are left over.
+    group takes the one or two machines that are left over. Machines that are only `known` keep their places.
     """
-    machines = by_machine(members)
-    last_group = max(0, len(machines) // 3 - 1) * 3
+    present = {nodes[0].machine: nodes for nodes in by_machine(members)}
+    names = sorted({*present, *(member.machine for member in known)})
+    last_group = max(0, len(names) // 3 - 1) * 3
     chosen = {}
-    for index, nodes in enumerate(machines):
+    for index, name in enumerate(names):
         start = min(index // 3 * 3, last_group)
-        size = 3 if start < last_group else len(machines) - start
-        mates = [start + (index - start + step) % size for step in range(1, size)]
-        beyond = min(STAND_IN_KEEPERS, len(machines) - size)
-        others = mates + [(start + size + step) % len(machines) for step in range(beyond)]
-        for slot, node in enumerate(nodes):
-            chosen[node.id] = [machines[other][slot % len(machines[other])] for other in others]
+        size = 3 if start < last_group else len(names) - start
+        mates = (start + (index - start + step) % size for step in range(1, size))
+        beyond = ((start + step) % len(names) for step in range(size, len(names)))
+        others = (
+            present[names[other]] for other in itertools.chain(mates, beyond) if names[other] in present
+        )
+        machines = list(itertools.islice(others, size - 1 + STAND_IN_KEEPERS))
+        for slot, node in enumerate(present.get(name, ())):
+            chosen[node.id] = [nodes[slot % len(nodes)] for nodes in machines]
     return chosen
 
 
@@ -61,16 +63,11 @@ def block_count(workers: int, rows: int) -> int:
     return min(workers, max(4, rows // ROWS_PER_SMALLEST_BLOCK))
 
 
-def are_many(nodes: Sequence[Member]) -> bool:
-    """Whether they are too many to talk to one owner, so that each row of the mesh gets a relay."""
-    return len({node.id for node in nodes}) > meshes.MOST_IN_ONE_ROW
-
-
 def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int, mesh: Mesh) -> int:
     """More owners mean fewer bytes into each, and more messages from every worker."""
     if blocks == 1:
         return 1
-    relayed = are_many(workers[:blocks])
+    relayed = min(blocks, len(workers)) > mesh.width
     round_bytes = (mesh.width if relayed else blocks) * shared_bytes
     if share_a_host(workers):  # No link limits an owner here, so a message costs as much as many more bytes.
         wanted = min(16, round_bytes // 1_000_000, math.isqrt(round_bytes // 170_000))
@@ -78,15 +75,7 @@ def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int, mesh:
         wanted = math.isqrt(round_bytes // 25_000)
     else:
         wanted = max(32, math.isqrt(round_bytes // 100_000))
-    return min(mesh.width - 1 if relayed else len(workers), max(2, min(blocks, wanted)))
-
-
-def spared(workers: Sequence[Member], coordinator: Member) -> Member | None:
-    """The worker that is given no block, where that costs the others under 1%.
-
-    Heartbeats and calls take most of a coordinator's core there, so every barrier would wait for its block.
-    """
-    return coordinator if len({node.host for node in workers}) > MOST_HOSTS_UNSPARED else None
+    return min(mesh.width if relayed else len(workers), max(2, min(blocks, wanted)))
 
 
 def place_blocks(
@@ -94,13 +83,12 @@ def place_blocks(
     workers: Sequence[Member],
     in_memory: Mapping[int, Sequence[Member]],
     on_disk: Mapping[int, Sequence[Member]],
-    spare: Member | None = None,
 ) -> list[Member]:
     """Evens the load, preferring a node that has the block in memory, then one that has it on disk.
 
     A block without a stored copy stays where it is, since moving it would mean reading all the input again.
     """
-    order = [node for node in spread(workers) if node != spare]
+    order = spread(workers)
     placed: dict[int, Member] = {}
     usable = set(workers)
     for block in range(count):
@@ -133,30 +121,23 @@ def _by_holder(blocks: Sequence[int], holders: Mapping[int, Sequence[Member]]) -
     return {node: iter(each) for node, each in held.items()}
 
 
-def owner_rota(
-    blocks: Sequence[Member], workers: Sequence[Member], coordinator: Member, mesh: Mesh
-) -> list[Member]:
-    """The order in which nodes are given shared rows: the least busy first, the coordinator last.
+def owner_rota(blocks: Sequence[Member], workers: Sequence[Member], mesh: Mesh) -> list[Member]:
+    """The order in which nodes are given shared rows. It does not depend on who leads.
 
-    Where there are relays it is the coordinator's row first, so that each column has one owner before any has
-    two. The coordinator's own column comes last, since that holds the heads of the rows.
+    Each column of the mesh has one owner before any has two, and they lie on a diagonal. A lost owner's rows
+    go to the next in its column. The first column goes last, since it speaks for the rows.
     """
-    if not are_many(blocks):
-        load = Counter(blocks)
-        return sorted(spread(workers), key=lambda node: (node == coordinator, load[node]))
-    me, by_address = mesh.place(coordinator.address), {node.address: node for node in workers}
-    columns = {
-        column: [
+    by_address, busy = {node.address: node for node in workers}, set(blocks)
+    columns = [
+        [
             by_address[node]
-            for step in range(mesh.height)
-            if (node := mesh.at((me.row + step) % mesh.height, column))
+            for row in range(mesh.height)
+            if (node := mesh.at((column + row) % mesh.height, column))
         ]
-        for column in range(mesh.width)
-    }
-    heads = columns.pop(me.column)
-    return [node for level in itertools.zip_longest(*columns.values()) for node in level if node] + heads[
-        ::-1
+        for column in reversed(range(mesh.width))
     ]
+    rota = [node for level in itertools.zip_longest(*columns) for node in level if node]
+    return rota if mesh.height > 1 else sorted(spread(workers)[::-1], key=busy.__contains__)
 
 
 def place_shards(sharding: Sharding, blocks: Sequence[Member], rota: Sequence[Member]) -> list[Member]:

@@ -1,10 +1,11 @@
 """Typed reads and writes of the ledger's records."""
 
 import asyncio
+import contextlib
 import secrets
 import zlib
 from collections.abc import Awaitable, Callable
-from typing import TypeAlias, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
 FORMAT = 1
 LARGEST_VALUE_BYTES = 1_000_000
 REMEMBERED_WRITES = 64
+REMEMBERED_KEYS = 16
 RETRY_S = 0.2
 SLOWNESS_REMEMBERED_S = 120.0
 
@@ -53,6 +55,8 @@ class Registry:
     ) -> None:
         self._explain = explain
         self._ledger = ledger
+        self._written: dict[str, tuple[int, Any]] = {}
+        """By key, the revision and the value of the latest few writes. The next one then needs no read."""
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
 
@@ -130,13 +134,22 @@ class Registry:
         return decode(entry, kind) if entry else None
 
     async def _swap(self, key: str, kind: type[T], change: Callable[[T | None], T]) -> T:
+        async def write(revision: int, new: T) -> T | None:
+            if not (written := await self._ledger.swap(key, revision, encode(new))):
+                return None
+            self._written = dict([*self._written.items(), (key, (written, new))][-REMEMBERED_KEYS:])
+            return new
+
         async def attempt() -> T | None:
+            if last := self._written.pop(key, None):
+                # Only a swap that succeeds shows that the value was current.
+                with contextlib.suppress(Exception):
+                    if (new := change(last[1])) is not last[1] and await write(last[0], new):
+                        return new
             entry = await self._ledger.read(key)
             old = decode(entry, kind) if entry else None
             new = change(old)
-            if new is old or await self._ledger.swap(key, entry.revision if entry else 0, encode(new)):
-                return new
-            return None
+            return new if new is old else await write(entry.revision if entry else 0, new)
 
         while (written := await self._retry(attempt)) is None:
             pass

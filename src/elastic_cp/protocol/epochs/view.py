@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -11,8 +10,9 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import forwarding, placement
 from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core import placement, tree
+from elastic_cp.protocol.core.forwarding import Downward, Forwarder
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Host, Member, Request
@@ -56,6 +56,7 @@ class Cluster:
     host: Host
     registry: Registry
     peers: Peers
+    forwarder: Forwarder
     members: Membership
     numerics: Numerics
     term: int
@@ -168,7 +169,7 @@ class View:
         self.generation = cluster.members.generation
         self.members = cluster.members.usable()
         self.workers = [member for member in self.members if member.works]
-        self.spared = placement.spared(self.workers, cluster.host.me)
+        self.down = Downward(cluster.forwarder, tree.grow(cluster.members.known(), self.members))
         self.mesh = cluster.members.mesh()
         self.by_id = {member.id: member for member in self.members}
         self.blind = blind
@@ -191,7 +192,10 @@ class View:
         machines = {member.machine for member in self.members}
         if len(machines) < 2 or not self.workers:
             raise Stall(f"a job needs nodes on two machines, and {len(machines)} can be used")
-        keepers, copies = placement.keepers(self.members), placement.copy_count(self.members)
+        keepers, copies = (
+            placement.keepers(self.members, self.cluster.members.known()),
+            placement.copy_count(self.members),
+        )
         layout_epoch = record.layout.epoch if record.layout else self.epoch.number
 
         files, timeout_s = record.files(), 2 * self.cluster.members.patience_s
@@ -225,7 +229,7 @@ class View:
 
     async def take_inventory(self) -> Inventory:
         members, files = self.cluster.members, self.writer.record.files()
-        return await Inventory.for_files(self.cluster.peers, members.alive(), files, 2 * members.patience_s)
+        return await Inventory.for_files(self.down, members.alive(), files, 2 * members.patience_s)
 
     def go_on(self, state: State) -> None:
         """Ends a stall. The coordinator's watch writes it to the ledger."""
@@ -233,7 +237,7 @@ class View:
         self.changed.notify()
 
     async def call(self, member: Member, request: Request[T]) -> T:
-        return await self.cluster.peers.insist(member.address, request)
+        return await self.down.insist(member.address, request)
 
     async def each(
         self, members: Iterable[Member], request: Callable[[Member], Request[T]]
@@ -243,28 +247,11 @@ class View:
         return dict(zip(distinct, replies, strict=True))
 
     async def calls(self, calls: Sequence[tuple[Member, Request[T]]]) -> list[T]:
-        """The replies, in order. On a large cluster the calls go through the heads of the rows."""
-        by_hop: dict[str, list[int]] = defaultdict(list)
-        for index, (member, _) in enumerate(calls):
-            by_hop[self.hop(member)].append(index)
+        """The replies, in order."""
         with span(f"call {type(calls[0][1]).__name__}" if calls else "call", calls=len(calls)):
-            groups = await every(self.call_by(hop, [calls[i] for i in each]) for hop, each in by_hop.items())
-        replies = dict(zip(itertools.chain(*by_hop.values()), itertools.chain(*groups), strict=True))
-        return [replies[index] for index in range(len(calls))]
-
-    async def call_by(self, hop: str, calls: Sequence[tuple[Member, Request[T]]]) -> list[T]:
-        addressed = [(member.address, request) for member, request in calls]
-        return await forwarding.call_by_way_of(self.cluster.peers, hop, addressed)
-
-    def hop(self, member: Member) -> str:
-        """The head of the member's row, or the member itself if that row is the coordinator's."""
-        return self._heads.get(member.address, member.address)
-
-    @functools.cached_property
-    def _heads(self) -> dict[str, str]:
-        mesh, me = self.mesh, self.mesh.place(self.cluster.host.me.address)
-        rows = {row: mesh.row(row) for row in range(mesh.height) if row != me.row}
-        return {node: mesh.at(row, me.column) or nodes[0] for row, nodes in rows.items() for node in nodes}
+            return await every(
+                self.down.insist(node.address, request, singly=False) for node, request in calls
+            )
 
     async def confirm(self, holders: set[str] | None = None) -> None:
         """A restart voids a node's acknowledgements, so this comes between them and their commit."""
@@ -274,7 +261,7 @@ class View:
 
     def place_shards(self, sharding: Sharding) -> None:
         self.sharding = sharding
-        rota = placement.owner_rota(self.blocks, self.workers, self.cluster.host.me, self.mesh)
+        rota = placement.owner_rota(self.blocks, self.workers, self.mesh)
         self.owners = placement.place_shards(sharding, self.blocks, rota)
 
     def owners_of(self, blocks: Iterable[int]) -> dict[int, str]:

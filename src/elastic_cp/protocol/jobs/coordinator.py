@@ -33,7 +33,7 @@ from elastic_cp.protocol.epochs.view import (
 )
 from elastic_cp.protocol.jobs.upgrading import upgraded
 from elastic_cp.protocol.load import copies, listing, loading
-from elastic_cp.protocol.nodes.membership import TICK_S
+from elastic_cp.protocol.nodes.heartbeats import TICK_S
 from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import ranks, restoring, resuming
 from elastic_cp.protocol.train.resuming import Start
@@ -350,7 +350,7 @@ class Coordinator:
             usable, layout = members.usable(), self._writer.record.layout
             if any(map(members.roster.is_drained, view.members)):
                 return len({member.machine for member in usable}) >= 2
-            takers = sum(member.works and member != view.spared for member in usable)
+            takers = sum(member.works for member in usable)
             best = math.ceil(len(view.blocks) / max(1, takers))
             movable = layout is not None and layout.blocks is not None and UNSAVED not in layout.blocks.files
             return movable and len(usable) > len(view.members) and best < max(Counter(view.blocks).values())

@@ -5,8 +5,8 @@ unanswered and it sees the lease's revision stand still for its length, by its o
 does not wait if it has seen the leader end. Two nodes may both believe that they lead; the epoch in each
 job's record keeps that harmless.
 
-Only the successors, whom the leader names, watch the lease closely. Every other node asks the ledger one
-cheap question at a time, at random moments and ever more rarely, so that no number of them can swamp it.
+Only the successors, who speak to the root of the tree, watch the lease closely. Every other node asks the
+ledger one cheap question at a time, at random moments and ever more rarely, so that they cannot swamp it.
 """
 
 import asyncio
@@ -21,6 +21,7 @@ from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.nodes.following import GRACE_S, Following
+from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S
 
 RENEW_EVERY_S = 0.5
 LEASE_IF_GONE_S = 1.25
@@ -28,8 +29,6 @@ LEASE_IF_GONE_S = 1.25
 LOOK_EVERY_S = 0.25
 RAREST_LOOKS_S = 4.0
 DEPOSED_S = 60.0
-DEPUTYS_HEAD_START = 1.0
-"""In heartbeat intervals."""
 WAIT_FOR_CALL = 1.5
 """In patiences, from the last answer. A successor replaces a silent leader within one."""
 NEWCOMERS_LEASE = 2.0
@@ -54,13 +53,6 @@ class Election:
         self._turn = self._random.random()
         """Its place among nodes that would otherwise all act at once."""
         self._led_until = -math.inf
-
-    def hear_call(self, caller: Lease) -> None:
-        """A leader has missed this node."""
-        known = self._following.lease
-        if self.leader is None and (known is None or caller.term >= known.term):
-            self._following.follow(caller)
-        self._following.hurry()
 
     async def run(self) -> None:
         while True:
@@ -140,20 +132,19 @@ class Election:
             return LEASE_IF_GONE_S - stood_still_s
         if isinstance(failure, Refused):
             return LEASE_IF_GONE_S + self._slack_s() - stood_still_s
-        if not pulse.fit_to_lead and following.silent_s < following.interval_s + GRACE_S:
+        if not pulse.fit_to_lead and following.silent_s < INTERVAL_S + GRACE_S:
             return pulse.patience_s * 2 / 3 + self._slack_s() - stood_still_s
         silence_s = pulse.silence_s if following.has_joined else NEWCOMERS_LEASE * pulse.patience_s
         return max(silence_s * 2 / 3 - stood_still_s, silence_s - following.silent_s)
 
     def _deference_s(self) -> float:
-        """How long past the lease this node lets others go first: the deputy, and last whoever just led.
+        """How long past the lease this node lets others go first, so that whoever just led goes last.
 
         Otherwise a machine that keeps crashing would keep leading, and two nodes that are cut off from each
         other would pass the lease between them for ever. A patience covers others that a slow ledger delays.
         """
         me, pulse, lease = self._me, self._following.pulse, self._following.lease
         waits = (
-            (pulse.deputy not in (None, me.address), DEPUTYS_HEAD_START * pulse.interval_s),
             (lease is not None and lease.leader.machine == me.machine, LEASE_IF_GONE_S),
             (lease is not None and lease.leader.id == me.id, pulse.patience_s),
             (now() - self._led_until < DEPOSED_S, pulse.patience_s),
@@ -165,16 +156,17 @@ class Election:
 
     async def _lead(self, lease: Lease, revision: int) -> None:
         following = self._following
-        was_silent = following.silent_s >= following.pulse.patience_s and following.lease != lease
+        was_silent = following.silent_s >= following.pulse.silence_s and following.lease != lease
         predecessor = following.lease.leader if following.lease and was_silent else None
         self.leader = self._make_leader(lease)
         self.leader.renewal_due_at += self._slack_s()
         following.follow(lease)
+        following.leads = True
         following.hurry()
         try:
             await first(self.leader.run(predecessor), self._renew(self.leader, lease, revision))
         finally:
-            self.leader, self._led_until = None, now()
+            self.leader, self._led_until, following.leads = None, now(), False
 
     async def _renew(self, leader: Leader, lease: Lease, revision: int) -> None:
         """Returns when another node has the lease."""

@@ -3,14 +3,16 @@
 import asyncio
 import functools
 import logging
+import zlib
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core import packing, placement, tree
+from elastic_cp.protocol.core.forwarding import Downward, Forwarder
 from elastic_cp.protocol.core.numerics import Numerics
-from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.registry import Registry
@@ -20,11 +22,10 @@ from elastic_cp.protocol.epochs.turns import Turns
 from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.jobs import memory
 from elastic_cp.protocol.jobs.coordinator import Coordinator
-from elastic_cp.protocol.nodes import standby
-from elastic_cp.protocol.nodes.membership import TICK_S, Membership
+from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, TICK_S, Heard, Heartbeat, Places, Pulse, Rouse
+from elastic_cp.protocol.nodes.membership import ROUND_S, Membership
 from elastic_cp.protocol.storage import inventory
 
-SUCCESSORS = 4
 RESCAN_EVERY_S = 5.0
 """Clients nudge the leader after they write, so this only covers a lost nudge."""
 REPAIR_AFTER_S = 2.0
@@ -53,13 +54,13 @@ def retention(record: JobRecord) -> m.Retention:
 
 
 class Leader:
-    REQUESTS = (m.Heartbeat, m.Sweep, m.Nudge, m.ListNodes, m.GetProgress, m.AwaitChange, m.Ready)
+    REQUESTS = (m.Nudge, m.ListNodes, m.GetProgress, m.AwaitChange, m.Ready)
 
     def __init__(
         self,
         host: Host,
         registry: Registry,
-        peers: Peers,
+        forwarder: Forwarder,
         numerics: Numerics,
         term: int,
         timelines: Timelines,
@@ -68,7 +69,9 @@ class Leader:
         self.renewal_due_at = now()
         """When the ledger should next show that this node has the lease."""
         self._members = Membership(now())
-        self._cluster = Cluster(host, registry, peers, self._members, numerics, term, self._learn, Turns())
+        self._cluster = Cluster(
+            host, registry, forwarder.peers, forwarder, self._members, numerics, term, self._learn, Turns()
+        )
         self._scope = Scope()
         self._records: dict[str, JobRecord] = {}
         self._written_at: dict[str, float] = {}
@@ -81,9 +84,10 @@ class Leader:
         self._complaints: set[str] = set()
         """What heartbeats have reported as unreachable or missed since the last tick."""
         self._probing: set[Member] = set()
-        self._successors: set[str] = set()
-        self._deputy: Member | None = None
-        self._one_host = True
+        self._heard = Heard()
+        self._places, self._placed_generation = Places(), -1
+        self._direct: set[str] = set()
+        """The addresses that speak to the root."""
         self._repaired_generation = -1
 
     def defends_lease(self) -> bool:
@@ -103,8 +107,8 @@ class Leader:
 
     async def handle(self, request: Request[Any]) -> Any:
         match request:
-            case m.Heartbeat():
-                return self._pulse(request)
+            case Heartbeat():
+                return self._hear(request)
             case m.Ready():
                 if coordinator := self._coordinators.get(request.epoch.job):
                     return await coordinator.ready(request)
@@ -137,27 +141,48 @@ class Leader:
     def _all_stalled(self) -> bool:
         return bool(self._coordinators) and self._cluster.turns.is_empty()
 
-    def _pulse(self, heartbeat: m.Heartbeat) -> m.Pulse:
-        members, me = self._members, self._cluster.host.me
-        members.hear(heartbeat.member, heartbeat.unreachable, heartbeat.missed)
-        if news := {*heartbeat.unreachable, *heartbeat.missed} - self._complaints:
+    def _hear(self, heartbeat: Heartbeat) -> Pulse:
+        _, before = self._heard.by_sender.get(heartbeat.address, (0, ()))
+        if not (lines := self._heard.take(heartbeat)):
+            return self._pulse(None, heartbeat.places)
+        self._members.hear_all(lines, before)
+        if lines is not before and (
+            news := {a for line in lines for a in (*line.unreachable, *line.missed)} - self._complaints
+        ):
             self._complaints |= news
             self._probe_the_doubtful()
+        return replace(self._pulse(lines[0].member, heartbeat.places), heard=heartbeat.serial)
+
+    def _pulse(self, receiver: Member | None, places: str) -> Pulse:
+        members, me = self._members, self._cluster.host.me
+        is_aside = receiver is not None and members.is_aside(receiver)
         # A node that was set aside for a cut may hold what the stalled jobs need, and lead better.
-        may_hold_more = self._all_stalled() and members.is_aside_for_cut(heartbeat.member)
-        may_do_better = members.is_aside(me) or may_hold_more
-        return m.Pulse(
-            interval_s=members.interval_s,
+        may_hold_more = receiver is not None and self._all_stalled() and members.is_aside_for_cut(receiver)
+        is_few = len(members.nodes) <= tree.WIDEST
+        return Pulse(
+            lease=Lease(me, self._cluster.term),
             patience_s=members.patience_s,
-            successor=len(members.nodes) <= 32 or heartbeat.member.id in self._successors,
-            fit_to_lead=now() - self.renewal_due_at < members.patience_s and not may_do_better,
-            catalog=f"{self._cluster.term}.{self._catalog}",
             silence_s=members.silence_s,
-            subjects=tuple(map(m.Keeper.of, members.subjects_of(heartbeat.member))),
-            deputy=self._deputy.address if self._deputy else None,
-            leader=None if self._one_host else me.address,
-            neighbours=() if self._one_host else tuple(members.mesh().peers(heartbeat.member.address)),
+            successor=is_few or is_aside or (receiver is not None and receiver.address in self._direct),
+            fit_to_lead=now() - self.renewal_due_at < members.patience_s
+            and not (members.is_aside(me) or may_hold_more),
+            catalog=f"{self._cluster.term}.{self._catalog}",
+            places=self._places if self._places.version not in ("", places) else None,
         )
+
+    def _place_nodes(self) -> None:
+        """Not before a new leader has heard who is there, so that the last one's tree brings it the news."""
+        members = self._members
+        if self._placed_generation != members.generation and (members.settled() or members.clock > ROUND_S):
+            self._placed_generation = members.generation
+            present = [
+                *members.usable(),
+                *(each.member for each in members.nodes.values() if each.alive is None),
+            ]
+            grown = tree.grow(members.known(), present)
+            mesh = None if placement.share_a_host(present) or not members.settled() else members.mesh()
+            self._places = Places(f"{zlib.crc32(msgspec.msgpack.encode((grown, mesh)))}", grown, mesh)
+            self._direct = set(grown.children(None))
 
     async def _tell_of_memory_kill(self, successor: Member) -> None:
         registry, time = self._cluster.registry, self._cluster.host.wall_clock()
@@ -209,36 +234,38 @@ class Leader:
             await asyncio.sleep(TICK_S)
             self._members.tick(now())
             self._members.mend_cuts(self._cluster.host.me)
+            self._place_nodes()
 
     def _probe_the_doubtful(self) -> None:
-        for member in self._members.worth_probing():
+        doubtful = self._members.worth_probing()
+        if self._members.clock < ROUND_S:  # Those who speak to the root will bring the rest.
+            known = self._members.known()
+            tops = set(tree.grow(known, known).children(None))
+            doubtful = [each for each in doubtful if each.address in tops or self._members.is_alive(each)]
+        for member in doubtful:
             if member not in self._probing:
                 self._probing.add(member)
                 self._scope.spawn(self._probe(member))
 
     async def _probe(self, member: Member) -> None:
-        probe = m.Probe(Lease(self._cluster.host.me, self._cluster.term))
         try:
             async with asyncio.timeout(self._members.patience_s):
-                if await self._cluster.peers.call(member.address, probe) != member:
-                    self._members.gone(member)
+                rouse = Rouse(self._pulse(member, self._places.version), from_leader=True)
+                heartbeat = await self._cluster.peers.call(member.address, rouse)
+            if heartbeat.lines and heartbeat.lines[0].member != member:
+                self._members.gone(member)
+            self._hear(heartbeat)
         except Unreachable as error:
             if error.gone:
                 self._members.gone(member)
         finally:
-            await asyncio.sleep(self._members.interval_s)
+            await asyncio.sleep(INTERVAL_S)
             self._probing.discard(member)
 
     async def _keep_roster(self) -> None:
         """Records who has joined, so that the next leader waits for them and clients can find them."""
         while True:
             generation, alive = self._members.generation, self._members.alive()
-            others = [member for member in alive if member.machine != self._cluster.host.me.machine]
-            self._deputy = standby.choose_deputy(self._members.usable(), self._cluster.host.me)
-            self._one_host = placement.share_a_host(alive)
-            in_line = sorted(placement.spread(others), key=lambda member: member != self._deputy)
-            self._successors = {member.id for member in in_line[:SUCCESSORS]}
-
             for member in alive:
                 if member.killed_for_memory and self._members.roster.members.get(member.id) != member:
                     await self._tell_of_memory_kill(member)
@@ -328,13 +355,21 @@ class Leader:
                 # A date in the future comes from a wrong clock, and must not put the scrub off until then.
                 age_s = abs(cluster.host.wall_clock() - (record.scrubbed_at or record.submitted_at))
                 if age_s >= SCRUB_EVERY_S and self._members.settled() and (files := record.files()):
-                    await inventory.scrub(cluster.peers, files, self._members.alive())
+                    await inventory.scrub(self._down(), files, self._members.alive())
                     self._learn(await cluster.registry.update_job(job, mark))
+
+    def _down(self) -> Downward:
+        return Downward(self._cluster.forwarder, self._places.tree)
 
     async def _repair_job(self, record: JobRecord) -> bool:
         members = self._members
         mended, complete = await inventory.repair(
-            self._cluster.peers, record.files(), members.alive(), members.usable(), members.patience_s
+            self._down(),
+            record.files(),
+            members.alive(),
+            members.usable(),
+            members.known(),
+            members.patience_s,
         )
 
         def change(old: JobRecord) -> JobRecord:

@@ -36,7 +36,7 @@ def place_blocks(view: View, layout: Layout) -> None:
             held[block].append(node)
     for block, nodes in shuffling.drafted(view)[layout.grid].items():
         held.setdefault(block, list(nodes))
-    view.blocks = placement.place_blocks(layout.grid.blocks, view.workers, held, _holders(view), view.spared)
+    view.blocks = placement.place_blocks(layout.grid.blocks, view.workers, held, _holders(view))
     if reason := room.memory_shortage(view, layout.memory):
         raise Stall(f"too few nodes are left for the job: {reason}")
     view.place_shards(layout.sharding)
@@ -152,14 +152,14 @@ def _with_copies(empty: Folder, made: dict[int, Stored], record: JobRecord) -> J
 
 async def _say_loaded(view: View) -> None:
     """Waits for the third copies too. With two, losing 5 machines of 512 would take both in 4% of cases."""
-    layout, peers, members = _layout(view), view.cluster.peers, view.cluster.members
+    layout, peers, members = _layout(view), view.down, view.cluster.members
     assert layout.blocks is not None
     waiting = m.AwaitCopies((layout.dictionaries.path, layout.blocks.path))
     await every(ask(peers, node.address, waiting, SPARE_COPIES_S) for node in view.members)
     files = layout.dictionaries.saved() | layout.blocks.saved()
     while True:
         mended, complete = await inventory.repair(
-            peers, files, view.members, view.members, members.patience_s
+            peers, files, view.members, view.members, members.known(), members.patience_s
         )
         if complete:
             break

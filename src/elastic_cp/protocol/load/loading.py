@@ -135,7 +135,7 @@ def _resume(view: View, inputs: Inputs) -> Grid | None:
     )
     if grid is not None:
         held = {block: list(nodes) for block, nodes in drafted[grid].items()}
-        view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {}, view.spared)
+        view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {})
         room.check_room(view, [needs.least_memory(_rows(inputs), grid, view.spec.settings)] * grid.blocks, ())
     return grid
 
@@ -168,15 +168,10 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     grid = choose_grid(
         merged, rows, inputs.schema, blocks, spec.settings.rank, spec.grid, spec.partition, threads
     )
-    # Other grids keep their count, since one block fewer may leave no good way to factorise it.
-    if view.spared and not spec.grid and grid.counts[grid.slice_mode] == len(view.workers):
-        blocks -= 1
-        counts = tuple(min(count, blocks) for count in grid.counts)
-        grid = choose_grid(merged, rows, inputs.schema, blocks, spec.settings.rank, counts, spec.partition)
     if spec.assigns is not None:
         is_assigned = [mode.name == spec.assigns for mode in inputs.schema.modes]
         grid = Grid(tuple(blocks if each else 1 for each in is_assigned), is_assigned.index(True))
-    view.blocks = placement.place_blocks(grid.blocks, view.workers, {}, {}, view.spared)
+    view.blocks = placement.place_blocks(grid.blocks, view.workers, {}, {})
     # Only the labels that were seen are certain. The check is repeated once all are counted.
     sizes = estimate_sizes(merged, merged.rows)
     memory = needs.block_memory(needs.average_extent(merged, sizes, rows, grid), grid, spec.settings)

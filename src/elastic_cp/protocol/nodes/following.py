@@ -1,52 +1,71 @@
-"""A node's heartbeats, and what their answers say of the leader. They never wait for the ledger."""
+"""A node's heartbeats, and what their answers say of the leader. They never wait for the ledger.
+
+They go to the node's parent in the tree, and speak for all below it. While that parent is silent they also go
+to the leader.
+"""
 
 import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Callable
+import random
+from collections.abc import Awaitable
 
-from elastic_cp.protocol.core.messages import Heartbeat, Pulse
+from msgspec.structs import replace
+
 from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Host, Refused, Unreachable
+from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
-from elastic_cp.protocol.core.tasks import Signal, first, now
+from elastic_cp.protocol.core.tasks import Signal, every, first, now
+from elastic_cp.protocol.nodes.branch import Branch
+from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, Heartbeat, Line, Places, Pulse, Rouse
 
-FIRST_PULSE = Pulse(interval_s=0.5, patience_s=4.0, successor=False, fit_to_lead=True, catalog="")
 GRACE_S = 0.5
 """An answer that is this much later than the next heartbeat is overdue."""
-DEPUTYS_INTERVAL_S = 0.25
+GATHER_S = 0.05
+"""News from below waits this long for more."""
 
 log = logging.getLogger(__name__)
 
 
 class Following:
-    def __init__(self, host: Host, peers: Peers, missed: Callable[[], tuple[str, ...]]) -> None:
-        """`missed` gives the incarnations that this node observes and does not hear."""
+    def __init__(self, me: Member, peers: Peers) -> None:
         self.lease: Lease | None = None
-        self.pulse = FIRST_PULSE
+        self.pulse = Pulse()
         """The latest from any leader."""
+        self.places = Places()
         self.failure: Refused | Unreachable | TimeoutError | None = None
         """Of the last heartbeat to the lease's holder."""
         self.fit_at = -math.inf
         """When a leader last answered that it is fit to lead."""
+        self.leads = False
         self.catalog_changed = Signal()
         self.trouble = Signal()
-        self._host = host
+        self.branch = Branch(peers, self._pulse_for, self.hurry)
+        self._me = me
         self._peers = peers
-        self._missed = missed
         self._new_lease = asyncio.Event()
         self._hurry = asyncio.Event()
-        self._heard_at = -math.inf
+        self._heard_at = self._given_at = -math.inf
         self._answered: Lease | None = None
+        self._silent_parent: str | None = None
+        self._lines: tuple[Line, ...] = ()
+        self._serial = random.Random(me.incarnation).getrandbits(48)
+        self._acknowledged: dict[tuple[str, bool], int] = {}
 
     @property
     def has_joined(self) -> bool:
-        return self.pulse is not FIRST_PULSE
+        return self.pulse.lease is not None
 
     @property
-    def interval_s(self) -> float:
-        return DEPUTYS_INTERVAL_S if self.pulse.deputy == self._host.me.address else self.pulse.interval_s
+    def parent(self) -> str | None:
+        """None if that is the leader."""
+        return None if self.leads else self.places.tree.parents.get(self._me.address)
+
+    @property
+    def above(self) -> str | None:
+        """Whom to ask in the leader's place."""
+        return None if self.parent == self._silent_parent else self.parent
 
     @property
     def silent_s(self) -> float:
@@ -65,7 +84,7 @@ class Following:
         """For how much longer the leader is beyond doubt."""
         if self.lease is None or self.failure or not self.pulse.fit_to_lead:
             return 0.0
-        return max(0.0, self.interval_s + GRACE_S - self.silent_s)
+        return max(0.0, INTERVAL_S + GRACE_S - self.silent_s)
 
     def follow(self, lease: Lease | None) -> None:
         if lease != self.lease:
@@ -78,6 +97,21 @@ class Following:
         """Sends the next heartbeat at once."""
         self._hurry.set()
 
+    async def hear(self, heartbeat: Heartbeat) -> Pulse:
+        """From below."""
+        return replace(
+            self._pulse_for(heartbeat.places), heard=heartbeat.serial * self.branch.hear(heartbeat)
+        )
+
+    async def roused(self, request: Rouse) -> Heartbeat:
+        self._take(request.pulse, from_leader=request.from_leader)
+        self.hurry()
+        return self._heartbeat(None, to_leader=request.from_leader)
+
+    def _pulse_for(self, version: str) -> Pulse:
+        places = None if version == self.places.version else self.places
+        return replace(self.pulse, age_s=now() - self._given_at, successor=False, places=places)
+
     async def run(self) -> None:
         while True:
             self._new_lease.clear()
@@ -87,39 +121,82 @@ class Following:
                 await first(self._new_lease.wait(), self._keep_beating(self.lease))
 
     async def _keep_beating(self, lease: Lease) -> None:
-        while True:
+        while lease == self.lease:
             self._hurry.clear()
-            began, failure = now(), None
-            try:
-                self._take(await self._beat(lease), lease)
-            except (Refused, Unreachable, TimeoutError) as error:
-                failure = error
-            if lease != self.lease:
-                return
-            if failure and not self.failure:
-                log.info("no answer from the leader %s (%s)", lease.leader.id, str(failure) or "timed out")
-            elif self.failure and not failure:
-                log.info("the leader %s answers", lease.leader.id)
-            self.failure = failure
+            began, parent, beats = now(), self.parent, list[Awaitable[None]]()
+            if parent is not None:
+                beats.append(self._beat_parent(parent))
+            if self.above is None or now() - self._given_at > self.pulse.patience_s:
+                beats.append(self._beat_leader(lease))
+            await (every(beats) if len(beats) > 1 else beats[0])
             if not self.calm_for_s():
                 self.trouble.notify()
+            await asyncio.sleep(began + GATHER_S - now())
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(max(GRACE_S / 2, began + self.interval_s - now())):
+                async with asyncio.timeout(max(GRACE_S / 2, began + INTERVAL_S - now())):
                     await self._hurry.wait()
 
-    async def _beat(self, lease: Lease) -> Pulse:
-        heartbeat = Heartbeat(self._host.me, self._peers.unreachable(), self._missed())
-        # A slow answer is not given up on at once: a busy machine may need this long to connect.
-        async with asyncio.timeout(self.pulse.patience_s / 3):
-            return await self._peers.call(lease.leader.address, heartbeat)
+    async def _beat_parent(self, parent: str) -> None:
+        try:
+            await self._beat(parent, LATE_S - INTERVAL_S, to_leader=False)
+        except (Refused, Unreachable, TimeoutError):
+            if self._silent_parent != parent:
+                log.info("no answer from %s, above this node", parent)
+                self.hurry()
+            self._silent_parent = parent
+        else:
+            self._silent_parent = None
 
-    def _take(self, pulse: Pulse, lease: Lease) -> None:
-        changed = pulse.catalog != self.pulse.catalog
-        self.pulse, self._answered = pulse, lease
+    async def _beat_leader(self, lease: Lease) -> None:
+        failure = None
+        try:
+            # A slow answer is not given up on at once: a busy machine may need this long to connect.
+            await self._beat(lease.leader.address, self.pulse.patience_s / 3, to_leader=True)
+        except (Refused, Unreachable, TimeoutError) as error:
+            failure = error
+        if lease != self.lease:
+            return
+        if failure and not self.failure:
+            log.info("no answer from the leader %s (%s)", lease.leader.id, str(failure) or "timed out")
+        elif self.failure and not failure:
+            log.info("the leader %s answers", lease.leader.id)
+        self.failure = failure
+
+    async def _beat(self, address: str, timeout_s: float, *, to_leader: bool) -> None:
+        heartbeat = self._heartbeat(self._acknowledged.pop((address, to_leader), None), to_leader=to_leader)
+        async with asyncio.timeout(timeout_s):
+            pulse = await self._peers.call(address, heartbeat)
+        self._acknowledged[address, to_leader] = pulse.heard
+        if pulse.heard != heartbeat.serial:
+            self.hurry()
+        self._take(pulse, from_leader=to_leader)
+
+    def _heartbeat(self, acknowledged: int | None, *, to_leader: bool) -> Heartbeat:
+        missed = (*self.branch.missed(), *([self.parent] if self.parent and self.above is None else []))
+        lines = (Line(self._me, self._peers.unreachable(), missed), *self.branch.lines(self._me.address))
+        if lines != self._lines:
+            self._lines, self._serial = lines, self._serial + 1
+        unknown = None if acknowledged == self._serial else lines
+        return Heartbeat(self._me.address, self._serial, unknown, self.places.version, to_leader)
+
+    def _take(self, pulse: Pulse, *, from_leader: bool) -> None:
+        lease, known, given_at = pulse.lease, self.lease, now() - pulse.age_s
+        if lease is None or (known and lease.term < known.term) or (self.leads and lease != known):
+            return
+        if lease == self.pulse.lease and given_at < self._given_at:
+            return
+        self.follow(lease)
+        has_news = pulse.catalog != self.pulse.catalog
+        self.pulse, self._given_at, self._heard_at = pulse, given_at, max(self._heard_at, given_at)
         self._peers.silence_s = pulse.patience_s * 3 / 4
-        if lease == self.lease:
-            self._heard_at = now()
+        if from_leader:
+            self._answered = lease
+        elif self.parent is not None:
+            self.failure = None
         if pulse.fit_to_lead:
-            self.fit_at = now()
-        if changed:
+            self.fit_at = given_at
+        if pulse.places is not None:
+            self.places = pulse.places
+            self.branch.children = frozenset(pulse.places.tree.children(self._me.address))
+        if has_news:
             self.catalog_changed.notify()

@@ -1,22 +1,22 @@
 """The leader's view of which nodes are alive.
 
 Silence is measured on a clock that runs only while the leader itself does, so a paused or starved leader
-blames nobody. On a large cluster it also takes the word of each node's observers.
+blames nobody. Most nodes are heard by way of the tree, and their neighbours in it give a second opinion.
 A wrong verdict costs time, never safety.
 """
 
 import logging
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from elastic_cp.protocol.core.mesh import Mesh, arrange
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal
-from elastic_cp.protocol.nodes import observing, standby
+from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, TICK_S, Line
 
-TICK_S = 0.25
 SUSPECT_AFTER_S = 3.0
 UNCONFIRMED_AFTER_S = 4.25
 """A node that only the leader misses holds a job up as well, which must show within 5 s."""
@@ -26,12 +26,12 @@ HARMLESS_REMEMBERED_S = 30.0
 ASLEEP_AFTER_S = 2.0
 """A leader that stood still for so long vouches for no node until it hears from it again."""
 PATIENCE_S = 4.0
-PATIENCE_PER_NODE_S = 1 / 128
+PATIENCE_PER_NODE_S, MOST_PATIENCE_S = 1 / 128, 12.0
+ROUND_S = INTERVAL_S + 2 * TICK_S
+"""In which every heartbeat is due."""
 CONGESTED_SHARE = 0.1
 """When more of the nodes than this are late together, the cause is more likely load than death."""
 CONGESTED_PATIENCE = 3.0
-FEW_SHARE = 0.01
-MOST_PROBED = 8
 FLAKY_LOSSES = 3
 FLAKY_WINDOW_S = 120.0
 SET_ASIDE_S = 30.0
@@ -49,7 +49,10 @@ class Presence:
     unreachable: dict[str, float] = field(default_factory=dict)
     """The addresses that the node cannot reach, and since when."""
     missed: tuple[str, ...] = ()
-    """The incarnations that the node observes and does not hear."""
+    """The addresses of its silent neighbours."""
+    voucher: str = ""
+    """The address from which it was last heard of."""
+    gone_at: float = -math.inf
     losses: list[float] = field(default_factory=list)
     aside_until: float = 0.0
     aside_for_s: float = 0.0
@@ -74,29 +77,22 @@ class Membership:
         self._set_aside_at = 0.0
         self._harmless = (0.0, 0.0)
         """The longest silence that a node has lately come back from, and when."""
-        self._ring_generation = -1
-        self._observers: dict[str, list[Member]] = {}
-        self._subjects: dict[str, list[Member]] = {}
+        self._missed: set[str] = set()
+        """Addresses that a neighbour on another host misses."""
+        self._one_host = True
         self._suspects: list[Member] = []
         self._mesh = (-1, arrange((), ()))
 
     @property
-    def interval_s(self) -> float:
-        return 0.5 if len(self.nodes) <= 256 else 1.0
-
-    @property
     def patience_s(self) -> float:
-        return PATIENCE_S + PATIENCE_PER_NODE_S * len(self.nodes)
+        return min(PATIENCE_S + PATIENCE_PER_NODE_S * len(self.nodes), MOST_PATIENCE_S)
 
     @property
     def silence_s(self) -> float:
-        """After which a node is given up if its observers miss it too."""
-        if not self._observers:
+        """After which a node is given up if a neighbour misses it too."""
+        if self._one_host:
             return self.patience_s
         return min(max(SUSPECT_AFTER_S, MARGIN * self._harmless_s()), self.patience_s)
-
-    def subjects_of(self, observer: Member) -> list[Member]:
-        return self._subjects.get(observer.id, [])
 
     def adopt(self, roster: Roster) -> None:
         """Takes in the ledger's roster: nodes to expect, to forget and to drain."""
@@ -112,18 +108,37 @@ class Membership:
         if (before.members.keys(), before.drained) != (roster.members.keys(), roster.drained):
             self._change()
 
-    def hear(self, member: Member, unreachable: tuple[str, ...], missed: tuple[str, ...] = ()) -> None:
-        presence = self.nodes.setdefault(member.id, Presence(member, self.clock, alive=None))
+    def hear_all(self, lines: Sequence[Line], before: Sequence[Line]) -> None:
+        """A heartbeat's, and those of its sender's last. It drops a node only once that is late."""
+        sender = lines[0].member.address
+        for line in lines:
+            self.hear(line, sender)
+        for line in set(before).difference(lines) if before is not lines else ():
+            presence = self.nodes.get(line.member.id)
+            if presence and presence.voucher == sender and all(line.member != each.member for each in lines):
+                presence.heard_at = min(presence.heard_at, self.clock - LATE_S)
+
+    def hear(self, line: Line, voucher: str) -> None:
+        member, unreachable, missed = line.member, line.unreachable, line.missed
+        presence = self.nodes.get(member.id) or self.nodes.setdefault(
+            member.id, Presence(member, self.clock, None)
+        )
+        is_hearsay = voucher != member.address
+        if is_hearsay and (
+            member.incarnation in presence.retired or self.clock - presence.gone_at < 2 * LATE_S
+        ):
+            return
         if presence.member.incarnation != member.incarnation:
             if presence.alive and member.incarnation in presence.retired:
                 return
             presence.retired.add(presence.member.incarnation)
             self._lose(presence, "it has started again")
-            presence.member = member
-        elif presence.alive is not None:
+            presence.member, presence.gone_at = member, -math.inf
+        elif presence.alive is not None and self.clock - presence.heard_at > ROUND_S:
             self._note_harmless(self.clock - presence.heard_at)
-        presence.heard_at, presence.missed = self.clock, missed
-        presence.unreachable = {peer: presence.unreachable.get(peer, self.clock) for peer in unreachable}
+        presence.heard_at, presence.missed, presence.voucher = self.clock, missed, voucher
+        if unreachable or presence.unreachable:
+            presence.unreachable = {peer: presence.unreachable.get(peer, self.clock) for peer in unreachable}
         if not presence.alive:
             log.info(
                 "%s %s, at %s", member.id, "is back" if presence.alive is False else "joins", member.address
@@ -135,6 +150,7 @@ class Membership:
         """The member's process is known to have ended."""
         presence = self.nodes.get(member.id)
         if presence is not None and presence.member == member:
+            presence.gone_at = self.clock
             self._lose(presence, "its process has ended")
 
     def stop_expecting(self, member: Member) -> None:
@@ -150,7 +166,7 @@ class Membership:
         if passed_s > ASLEEP_AFTER_S:
             log.info("the leader stood still for %.1f s", passed_s)
             self._awake_from = self.clock + TICK_S / 2  # Heartbeats read before the next tick may be old.
-        self._assign_observers()
+        self._gather_opinions()
         late = self.silent_for(SUSPECT_AFTER_S)
         congested = len(late) > max(2, CONGESTED_SHARE * len(self.nodes))
         patience_s, silence_s = self.patience_s * (CONGESTED_PATIENCE if congested else 1), self.silence_s
@@ -163,9 +179,9 @@ class Membership:
                 elif (
                     (silent_s >= silence_s or not presence.alive)
                     and not congested
-                    and self._all_miss(presence)
+                    and presence.member.address in self._missed
                 ):
-                    self._lose(presence, f"silent for {silent_s:.1f} s, also to its observers")
+                    self._lose(presence, f"silent for {silent_s:.1f} s, also to a neighbour")
             if 0 < presence.aside_until <= self.clock:
                 presence.aside_until = 0.0
                 self._change()
@@ -179,42 +195,34 @@ class Membership:
         return [p.member for p in self.nodes.values() if p.alive is not False and p.heard_at < since]
 
     def suspects(self) -> list[Member]:
-        """Nodes that are not given up yet, and whose silence is not just the leader's load."""
-        awake_s = max(self.clock - self._awake_from, self._round_s)
-        late = self.silent_for(min(SUSPECT_AFTER_S, awake_s))
-        if not (late and self._observers):
-            return late
-        # If very few are late, or nearly all, a cut explains it better than load.
-        unheard = self.silent_for(UNCONFIRMED_AFTER_S)
-        is_cut = min(len(late), len(self.nodes) - len(self.absent()) - len(late)) <= 2 + FEW_SHARE * len(
-            self.nodes
-        )
-        unconfirmed = set(unheard if is_cut else self.silent_for(self.patience_s))
-        return [member for member in late if member in unconfirmed or any(self._opinions(member))]
+        """Nodes that are silent and not given up yet."""
+        late = self.silent_for(min(SUSPECT_AFTER_S, max(self.clock - self._awake_from, ROUND_S)))
+        # Where the leader alone misses many nodes, the cause may be one that speaks for them.
+        direct = [
+            each
+            for each in late
+            if self.nodes[each.id].voucher in ("", each.address) or each.address in self._missed
+        ]
+        return direct or self.silent_for(UNCONFIRMED_AFTER_S)
 
     def may_be_down(self) -> bool:
-        """Whether a node has missed a heartbeat, and is missed by an observer if it has any."""
-        late = self.silent_for(self._round_s)
-        return any(not self._observers or any(self._opinions(member)) for member in late)
+        """Whether a node has missed a heartbeat."""
+        return bool(self.silent_for(ROUND_S))
 
     def is_waking(self, now: float) -> bool:
         """Whether the leader has stood still, and has yet to hear who is there."""
         if now - self._ticked_at > ASLEEP_AFTER_S:
             return True
         awake_s = self.clock - self._awake_from
-        return awake_s <= self._round_s and bool(self.silent_for(awake_s))
+        return awake_s <= ROUND_S and bool(self.silent_for(awake_s))
 
     def worth_probing(self) -> list[Member]:
         """Nodes that may have ended, or may not know who leads."""
-        late = self.silent_for(self._round_s)
         reported = {item for each in self.nodes.values() for item in (*each.missed, *each.unreachable)}
-        if self._observers:  # Hundreds of probes would add to the load that makes them late.
-            late = late[:MOST_PROBED]
-        return late + [
+        return self.silent_for(ROUND_S) + [
             each.member
             for each in self.nodes.values()
-            if each.alive is None
-            or (each.alive and {each.member.incarnation, each.member.address} & reported)
+            if each.alive is None or (each.alive and each.member.address in reported)
         ]
 
     def settled(self) -> bool:
@@ -239,6 +247,9 @@ class Membership:
     def alive(self) -> list[Member]:
         return [self.nodes[node].member for node in sorted(self.nodes) if self.nodes[node].alive]
 
+    def known(self) -> list[Member]:
+        return [presence.member for presence in self.nodes.values()]
+
     def absent(self) -> tuple[str, ...]:
         return tuple(node for node in sorted(self.nodes) if self.nodes[node].alive is False)
 
@@ -252,7 +263,7 @@ class Membership:
     def mesh(self) -> Mesh:
         """Of the usable workers."""
         if self._mesh[0] != self.generation:
-            self._mesh = (self.generation, arrange((p.member for p in self.nodes.values()), self.usable()))
+            self._mesh = (self.generation, arrange(self.known(), self.usable()))
         return self._mesh[1]
 
     def cuts(self, lasting_s: float) -> list[tuple[Member, Member]]:
@@ -294,28 +305,17 @@ class Membership:
                 return
             self._blame(worst)
 
-    @property
-    def _round_s(self) -> float:
-        """In which every node's heartbeat is due."""
-        return self.interval_s + 2 * TICK_S
-
-    def _assign_observers(self) -> None:
-        if self._ring_generation != self.generation:
-            members = [presence.member for presence in self.nodes.values() if presence.alive is not False]
-            self._ring_generation, self._subjects = self.generation, {}
-            self._observers = observing.assign_observers(members) if standby.is_needed(members) else {}
-            for subject, observers in self._observers.items():
-                for observer in observers:
-                    self._subjects.setdefault(observer.id, []).append(self.nodes[subject].member)
-
-    def _opinions(self, subject: Member) -> list[bool]:
-        """Whether it is missed, from each of its observers that is being heard itself."""
-        observers = (self.nodes.get(observer.id) for observer in self._observers.get(subject.id, ()))
-        heard = [each for each in observers if each and self.clock - each.heard_at < SUSPECT_AFTER_S]
-        return [subject.incarnation in each.missed for each in heard]
-
-    def _all_miss(self, presence: Presence) -> bool:
-        return set(self._opinions(presence.member)) == {True}
+    def _gather_opinions(self) -> None:
+        """A neighbour on the same host shares the load that may be the cause."""
+        hosts = {each.member.address: each.member.host for each in self.nodes.values()}
+        self._one_host = len(set(hosts.values())) <= 1
+        self._missed = {
+            address
+            for each in self.nodes.values()
+            if each.missed and self.clock - each.heard_at < SUSPECT_AFTER_S
+            for address in each.missed
+            if hosts.get(address) != each.member.host
+        }
 
     def _harmless_s(self) -> float:
         silent_s, noted_at = self._harmless

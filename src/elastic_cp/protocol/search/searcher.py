@@ -130,7 +130,9 @@ class Searching:
         )
 
         def match() -> dict[str, EarlierRows]:
-            for name in labels.keys() & earlier.keys():
+            # Dates are all new in another week.
+            dates = {mode.name for mode in setting.schema.modes if mode.label_type == "date32"}
+            for name in labels.keys() & earlier.keys() - dates:
                 require_a_match(name, matched(labels[name], earlier[name].labels))
             rank = problem.settings.rank
             return {

@@ -88,6 +88,7 @@ async def repair(
     files: Mapping[str, Stored],
     alive: Sequence[Member],
     usable: Sequence[Member],
+    known: Sequence[Member],
     timeout_s: float,
 ) -> tuple[dict[str, Stored], bool]:
     """Brings every file to its number of copies on usable machines.
@@ -97,7 +98,7 @@ async def repair(
     if not usable:
         return {}, False
     inventory = await Inventory.for_files(caller, alive, files, timeout_s)
-    keepers, copies = placement.keepers(usable), placement.copy_count(usable)
+    keepers, copies = placement.keepers(usable, known), placement.copy_count(usable)
     complete = True
 
     async def mend(turn: int, name: str) -> Stored:

@@ -16,6 +16,7 @@ from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import KeptRows, Session
+from elastic_cp.protocol.train.announcing import announce
 from elastic_cp.protocol.train.owner import Part, Rows
 
 
@@ -68,7 +69,11 @@ class Link:
                 with span("stage", block=block):
                     await staged
             with span("await the step", block=block):
-                sealed = await self._announce(m.Announcement(block, sequence, report, self._bytes(proposals)))
+                sealed = await announce(
+                    session,
+                    (m.Announcement(block, sequence, report, self._bytes(proposals)),),
+                    self.work.heads,
+                )
             if block in sealed.carried:
                 await session.peers.call(session.host.me.address, sealed.carried[block])
             self._take(await fresh, sealed.step, sealed.snapshot)
@@ -89,12 +94,6 @@ class Link:
             position = m.AsOf(self._session.epoch.number, step, self._sequence)
             self._session.kept[self.work.block] = KeptRows(position, snapshot, self._spans, factors)
         self._exchanged.notify()
-
-    async def _announce(self, exchange: m.Announcement) -> m.Sealed:
-        session, head = self._session, self.work.head
-        if head is None:
-            return await session.peers.insist(session.opened.coordinator, m.Ready(session.epoch, (exchange,)))
-        return await session.peers.insist(head.address, m.Announce(session.epoch, exchange, head.blocks))
 
     def _shared(self, read: m.Read | m.ReadPinned) -> Request[Rows]:
         if read.shard not in self.work.relays:

@@ -6,7 +6,6 @@ talks to its row, and an owner to its column.
 
 from collections import defaultdict
 
-from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.epochs.view import View
 
 
@@ -21,7 +20,7 @@ class Routes:
         rows = [mesh.place(node.address).row for node in view.blocks]
         for shard, owner in enumerate(view.owners):
             blocks = view.sharding.blocks_of(shard)
-            if not placement.are_many([view.blocks[block] for block in blocks]):
+            if len({view.blocks[block] for block in blocks}) <= mesh.width:
                 continue
             home, relays = mesh.place(owner.address), {}
             for row in set(rows) - {home.row}:

@@ -9,6 +9,7 @@ Rules:
 """
 
 import asyncio
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
@@ -17,7 +18,7 @@ from typing import TypeAlias
 
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.exchange import Decision, Report, Verdict
-from elastic_cp.protocol.core import codec, placement
+from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Layout
@@ -73,8 +74,7 @@ class Steps:
         self._arrived = Signal()
         self._sealed = [Signal() for _ in range(count)]
         self._nodes = list(dict.fromkeys(view.owners))
-        self._hops = list(map(view.hop, self._nodes))
-        self._outboxes: dict[str, asyncio.Queue[_Calls]] = {hop: asyncio.Queue() for hop in self._hops}
+        self._outbox: asyncio.Queue[_Calls] = asyncio.Queue()
         place = {node.address: index for index, node in enumerate(self._nodes)}
         self._last_steps = [0] * len(self._nodes)
         self._homes = [place.get(node.address) for node in view.blocks]
@@ -85,13 +85,14 @@ class Steps:
         """Starts the workers and seals steps. After the last it goes on delivering, until it is cancelled."""
         plan, problem, epoch = self._controller.plan, self._layout.problem, self._view.epoch
         view, relays = self._view, Routes(self._view).of_block
-        hops = list(map(view.hop, view.blocks))
-        heads = {hop: m.Head(hop, blocks) for hop, blocks in Counter(hops).items()}
+        me = view.cluster.host.me.address
+        paths = [view.down.tree.path(me, node.address)[::-1] for node in view.blocks]
+        below = Counter(itertools.chain(*paths))
+        speakers = {address for path in paths for address in path[1:]}
         step, snapshot = self.step, codec.dumps(self._start.snapshot) if self._resumable else None
-        direct = not placement.are_many(view.blocks)
 
         def work(block: int) -> m.Work:
-            head = None if direct or heads[hops[block]].blocks == 1 else heads[hops[block]]
+            head = tuple(m.Head(node, below[node]) for node in paths[block] if node in speakers)
             sequence, owners, refit = self.sequences[block], self._owners[block], block in self._unfitted
             return m.Work(
                 epoch, problem, block, sequence, owners, plan, relays[block], head, step, snapshot, refit
@@ -101,7 +102,7 @@ class Steps:
             await every(
                 [
                     self._keep_sealing(wants_pin, pinned),
-                    *map(self._deliver, self._outboxes),
+                    self._deliver(),
                     view.calls([(node, work(block)) for block, node in enumerate(view.blocks)]),
                 ]
             )
@@ -165,7 +166,7 @@ class Steps:
             for node in self._touched[block]:
                 exchanges[node].append(exchange)
         carried: dict[int, m.Apply] = {}
-        calls: dict[str, _Calls] = defaultdict(list)
+        calls: _Calls = []
         for node in range(len(self._nodes)) if pin else list(exchanges):
             after, self._last_steps[node] = self._last_steps[node], self.step
             named = tuple(exchanges[node])
@@ -173,10 +174,9 @@ class Steps:
             if named and all(self._homes[block] == node for block, _ in named):
                 carried |= {block: apply for block, _ in named}
             else:
-                calls[self._hops[node]].append((self._nodes[node], apply))
-        for hop, its_calls in calls.items():
-            self._outboxes[hop].put_nowait(its_calls)
-        # Workers are woken after the outboxes, since they have to wait for the owners anyway.
+                calls.append((self._nodes[node], apply))
+        self._outbox.put_nowait(calls)
+        # Workers are woken after the outbox, since they have to wait for the owners anyway.
         snapshot = self._snapshot() if decision.may_save and self._resumable else None
         answer = m.Sealed(self.step, None if final else decision.plan, carried, snapshot)
         for block in blocks:
@@ -195,6 +195,11 @@ class Steps:
             )
         )
 
-    async def _deliver(self, hop: str) -> None:
-        while True:
-            await self._view.call_by(hop, await self._outboxes[hop].get())
+    async def _deliver(self) -> None:
+        """A slow node holds up no other's steps."""
+        try:
+            async with asyncio.TaskGroup() as deliveries:
+                while True:
+                    deliveries.create_task(self._view.calls(await self._outbox.get()))
+        except ExceptionGroup as failures:
+            raise failures.exceptions[0] from None

@@ -1,0 +1,31 @@
+"""Opens a node's connections before a job needs them, and keeps any tunnel under them awake.
+
+Each costs milliseconds of TLS. Only speed depends on this.
+"""
+
+import asyncio
+import zlib
+
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.peers import Peers, ask
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.nodes.following import Following
+
+GREET_EVERY = 2.0
+"""In patiences. The nodes' turns are spread over this time, and so are their handshakes."""
+
+
+async def keep_greeting(me: Member, peers: Peers, following: Following) -> None:
+    """Its row and column of the mesh, and those below it in the tree."""
+    turn = zlib.crc32(me.id.encode()) / 2**32
+    while True:
+        await asyncio.sleep(turn * GREET_EVERY * following.pulse.patience_s)
+        patience_s, places = following.pulse.patience_s, following.places
+        if places.mesh:
+            others = [
+                *places.mesh.peers(me.address),
+                *places.tree.children(None if following.leads else me.address),
+            ]
+            await every(ask(peers, other, m.Greet(), patience_s) for other in dict.fromkeys(others))
+        await asyncio.sleep((1 - turn) * GREET_EVERY * patience_s)

@@ -1,0 +1,90 @@
+"""What goes up the tree twice a second, and what comes back. While nothing changes, both are a few bytes."""
+
+import msgspec
+
+from elastic_cp.protocol.core.mesh import Mesh
+from elastic_cp.protocol.core.ports import Member, Request
+from elastic_cp.protocol.core.records import Lease
+from elastic_cp.protocol.core.tree import Tree
+
+INTERVAL_S = 0.5
+TICK_S = 0.25
+LATE_S = 1.25
+"""A node vouches for one below it until it has been silent for this long."""
+
+
+class Places(msgspec.Struct, frozen=True):
+    version: str = ""
+    tree: Tree = Tree()
+    mesh: Mesh | None = None
+    """Whose connections are kept open. None where all nodes share a host."""
+
+
+class Pulse(msgspec.Struct, frozen=True, kw_only=True):
+    lease: Lease | None = None
+    age_s: float = 0.0
+    """Since the leader gave it."""
+    patience_s: float = 4.0
+    """How long a silence is taken for a failure, at this cluster's size."""
+    silence_s: float = 4.0
+    """The same at present, if a neighbour confirms it. At most a patience."""
+    successor: bool = False
+    """Whether the receiver is among the first to take over."""
+    fit_to_lead: bool = True
+    """Whether the leader reaches the ledger, and the receiver should not take its lease over a cut."""
+    catalog: str = ""
+    """Changes whenever a node should `Sweep` again."""
+    places: Places | None = None
+    """Unless the receiver has them."""
+    heard: int = 0
+    """The `serial` of the lines that the sender has from the receiver."""
+
+
+class Line(msgspec.Struct, frozen=True, array_like=True):
+    """A node that is alive."""
+
+    member: Member
+    unreachable: tuple[str, ...] = ()
+    """Addresses that it keeps failing to call."""
+    missed: tuple[str, ...] = ()
+    """Those of its neighbours in the tree that have fallen silent."""
+
+
+class Heartbeat(Request[Pulse], frozen=True):
+    urgent = True
+    address: str
+    serial: int
+    """Differs whenever the lines do."""
+    lines: tuple[Line, ...] | None
+    """The sender's own, and then all that it vouches for. None if the receiver has them."""
+    places: str
+    """The version that the sender has."""
+    to_leader: bool = True
+
+
+class Rouse(Request[Heartbeat], frozen=True):
+    """The same exchange begun from above, for a node that is late. A leader so calls nodes to follow it."""
+
+    urgent = True
+    pulse: Pulse
+    from_leader: bool
+
+
+class Probe(Request[Member], frozen=True):
+    """Asks who listens."""
+
+    urgent = True
+
+
+class Heard:
+    """The latest lines from each sender."""
+
+    def __init__(self) -> None:
+        self.by_sender: dict[str, tuple[int, tuple[Line, ...]]] = {}
+
+    def take(self, heartbeat: Heartbeat) -> tuple[Line, ...]:
+        """Nothing if they were left out and are not those that are kept."""
+        if heartbeat.lines is not None:
+            self.by_sender[heartbeat.address] = heartbeat.serial, heartbeat.lines
+        serial, lines = self.by_sender.get(heartbeat.address, (0, ()))
+        return lines if serial == heartbeat.serial else ()
