@@ -21,13 +21,12 @@ from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.protocol.access import tracing
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import keep_connected
+from elastic_cp.protocol.access.head_start import HeadStart
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import JobRecord
 
-_SHORTEST_POLL_S = 0.1
-_LONGEST_POLL_S = 0.5
-_POLL_SHARE = 0.01
-"""The pause between polls as a share of the time waited. A write to the record cuts it short."""
+_POLL_S = 0.25
+"""A write to the job's record, such as its end, cuts the pause short."""
 _NO_NODES = "no node of the cluster is running"
 _NO_COORDINATOR = "no answer from the coordinator"
 _ROLL_CALL_S = 0.5
@@ -46,6 +45,7 @@ class Job:
         """A Cluster closes its connections when nothing refers to it any more."""
         self._control = control
         self._bridge, self._run = bridge, bridge.run
+        self._head_start = HeadStart()
 
     def __repr__(self) -> str:
         return f"<Job {self.id}>"
@@ -72,7 +72,7 @@ class Job:
         Raises InputError or JobFailed if it ends otherwise, and Stalled after `stall_timeout` seconds of one
         stall. `on_status` is called several times a second.
         """
-        began = moving_at = time.monotonic()
+        moving_at = time.monotonic()
         while True:
             record = None
             try:
@@ -91,8 +91,7 @@ class Job:
                 moving_at = now
             elif now - moving_at > stall_timeout:
                 raise Stalled(f"job {self.id} has been stalled for {duration(now - moving_at)}: {stall}")
-            pause_s = min(max(_POLL_SHARE * (now - began), _SHORTEST_POLL_S), _LONGEST_POLL_S)
-            self._run(self._control.await_change(record, pause_s) if record else asyncio.sleep(pause_s))
+            self._run(self._control.await_change(record, _POLL_S) if record else asyncio.sleep(_POLL_S))
 
     def finish(
         self,
@@ -103,14 +102,17 @@ class Job:
         began: float | None = None,
         on_status: OnStatus | None = None,
     ) -> Result:
-        """`wait`, then `export`. On a large cluster this is sooner, since it connects while it waits."""
+        """`wait`, then `export`. On a large cluster this is sooner, since it begins while it waits."""
         check_destination(out, overwrite)
-        with self._bridge.meanwhile(keep_connected(self._control)):
-            self.wait(stall_timeout=stall_timeout, on_status=on_status)
-        self.has_succeeded = True
-        return self.export(
-            out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
-        )
+        # Files for a bucket would cross the client's link twice.
+        early = asyncio.sleep(0) if objects.is_url(out) else self._head_start.run(self._control, self.id)
+        with self._bridge.meanwhile(early):
+            with self._bridge.meanwhile(keep_connected(self._control)):
+                self.wait(stall_timeout=stall_timeout, on_status=on_status)
+            self.has_succeeded = True
+            return self.export(
+                out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
+            )
 
     def export(
         self,
@@ -138,7 +140,17 @@ class Job:
         with objects.patience(stall_timeout), staged(out, overwrite) as staging:
             places = staging, for_nodes(out, staging)
             self._run(
-                export_into(self._control, self.id, version, omit, places, stall_timeout, began, progress)
+                export_into(
+                    self._control,
+                    self.id,
+                    version,
+                    omit,
+                    places,
+                    stall_timeout,
+                    began,
+                    progress,
+                    self._head_start,
+                )
             )
         return Result(out)
 

@@ -18,7 +18,7 @@ from elastic_cp.model.search.samples import Cut, Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member, Request
-from elastic_cp.protocol.core.records import Norms, Source, Stored
+from elastic_cp.protocol.core.records import Folder, Norms, Source, Stored
 from elastic_cp.protocol.core.timeline import TimedSpan
 from elastic_cp.tensor.dictionary import Dictionary, Offer
 from elastic_cp.tensor.grid import Grid, Sharding
@@ -108,8 +108,15 @@ class ListNodes(Request[list[NodeStatus]], frozen=True):
     pass
 
 
+class Ending(msgspec.Struct, frozen=True):
+    """A final center that is saved, but neither scored nor committed."""
+
+    shards: Folder
+    norms: tuple[Norms, ...]
+
+
 class Progress(msgspec.Struct, frozen=True, kw_only=True):
-    """From the coordinator's memory, for display alone."""
+    """From the coordinator's memory. No answer depends on it."""
 
     epoch: int
     phase: str
@@ -122,6 +129,7 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     """Node ids."""
     failure: str | None = None
     """What holds the job up. The record that the client has read may not show it yet."""
+    ending: Ending | None = None
 
 
 class AwaitChange(Request[bool], frozen=True):

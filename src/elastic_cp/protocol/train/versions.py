@@ -64,6 +64,7 @@ class Outdone(Exception):
 class Versions:
     def __init__(self, view: View, layout: Layout, steps: Steps, earned: State | None = None) -> None:
         self.saved = Signal()
+        self.ending: m.Ending | None = None
         self._earned = earned
         self._view = view
         self._layout = layout
@@ -141,6 +142,9 @@ class Versions:
             sums, squares = np.array([(each.sums, each.squares) for each in norms]).swapaxes(0, 1)
             if not np.isfinite(squares).all():
                 raise Diverged
+            shards = view.folder(path, [{shard: each.stored for shard, each in saved.items()}])
+            if pin.verdict in FINAL_STATES:
+                self.ending = m.Ending(shards, norms)
             validated = await self._cross_validate(pin, sums)
             score = await scoring
         finally:
@@ -153,7 +157,7 @@ class Versions:
             version=(view.writer.record.version or 0) + 1,
             epoch=view.epoch.number,
             step=pin.step,
-            shards=view.folder(path, [{shard: each.stored for shard, each in saved.items()}]),
+            shards=shards,
             sequences=pin.sequences,
             score=score,
             norms=norms,

@@ -1,0 +1,102 @@
+"""Asks nodes for the Parquet files of one saved center."""
+
+from collections.abc import Collection, Sequence
+
+import numpy as np
+
+from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.model.block import Array
+from elastic_cp.model.losses import loss_named
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.core.records import Folder, Layout, Norms
+from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.nodes.roll_call import RollCall
+from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.tensor.factor_files import mode_folder
+
+Files = dict[str, Array]
+"""By their paths within the result."""
+
+
+class Parts:
+    def __init__(
+        self,
+        control: Control,
+        layout: Layout,
+        shards: Folder,
+        norms: Sequence[Norms],
+        omit: Collection[str] = (),
+        staging: str | None = None,
+    ) -> None:
+        names = [mode.name for mode in layout.schema.modes]
+        if unknown := [name for name in omit if name not in names]:
+            raise InputError(f"there is no mode {unknown[0]}; the modes are {', '.join(names)}")
+        self._control, self._layout, self._staging = control, layout, staging
+        self.shards, self.sources = shards, (shards, layout.dictionaries)
+        self.weights, self._scales, self.order = _normalise(layout, norms)
+        self.folders = {mode: mode_folder(name) for mode, name in enumerate(names) if name not in omit}
+
+    def wanted(self) -> set[int]:
+        sharding = self._layout.sharding
+        return {shard for shard in range(sharding.count) if self.folders.keys() & sharding.modes_of(shard)}
+
+    def is_long(self, shard: int) -> bool:
+        return self._layout.sharding.modes_of(shard) == (self._layout.grid.slice_mode,)
+
+    def identity(self, shard: int) -> object:
+        """All that a shard's files depend on."""
+        rows, labels = ((folder.name(shard), folder.files[shard].checksum) for folder in self.sources)
+        return rows, labels, self._scales.tobytes(), self.order, tuple(self.folders)
+
+    async def as_recorded(self) -> Inventory:
+        """The holders that made the files durable. Asking who has them now would wait for every node."""
+        alive = {member.id: member for member in await self._control.alive()}
+        return Inventory(
+            {
+                name: [alive[holder] for holder in file.holders if holder in alive]
+                for folder in self.sources
+                for name, file in folder.saved().items()
+            }
+        )
+
+    async def fetch(self, shard: int, holder: Member, inventory: Inventory, calls: RollCall) -> Files | None:
+        """Those that the holder did not write itself. None if another holder must be tried."""
+        layout = self._layout
+        modes = {
+            mode: m.Column(
+                f"{self.folders[mode]}/part-{shard:06d}.parquet",
+                layout.schema.modes[mode].label_type,
+                self._scales[mode],
+                # Most other losses are scored on a sample of cells, which `verify` finds by the rows' order.
+                regroup=layout.problem.settings.loss == "poisson",
+            )
+            for mode in layout.sharding.modes_of(shard)
+            if mode in self.folders
+        }
+        rows, dictionary = (inventory.locate(folder, shard) for folder in self.sources)
+        # After a warm start the client compares the short modes with their earlier selves, so it needs them.
+        staging = None if layout.problem.warm and not self.is_long(shard) else self._staging
+        call = self._control.network.call(
+            holder.address, m.Render(rows, dictionary, modes, self.order, staging)
+        )
+        try:
+            return await first(call, calls.until_lost(holder.incarnation))
+        except Unreachable:
+            return None
+        except Refused as refusal:
+            if refusal.code == "internal":
+                raise ElasticError(f"{holder.id} could not export shard {shard}: {refusal}") from None
+            return None
+
+
+def _normalise(layout: Layout, sums: Sequence[Norms]) -> tuple[Array, Array, tuple[int, ...]]:
+    """The weights in their exported order, each mode's column scales, and that order."""
+    if loss_named(layout.problem.settings.loss).nonnegative:
+        norms = np.array([each.sums for each in sums])
+    else:
+        norms = np.sqrt([each.squares for each in sums])
+    weights = norms.prod(axis=0)
+    order = np.arange(len(weights)) if layout.problem.warm else np.argsort(-weights, kind="stable")
+    return weights[order], 1 / np.where(norms > 0, norms, np.inf), tuple(order.tolist())
