@@ -111,7 +111,17 @@ class Object(io.RawIOBase):
 
     def read_at(self, count: int, offset: int) -> bytes:
         count = max(0, min(count, self.size - offset))
-        return bytes(_ask(self._url, lambda _: self._stream.read_at(count, offset))) if count else b""
+
+        def read(store: "S3FileSystem") -> bytes:
+            try:
+                return bytes(self._stream.read_at(count, offset))
+            except OSError:
+                # Arrow reports a refusal whose text is longer than `count` as a failure of the server.
+                if store.open_input_file(_key(self._url)).metadata()["ETag"] != self.tag:
+                    raise OSError(f"{self._url} was replaced while it was being read") from None
+                raise
+
+        return _ask(self._url, read) if count else b""
 
     def read(self, size: int | None = -1) -> bytes:
         data = self.read_at(self.size if size is None or size < 0 else size, self._position)

@@ -288,3 +288,11 @@ def test_a_killed_export_leaves_nothing(bucket):
     )
     assert subprocess.run([sys.executable, "-c", program]).returncode == -9
     eventually(lambda: not bucket.keys("killed"))
+
+
+@pytest.mark.parametrize("successor", [None, b""])
+def test_an_object_that_goes_while_it_is_read_is_not_waited_for(bucket, successor):
+    opened = objects.Object(url := bucket.put("going/a.csv", TABLE))
+    objects.delete(url) if successor is None else objects.put(url, successor)
+    with objects.patience(0), pytest.raises(OSError, match=r"going/a\.csv"):
+        opened.read()
