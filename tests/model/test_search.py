@@ -114,7 +114,8 @@ def test_trials_that_agree_end_a_search_at_once_and_others_do_not():
     assert not standings.done and [winner.searcher for winner in winners] == [1, 0, 3, 4]
 
 
-def test_a_search_goes_on_while_it_gains_and_never_loses_its_best():
+def test_a_search_goes_on_while_it_gains_and_never_loses_its_best(monkeypatch):
+    monkeypatch.setattr(tournament, "ENOUGH", (6, 96))
     standings, winners = judged([1.1] + [0.1] * 7, judged([1.0, 0.9])[0])
     assert not standings.done and winners == [(0, None), (None, 0), (None, 1), (1, None)]
     standings, _ = judged([1.0] * 32, standings)

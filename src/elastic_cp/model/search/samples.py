@@ -1,8 +1,7 @@
 """Samples that stand for the whole tensor, whatever the sizes of its slices. A sample is a block by itself.
 
-Each slice gets a part of the sample's entries in proportion to its weight, and its values are scaled so that
-it counts as much as in the tensor. A light slice therefore comes by chance, and a heavy one several times.
-Under the losses for counts, a slice that is too long for that shows only some of its entries each time.
+A slice's values are scaled so that it counts as much as in the tensor, on average over samples. A light slice
+comes by chance, and a heavy one always. Under the losses for counts it comes in pieces, spread among the rest.
 """
 
 import math
@@ -16,15 +15,16 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 
-TRAINING = (40, 2_000_000, 16_000_000)
-VALIDATION = (15, 1_000_000, 4_000_000)
+TRAINING = (16, 2_000_000, 6_000_000)
+VALIDATION = (4, 1_000_000, 1_500_000)
 """A sample's nonzeros: for each entry of the shared rows, at least, and at most."""
 COUNTED = 64_000_000
 """The nonzeros, over all searchers, on which an earlier result's patterns are counted."""
+COMMON_SEED = 0
 ALIKE = 1.25
 """Hashed blocks are fair samples, unless one has this many times the mean block's entries or weight."""
-LONG, VISITS = 16, 64
-"""A slice of so many times the mean is long. It shows more if it would otherwise come more often."""
+HEAVY, VISITS = 16, 64
+"""A slice of so many times the mean weight comes in pieces. They are larger if there would be more."""
 
 
 class Cut(msgspec.Struct, frozen=True, array_like=True):
@@ -45,13 +45,17 @@ class Sample(msgspec.Struct, frozen=True, eq=False):
     """With the values as they are in the tensor."""
     scales: np.ndarray
     """By slice, for the values."""
+    places: np.ndarray
+    """By slice, rising from 0 to 1, so that every stretch holds its share of each heavy slice."""
 
-    def weighed(self, values: Array | None = None) -> Block:
-        """With its values, or these in their place, times their slices' scales."""
+    def weighed(self, values: Array | None = None, unit: float = 1.0) -> Block:
+        """With its values, or these in their place, times their slices' scales and in this unit."""
         values = self.block.values if values is None else values
-        return msgspec.structs.replace(
-            self.block, values=values * np.repeat(self.scales, np.diff(self.block.starts))
-        )
+        # The reciprocal of a tiny unit may not fit float32.
+        scales = (self.scales / unit).astype(np.float64 if values.dtype.kind == "f" else np.float32)
+        scales = np.repeat(scales, np.diff(self.block.starts))
+        scales *= values
+        return msgspec.structs.replace(self.block, values=scales.astype(np.float32, copy=False))
 
 
 def is_searched(problem: Problem) -> bool:
@@ -73,19 +77,11 @@ def are_alike(blocks: Sequence[Totals], hashed: bool) -> bool:
 def training_cuts(problem: Problem, alike: bool, block: int) -> tuple[Cut, ...]:
     """From the searcher's own block and those after it, if they can stand for the tensor."""
     layers, part = problem.grid[problem.slice_mode], _part(problem, *TRAINING)
-    # Not much is gained by fetching a part of one more block.
-    first, count = (
-        _layer(problem, block, problem.slice_mode),
-        max(1, round(part * layers)) if alike else layers,
-    )
-    chosen = [(first + each) % layers for each in range(count)]
-    # Whole blocks cost less to give than most of each.
-    return _cuts(
-        problem,
-        chosen,
-        part * layers / count if part * layers < 0.75 * count else 1.0,
-        seed=1 + block * alike,
-    )
+    # Not much is gained by fetching a part of one more block, and a whole one costs nothing to cut.
+    count = max(1, round(part * layers)) if alike else layers
+    chosen = [(_layer(problem, block, problem.slice_mode) + each) % layers for each in range(count)]
+    part *= layers / count
+    return _cuts(problem, chosen, part if part < 0.75 else 1.0, seed=1 + block * alike)
 
 
 def validation_cuts(problem: Problem, alike: bool) -> tuple[Cut, ...]:
@@ -93,7 +89,10 @@ def validation_cuts(problem: Problem, alike: bool) -> tuple[Cut, ...]:
     layers, part = problem.grid[problem.slice_mode], _part(problem, *VALIDATION)
     count = min(layers, max(MOST_SEARCHERS // 2, math.ceil(part * layers))) if alike else layers
     return _cuts(
-        problem, [layers - 1 - each * layers // count for each in range(count)], part * layers / count, 0
+        problem,
+        [layers - 1 - each * layers // count for each in range(count)],
+        part * layers / count,
+        COMMON_SEED,
     )
 
 
@@ -103,49 +102,63 @@ def counting_cuts(problem: Problem, alike: bool, blocks: Sequence[int]) -> list[
     own = {_layer(problem, block, problem.slice_mode): place for place, block in enumerate(blocks)}
     chosen = list(own) if alike and len(own) >= part * layers else range(layers)
     return [
-        _cuts(problem, mine, part * layers / len(chosen), 0, whole=True)
+        _cuts(problem, mine, part * layers / len(chosen), 1, whole=True)
         for place in range(len(blocks))
         for mine in [[layer for layer in chosen if own.get(layer, layer % len(blocks)) == place]]
     ]
 
 
 def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
-    """`margins` are the slice mode's. Nothing else decides which slices come, and how often."""
+    """`margins` are the slice mode's. Nothing else decides which slices come, how often, and where."""
     loss, totals, lengths = loss_of(problem), problem.totals, np.diff(block.starts)
     random = np.random.default_rng([cut.seed, _layer(problem, cut.block, problem.slice_mode)])
-    mean = totals.nnz / problem.shape[problem.slice_mode]
-    usual = margins * (totals.nnz / totals.absolute)
-    if cut.part >= 1 and (cut.whole or not loss.nonnegative or usual.max(initial=0) <= LONG * mean):
-        return Sample(block, np.ones(len(lengths), np.float32))
-    sizes, budgets = lengths if problem.has_private_slices else usual, cut.part * usual
-    if cut.whole or not loss.nonnegative:
-        # Only a loss that scales with its values lets a slice count for others.
-        shown, rates = (
-            sizes,
-            np.clip(budgets / mean, cut.part / 2, 1) if not loss.log_link else cut.part + 0 * usual,
-        )
-    else:
-        shown = np.minimum(sizes, np.maximum(LONG * mean, budgets / VISITS))
-        rates = np.clip(
-            budgets / np.maximum(shown, 1e-30), cut.part >= 1, np.where(usual > LONG * mean, VISITS, 1)
-        )
-    times = np.diff(np.floor(np.cumsum(rates) + random.random()), prepend=0).astype(np.int64)
-    slices = np.repeat(np.arange(len(times)), times)
-    visits = np.arange(len(slices)) - np.repeat(np.cumsum(times) - times, times)
-    order = np.argsort((visits + random.random(len(times))[slices]) / times[slices])
-    slices, phases = slices[order], ((visits + random.random(len(times))[slices]) / times[slices])[order]
+    mean, usual = totals.nnz / problem.shape[problem.slice_mode], margins * (totals.nnz / totals.absolute)
+    in_pieces = loss.nonnegative and not cut.whole
+    heavy, budgets = (usual > HEAVY * mean) & in_pieces, cut.part * usual
+    if cut.part >= 1 and not heavy.any():
+        return Sample(block, np.ones(len(lengths)), _middles(usual))
+    pieces = np.maximum(HEAVY * mean, budgets / VISITS)
+    if in_pieces or loss.log_link:
+        rates = np.where(heavy, budgets / pieces, cut.part)
+    else:  # Only a loss that scales with its values lets a slice count for others.
+        rates = np.clip(budgets / mean, cut.part / 2, 1)
+    # Drawn at even gaps in the order of weight, so that every sample has much the same weights.
+    by_weight, times = np.argsort(usual, kind="stable"), np.zeros(len(rates), np.int64)
+    times[by_weight] = np.diff(np.floor(np.cumsum(rates[by_weight]) + random.random()), prepend=0)
+    weights = cut.part / np.where(rates < 1, rates + 1e-30, np.maximum(times, 1))
 
-    # Each visit takes every so many entries, which are sorted, and another visit takes others.
-    taken = np.ceil(lengths * (shown / np.maximum(sizes, 1e-30)) - 1e-6).astype(np.int64)[slices]
-    strides, starts = lengths[slices] / np.maximum(taken, 1), np.concatenate([[0], np.cumsum(taken)])
-    firsts = block.starts[slices] + strides * (0.999 * phases + 5e-4 - starts[:-1])
-    entries = (np.repeat(firsts, taken) + np.repeat(strides, taken) * np.arange(starts[-1])).astype(np.int64)
-    weights = strides / np.where(rates < 1, rates, times)[slices] * cut.part
-    scales = np.ones(len(slices)) if loss.log_link else np.sqrt(weights) if loss.signed else weights
-    return Sample(
-        _block(block, block.sizes, taken, block.indices.take(entries, axis=0), block.values.take(entries)),
-        scales.astype(np.float32),
-    )
+    slices = np.repeat(np.arange(len(times)), times)
+    phases = (_runs(np.zeros_like(times), times) + random.random(len(times))[slices]) / times[slices]
+    places = np.where(times[slices] > 1, phases, _middles(usual * weights * (times == 1))[slices])
+    order = np.argsort(places, kind="stable")
+    slices, phases, places = slices[order], phases[order], places[order]
+
+    taken, scales, parted = lengths[slices], weights[slices], heavy[slices]
+    gaps = (margins / pieces)[slices[parted]]
+    events, taken[parted] = _events(block, slices[parted], gaps, phases[parted])
+    scales[parted] *= gaps
+    entries, is_event = _runs(block.starts[slices], taken), np.repeat(parted, taken)
+    entries[is_event] = events
+    values = block.values.take(entries)
+    values[is_event] = 1
+    taken_block = _block(block, block.sizes, taken, block.indices.take(entries, axis=0), values)
+    return Sample(taken_block, np.sqrt(scales) if loss.signed else scales, places)
+
+
+def _events(block: Block, slices: Array, gaps: Array, phases: Array) -> tuple[Array, Array]:
+    """The entries met at even gaps along each slice's summed values, and how many those are.
+
+    So a large value is never missed, and the visits to a slice, whose phases differ, see different entries.
+    """
+    distinct, which = np.unique(slices, return_inverse=True)
+    lengths = np.diff(block.starts)[distinct]
+    entries = _runs(block.starts[distinct], lengths)
+    sums = np.append(0, np.cumsum(block.values[entries], dtype=np.float64))
+    ends = np.cumsum(lengths)[which]
+    firsts = sums[ends - lengths[which]] + phases * gaps
+    counts = np.ceil((sums[ends] - firsts) / gaps).astype(np.int64).clip(0)
+    marks = np.repeat(firsts, counts) + np.repeat(gaps, counts) * _runs(np.zeros_like(counts), counts)
+    return entries[np.searchsorted(sums[1:-1], marks, "right")], counts
 
 
 def assemble(
@@ -171,27 +184,19 @@ def assemble(
 
     scales = np.concatenate([each.scales for _, each in excerpts])
     if alike and problem.has_private_slices:
-        return Sample(_block(blocks[0], problem.shape, lengths, indices, values), scales)
+        return Sample(_block(blocks[0], problem.shape, lengths, indices, values), scales, _middles(lengths))
 
     # The layers' slices are interleaved, and the parts of one slice are joined.
-    places = np.concatenate([(np.arange(len(each.scales)) + 0.5) / len(each.scales) for _, each in excerpts])
-    layers = np.repeat(
-        [_layer(problem, cut.block, mode) for cut, _ in excerpts], [len(b.starts) - 1 for b in blocks]
+    places = np.concatenate([each.places for _, each in excerpts])
+    visits = np.concatenate(
+        [(_layer(problem, cut.block, mode) << 32) + np.arange(len(each.places)) for cut, each in excerpts]
     )
-    order = np.lexsort((layers, places))
-    firsts, lengths = (np.cumsum(lengths) - lengths)[order], lengths[order]
-    entries = np.repeat(firsts - (np.cumsum(lengths) - lengths), lengths) + np.arange(lengths.sum())
-    begins = np.flatnonzero(np.diff(places[order], prepend=-1) + np.abs(np.diff(layers[order], prepend=-1)))
-    weighed = np.add.reduceat(scales[order] * lengths, begins)
-    lengths = np.add.reduceat(lengths, begins)
-    sample = _block(
-        blocks[0],
-        problem.shape,
-        lengths,
-        indices.astype(kind, copy=False).take(entries, axis=0),
-        values.take(entries),
-    )
-    return Sample(sample, (weighed / np.maximum(lengths, 1)).astype(np.float32))
+    order = np.lexsort((visits, places))
+    entries, lengths = _runs((np.cumsum(lengths) - lengths)[order], lengths[order]), lengths[order]
+    begins = np.flatnonzero(np.diff(visits[order], prepend=-1))
+    indices, values = indices.astype(kind, copy=False).take(entries, axis=0), values.take(entries)
+    sample = _block(blocks[0], problem.shape, np.add.reduceat(lengths, begins), indices, values)
+    return Sample(sample, scales[order[begins]], places[order[begins]])
 
 
 def wanted_entries(shared_rows: int, rank: int, per_parameter: int, least: int, most: int) -> int:
@@ -202,6 +207,18 @@ def _part(problem: Problem, *sizes: int) -> float:
     shared_rows = sum(problem.shape) - problem.shape[problem.slice_mode]
     entries = wanted_entries(shared_rows, problem.settings.rank, *sizes)
     return min(1.0, entries / problem.totals.nnz)
+
+
+def _runs(firsts: Array, lengths: Array) -> Array:
+    """The positions in these runs, one run after another."""
+    positions = np.repeat(firsts - (np.cumsum(lengths) - lengths), lengths)
+    positions += np.arange(len(positions))
+    return positions
+
+
+def _middles(weights: Array) -> Array:
+    """Of stretches of these lengths, laid end to end from 0 to 1."""
+    return np.asarray((np.cumsum(weights) - weights / 2) / (weights.sum() + 1e-30))
 
 
 def _layer(problem: Problem, block: int, mode: int) -> int:

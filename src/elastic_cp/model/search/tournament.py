@@ -17,9 +17,11 @@ KEPT = 4
 RIVAL_GENERATIONS = 3
 """In so many, the kept models descend from different first trials. Siblings would crowd out the rest, and
 the best of the first trials is often not the best in the end."""
-HEAT = (0.1, 0.42)
+HEAT = (0.15, 0.5)
 HEAT_CHANGE = 0.05
 """A trial has its parent's heat, give or take this much."""
+REGROUPING = 1 / 4
+"""The chance that a trial groups the rows although its parent did not, or the reverse."""
 GAIN = 5e-4
 """Of what the best model explains. Models that differ by less are as good as each other."""
 RENAMING_GAIN = 0.01
@@ -28,7 +30,7 @@ CONFIRMATIONS = 4
 """The search ends once so many trials from random starts have come to the best score."""
 IDLE_TRIAL = 1 / 4
 """Or once enough have failed to pass it, in two generations or more. They start near it, so count less."""
-ENOUGH = (6, 96)
+ENOUGH = (3, 24)
 """It also ends after this many generations and trials. Above the usual rank they cost more, and are fewer."""
 USUAL_RANK = 32
 MOST_COSTLY_THREADS = 8
@@ -43,6 +45,8 @@ class Trial(msgspec.Struct, frozen=True, array_like=True):
     heat: float
     """How far the model is softened while it trains. Zero keeps the earlier result's components."""
     generation: int = 0
+    grouped: bool = False
+    """Whether it ties alike rows together. That is far better on some tensors, and worse on others."""
 
 
 class Kept(msgspec.Struct, frozen=True, array_like=True):
@@ -50,6 +54,7 @@ class Kept(msgspec.Struct, frozen=True, array_like=True):
     heat: float
     lineage: int = 0
     """The seed of the first trial that it descends from."""
+    grouped: bool = False
 
 
 class Standings(msgspec.Struct, frozen=True):
@@ -76,9 +81,11 @@ def choose_trials(problem: Problem, standings: Standings, searchers: int) -> lis
     for searcher in range(searchers):
         heat = HEAT[1] - (HEAT[1] - HEAT[0]) * ((searcher + draws.random()) / searchers) ** 2
         parent = searcher % len(standings.kept) if standings.kept else None
+        grouped = searcher % 2 == 0
         if parent is not None:
+            grouped = standings.kept[parent].grouped != (draws.random() < REGROUPING)
             heat = min(max(draws.gauss(standings.kept[parent].heat, HEAT_CHANGE), HEAT[0] / 2), HEAT[1])
-        trials.append(Trial(draws.getrandbits(32), parent, heat, standings.generations))
+        trials.append(Trial(draws.getrandbits(32), parent, heat, standings.generations, grouped))
     return trials
 
 
@@ -94,7 +101,7 @@ def judge(
     field = [(kept, Winner(None, place)) for place, kept in enumerate(standings.kept)]
     for searcher, (trial, score) in scored.items():
         lineage = trial.seed if trial.parent is None else standings.kept[trial.parent].lineage
-        field.append((Kept(score, trial.heat, lineage), Winner(searcher, None)))
+        field.append((Kept(score, trial.heat, lineage, trial.grouped), Winner(searcher, None)))
     field.sort(key=lambda each: -each[0].score)
     if standings.generations < RIVAL_GENERATIONS:
         best_of_lineage = {each[0].lineage: each for each in reversed(field)}

@@ -78,11 +78,16 @@ class Searching:
         """By rank, the latest to have begun in this epoch. A trial of an earlier one gives up."""
 
     async def excerpt(self, request: m.GetExcerpt | m.GetPackedExcerpt) -> samples.Sample:
-        held, problem = self._session.blocks[request.cut.block], request.problem
+        session, held, problem = self._session, self._session.blocks[request.cut.block], request.problem
         margins = held.margins[problem.slice_mode]
-        return await self._session.threads.quick(
-            lambda: samples.excerpt(problem, held.block, margins, request.cut)
-        )
+
+        async def cut() -> samples.Sample:
+            return await session.threads.quick(
+                lambda: samples.excerpt(problem, held.block, margins, request.cut)
+            )
+
+        is_for_all = isinstance(request, m.GetExcerpt) and request.cut.seed == samples.COMMON_SEED
+        return await (session.scope.once(("plain", request.cut), cut) if is_for_all else cut())
 
     async def packed_excerpt(self, request: m.GetPackedExcerpt) -> Array:
         async def pack() -> Array:

@@ -1,0 +1,102 @@
+"""Ties together the rows of a large mode that the same slices use, so that a trial has few rows to learn.
+
+It is spectral clustering, as in Ng, Jordan and Weiss's "On spectral clustering" (2001): k-means on the
+directions of the leading singular vectors of the normalised counts of slices by rows.
+"""
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.solvers.cells import Cells
+
+GROUPS = 150
+"""For each mode that has over four times as many rows."""
+DIMENSIONS = 16
+ROUNDS = 8
+"""Of the power method, and then of k-means."""
+GLIMPSE, MOST_STRIDE = 16, 4
+"""With few rows to learn, more slices are worth more than all the entries of each. So the sample keeps only
+every few entries, and at least so many of a mean slice's."""
+
+
+class Grouping:
+    """A sample, and the way between the tensor's rows and the sample's. Lists leave out the slice mode."""
+
+    def __init__(self, sample: Block, margins: list[Array], random: np.random.Generator | None) -> None:
+        """Without `random`, every row stays by itself."""
+        self.sample, self.margins = sample, list(margins)
+        self._groups: dict[int, tuple[Array, Array]] = {}
+        """By mode, each row's group and its part of that group's counts."""
+        for mode, margin in enumerate(margins):
+            if random and len(margin) > 4 * GROUPS and len(sample.values):
+                groups = _clustered(_embedded(sample, mode, len(margin), random), margin, random)
+                self.margins[mode] = np.bincount(groups, margin)
+                parts = margin / (self.margins[mode][groups] + 1e-30)
+                self._groups[mode] = groups, parts.astype(np.float32)[:, None]
+        if self._groups:
+            stride = min(max(len(sample.values) // (len(sample.starts) * GLIMPSE), 1), MOST_STRIDE)
+            indices, sizes = sample.indices[::stride].copy(), list(map(len, self.margins))
+            for mode, (groups, _) in self._groups.items():
+                indices[:, mode] = groups.astype(indices.dtype)[indices[:, mode]]
+            sizes.insert(sample.slice_mode, len(sample.starts) - 1)
+            self.sample = Block(
+                tuple(sizes),
+                sample.slice_mode,
+                -(-sample.starts // stride),
+                indices,
+                sample.values[::stride].copy(),
+            )
+
+    def summed(self, counts: list[Array]) -> list[Array]:
+        found = list(counts)
+        for mode, (groups, _) in self._groups.items():
+            found[mode] = _sums(groups, counts[mode], len(self.margins[mode]))
+        return found
+
+    def spread(self, counts: list[Array]) -> list[Array]:
+        found = list(counts)
+        for mode, (groups, parts) in self._groups.items():
+            found[mode] = counts[mode][groups] * parts
+        return found
+
+
+def _embedded(sample: Block, mode: int, size: int, random: np.random.Generator) -> Array:
+    """A direction for each row. Roots keep a slice's habits, and busy slices and rows, from deciding all."""
+    rows = sample.indices[:, mode]
+    begins = np.append(True, rows[1:] != rows[:-1])
+    begins[sample.starts[sample.starts < len(rows)]] = True
+    firsts = np.flatnonzero(begins)
+    cells = Cells(np.searchsorted(firsts, sample.starts), rows[firsts].astype(np.uint32)[:, None])
+    weights = np.sqrt(np.add.reduceat(sample.values, firsts, dtype=np.float32))
+    weights /= np.repeat(np.sqrt(cells.per_slice(weights) + np.float32(1e-30)), np.diff(cells.starts))
+
+    def through_slices(vectors: Array) -> Array:
+        return cells.sum_into_others(weights, cells.sum_into_slices(weights, [vectors]), [vectors])[0]
+
+    degrees = through_slices(np.ones((size, 1), np.float32))
+    scales = (degrees + np.median(degrees) + np.float32(1e-9)) ** -0.5
+    vectors = random.standard_normal((size, DIMENSIONS), np.float32)
+    for _ in range(ROUNDS):
+        vectors = through_slices(vectors * scales) * scales
+        squares, axes = np.linalg.eigh((vectors.T @ vectors).astype(np.float64))
+        vectors = vectors @ (axes / np.sqrt(np.maximum(squares, 1e-7 * squares[-1] + 1e-30))).astype(
+            np.float32
+        )
+    return _directions(vectors)
+
+
+def _clustered(directions: Array, margin: Array, random: np.random.Generator) -> Array:
+    centres = directions[np.argsort(random.standard_exponential(len(margin)) / (margin + 1e-30))[:GROUPS]]
+    weighed = directions * (margin / margin.sum()).astype(np.float32)[:, None]
+    for _ in range(ROUNDS):
+        groups = (directions @ centres.T).argmax(axis=1)
+        centres = _directions(_sums(groups, weighed, GROUPS))
+    return np.unique(groups, return_inverse=True)[1]
+
+
+def _sums(groups: Array, rows: Array, count: int) -> Array:
+    return np.column_stack([np.bincount(groups, column, count) for column in rows.T]).astype(np.float32)
+
+
+def _directions(vectors: Array) -> Array:
+    return np.asarray(vectors / (np.linalg.norm(vectors, axis=1, keepdims=True) + np.float32(1e-20)))
