@@ -35,8 +35,9 @@ def test_a_sample_of_any_grid_holds_whole_slices_of_the_tensor(seed):
     )
     problem, orders = tensor.problem(Settings(rank=2)), [np.concatenate(each) for each in tensor.rows[1:]]
     everything = slices_of(whole.blocks[0], [each[0] for each in whole.rows[1:]])
+    has_heavy = tensor.margins[0].max() > samples.HEAVY * tensor.margins[0].mean()
     for part in (1.0, 0.4):
-        cuts = [Cut(block, part, seed) for block in range(problem.blocks)]
+        cuts = [Cut(block, part, seed, whole=has_heavy) for block in range(problem.blocks)]
         found = slices_of(sample(tensor, problem, not ranges, cuts).block, orders)
         assert all(each in everything for each in found) and (part < 1 or found == everything)
         assert len(found) < shape[0] or part == 1

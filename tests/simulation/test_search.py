@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from elastic_cp.model.training.budget import REFIT_SHARE
 from elastic_cp.protocol.load import copies
 from elastic_cp.protocol.search import searching
 from tests.simulation import counting, users
@@ -117,7 +118,7 @@ def test_a_time_limit_stops_the_trials_and_still_gives_a_result(monkeypatch):
     monkeypatch.setattr(counting.Searcher, "run", noted)
 
     async def story(world):
-        job = await users.submit(world, period_ms=TRIAL_MS, time_limit_s=3.0)
+        job = await users.submit(world, period_ms=TRIAL_MS, time_limit_s=3.0 / (1 - REFIT_SHARE))
         await asyncio.sleep(2.5)
         assert signals and not any(stopped() for stopped in signals)
         await asyncio.sleep(1)

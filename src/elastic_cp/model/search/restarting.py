@@ -57,8 +57,9 @@ class RestartingSearcher:
         factors = self._first_rows(None if trial.heat else parent, np.random.default_rng(trial.seed))
         replica, gain = GeneralReplica(self._problem, 0, self._block, self._margins), -math.inf
         for count, step in enumerate(STEPS, 1):
-            is_last = count == len(STEPS) or stopped()
-            plan = Plan(step=step, momentum=MOMENTUM * (count > 2), gauge=is_last)
+            is_late = stopped()  # Then it is only gauged, since a refit that is stopped does nothing.
+            is_last = is_late or count == len(STEPS)
+            plan = Plan(step=step, momentum=MOMENTUM * (count > 2), gauge=is_last, refit=is_late)
             proposals, report = replica.train(plan, factors, stopped)
             if not report.finite:
                 break

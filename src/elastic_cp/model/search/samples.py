@@ -1,7 +1,7 @@
 """Samples that stand for the whole tensor, whatever the sizes of its slices. A sample is a block by itself.
 
-A slice's values are scaled so that it counts as much as in the tensor, on average over samples. A light slice
-comes by chance, and a heavy one always. Under the losses for counts it comes in pieces, spread among the rest.
+A slice's values are scaled so that it counts as much as in the tensor, on average over samples. The heavier
+it is, the likelier it comes. Under the losses for counts, a very heavy one comes in pieces, among the rest.
 """
 
 import math
@@ -16,6 +16,7 @@ from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 
 TRAINING = (16, 2_000_000, 6_000_000)
+SIGNED_TRAINING = (10, 500_000, 4_000_000)
 VALIDATION = (4, 1_000_000, 1_500_000)
 """A sample's nonzeros: for each entry of the shared rows, at least, and at most."""
 COUNTED = 64_000_000
@@ -23,8 +24,10 @@ COUNTED = 64_000_000
 COMMON_SEED = 0
 ALIKE = 1.25
 """Hashed blocks are fair samples, unless one has this many times the mean block's entries or weight."""
-HEAVY, VISITS = 16, 64
-"""A slice of so many times the mean weight comes in pieces. They are larger if there would be more."""
+PIECE, HEAVY = 2, 16
+"""In mean slices: the most that a visit should stand for, and the weight from which a slice is cut up."""
+VISITS = 64
+"""Its pieces are larger if there would be more."""
 
 
 class Cut(msgspec.Struct, frozen=True, array_like=True):
@@ -45,8 +48,8 @@ class Sample(msgspec.Struct, frozen=True, eq=False):
     """With the values as they are in the tensor."""
     scales: np.ndarray
     """By slice, for the values."""
-    places: np.ndarray
-    """By slice, rising from 0 to 1, so that every stretch holds its share of each heavy slice."""
+    places: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
+    """Of a block's part, where each slice belongs in the sample, from 0 to 1."""
 
     def weighed(self, values: Array | None = None, unit: float = 1.0) -> Block:
         """With its values, or these in their place, times their slices' scales and in this unit."""
@@ -76,7 +79,8 @@ def are_alike(blocks: Sequence[Totals], hashed: bool) -> bool:
 
 def training_cuts(problem: Problem, alike: bool, block: int) -> tuple[Cut, ...]:
     """From the searcher's own block and those after it, if they can stand for the tensor."""
-    layers, part = problem.grid[problem.slice_mode], _part(problem, *TRAINING)
+    sizes = TRAINING if searches_as_poisson(problem) else SIGNED_TRAINING
+    layers, part = problem.grid[problem.slice_mode], _part(problem, *sizes)
     # Not much is gained by fetching a part of one more block, and a whole one costs nothing to cut.
     count = max(1, round(part * layers)) if alike else layers
     chosen = [(_layer(problem, block, problem.slice_mode) + each) % layers for each in range(count)]
@@ -113,15 +117,12 @@ def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
     loss, totals, lengths = loss_of(problem), problem.totals, np.diff(block.starts)
     random = np.random.default_rng([cut.seed, _layer(problem, cut.block, problem.slice_mode)])
     mean, usual = totals.nnz / problem.shape[problem.slice_mode], margins * (totals.nnz / totals.absolute)
-    in_pieces = loss.nonnegative and not cut.whole
-    heavy, budgets = (usual > HEAVY * mean) & in_pieces, cut.part * usual
+    heavy, budgets = (usual > HEAVY * mean) & (loss.nonnegative and not cut.whole), cut.part * usual
     if cut.part >= 1 and not heavy.any():
         return Sample(block, np.ones(len(lengths)), _middles(usual))
-    pieces = np.maximum(HEAVY * mean, budgets / VISITS)
-    if in_pieces or loss.log_link:
-        rates = np.where(heavy, budgets / pieces, cut.part)
-    else:  # Only a loss that scales with its values lets a slice count for others.
-        rates = np.clip(budgets / mean, cut.part / 2, 1)
+    pieces = np.maximum(PIECE * mean, budgets / VISITS)
+    # Only a loss that scales with its values lets a slice count for others.
+    rates = np.clip(budgets / pieces, cut.part, np.where(heavy, VISITS, cut.part if loss.log_link else 1))
     # Drawn at even gaps in the order of weight, so that every sample has much the same weights.
     by_weight, times = np.argsort(usual, kind="stable"), np.zeros(len(rates), np.int64)
     times[by_weight] = np.diff(np.floor(np.cumsum(rates[by_weight]) + random.random()), prepend=0)
@@ -184,7 +185,7 @@ def assemble(
 
     scales = np.concatenate([each.scales for _, each in excerpts])
     if alike and problem.has_private_slices:
-        return Sample(_block(blocks[0], problem.shape, lengths, indices, values), scales, _middles(lengths))
+        return Sample(_block(blocks[0], problem.shape, lengths, indices, values), scales)
 
     # The layers' slices are interleaved, and the parts of one slice are joined.
     places = np.concatenate([each.places for _, each in excerpts])
@@ -196,7 +197,7 @@ def assemble(
     begins = np.flatnonzero(np.diff(visits[order], prepend=-1))
     indices, values = indices.astype(kind, copy=False).take(entries, axis=0), values.take(entries)
     sample = _block(blocks[0], problem.shape, np.add.reduceat(lengths, begins), indices, values)
-    return Sample(sample, scales[order[begins]], places[order[begins]])
+    return Sample(sample, scales[order[begins]])
 
 
 def wanted_entries(shared_rows: int, rank: int, per_parameter: int, least: int, most: int) -> int:

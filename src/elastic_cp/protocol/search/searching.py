@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.search import continuing, samples, tournament
 from elastic_cp.model.search.tournament import Standings, Trial, Winner
+from elastic_cp.model.training.budget import REFIT_SHARE
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Member
@@ -117,7 +118,7 @@ def _found(view: View, rank: int) -> Found:
 
 def _time_left_s(view: View) -> float | None:
     limit_s = view.spec.time_limit_s
-    return None if limit_s is None else max(0.0, limit_s - view.writer.seconds())
+    return None if limit_s is None else max(0.0, (1 - REFIT_SHARE) * limit_s - view.writer.seconds())
 
 
 def _trials(view: View, layout: Layout, searchers: list[int], standings: Standings) -> list[Trial]:
