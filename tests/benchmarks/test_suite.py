@@ -18,5 +18,5 @@ def test_weak_overlapping_patterns_pass_the_audit():
 
 
 def test_the_suite_notices_a_fit_that_stops_early(monkeypatch):
-    monkeypatch.setattr(stationarity.Stationarity, "residual", lambda _: 0.0)
+    monkeypatch.setattr(stationarity.Stationarity, "_residual", lambda _: 0.0)
     assert {"shortfall", "gain"} <= set(suite.judged("overlap", seed=0)["faults"])

@@ -159,3 +159,9 @@ def test_an_overall_pace_that_is_only_heading_for_rest_is_not_yet_rest():
         assert controller.stage is Stage.TRAIN
         controller.step(dict.fromkeys(range(BLOCKS), report(each)), float(step))
     assert controller.stage is Stage.FINISH
+
+
+@pytest.mark.parametrize(("power", "verdict"), [(1.5, Verdict.CONVERGED), (0.1, Verdict.CONTINUE)])
+def test_a_groups_pace_counts_for_less_only_if_it_is_falling(power, verdict):
+    growth = np.cumprod(1 + 3e-3 * (np.arange(1, 9) / 7) ** -power)
+    assert run(controller_for(), lambda step: report(quiet_group=growth[step]), steps=8)[0] is verdict

@@ -101,7 +101,8 @@ def test_the_second_mini_batch_sees_the_replica_that_the_spring_gives(lanes):
     taken, replica = 1 - np.exp(-0.5 / 0.5), []
     for rows, counts in zip(shared, expected_counts(half(0), own[:5], shared)[1:], strict=True):
         prior = 100 * rows / rows.sum(axis=0)
-        replica.append(prior + taken * (2 * counts - prior) / (1 + 2.0 / prior))
+        seen = 2 * counts.sum(axis=0) / 100
+        replica.append(prior + taken * (2 * counts - seen * prior) / np.maximum(seen, 1) / (1 + 2.0 / prior))
     halves = expected_counts(half(0), own[:5], shared)[1:], expected_counts(half(5), own[5:], replica)[1:]
     for got, first, second in zip(kernel.finish().counts, *halves, strict=True):
         np.testing.assert_allclose(got, first + second, rtol=1e-4)

@@ -8,6 +8,7 @@ import pytest
 from elastic_cp.model.control.controller import barriers_in
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.training import budget
 from tests.model.counts import cosines, draw_counts, draw_factors, poisson_loss
 from tests.model.inprocess import Job, Partitioned
 
@@ -117,6 +118,21 @@ def test_a_warm_start_keeps_the_order(grid):
     assert warm.verdict is Verdict.CONVERGED
     for before, after in zip(cold.factors()[1:], warm.factors()[1:], strict=True):
         assert np.diag(cosines(before, after)).min() > 0.95
+
+
+def test_a_warm_start_halves_the_exchanges():
+    """The patterns overlap, so that the search leaves training some way to go, as on real data."""
+    patterns = [0.5 * rows + 0.5 / len(rows) for rows in TRUTH[1:]]
+    last, this = (
+        Partitioned(
+            *draw_counts([draw_factors(SHAPE, RANK, week)[0], *patterns], 600_000, week), SHAPE, (4, 1, 1, 1)
+        )
+        for week in (3, 4)
+    )
+    cold, warm = job(this).run(), job(this, earlier=job(last).run().factors(), searchers=0).run()
+    print(cold.exchanges, warm.exchanges)
+    assert warm.verdict is Verdict.CONVERGED and warm.fit() > 0.999 * cold.fit()
+    assert warm.exchanges <= cold.exchanges / 2
 
 
 @pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
@@ -273,12 +289,48 @@ def test_the_pull_holds_replicas_together_over_a_long_period():
         for _ in range(3):
             running.step()
         fits[pull] = running.fit(refit=True)
-    assert fits[0.0] < 0.997 * best_fit() < 0.999 * best_fit() < fits[None]
+    assert fits[0.0] < 0.998 * best_fit() < 0.9999 * best_fit() < fits[None]
+
+
+@pytest.mark.parametrize("rank", [RANK - 2, RANK])
+def test_the_pull_saves_exchanges_at_the_default_period(rank):
+    """Without it a replica is noisy, and its step has to shrink first."""
+    held, loose = (job(tensor((16, 1, 1, 1)), rank=rank, pull=pull).run() for pull in (None, 0.0))
+    assert held.exchanges <= loose.exchanges - 2 and held.fit() > 0.9999 * loose.fit()
+
+
+def test_a_stronger_pull_keeps_a_long_period_nearer_to_the_center():
+    def distance(pull):
+        running = job(tensor((64, 1, 1, 1)), earlier=TRUTH, searchers=0, period=100, batch=64, pull=pull)
+        return running._train(0)[3].spread
+
+    assert distance(0.0) > 1.1 * distance(10.0) > 1.2 * distance(1000.0)
 
 
 def test_the_pull_rises_as_the_centers_moves_shrink():
-    running, pulls = job(tensor(), earlier=[0.5 * rows + 0.5 / len(rows) for rows in TRUTH], searchers=0), []
-    while running.verdict is Verdict.CONTINUE:
+    def pull_from(earlier):
+        running = job(tensor((16, 1, 1, 1)), earlier=earlier, searchers=0)
         running.step()
-        pulls.append(running.controller.plan.pull)
-    assert min(pulls[1:3]) < 2 and max(pulls) > 20
+        running.step()
+        return running.controller.plan.pull
+
+    far, near = [0.5 * rows + 0.5 / len(rows) for rows in TRUTH], job(tensor()).run().factors()
+    assert pull_from(far) < 3 and pull_from(near) > 20
+
+
+@pytest.mark.parametrize("method", ["elastic", "sync"])
+def test_a_growing_share_of_the_slices_saves_passes_and_keeps_a_pattern_that_it_lacks(method, monkeypatch):
+    """One pattern belongs to a single slice, the first of its block."""
+    truth = [rows.copy() for rows in TRUTH]
+    truth[0][:, 0] = np.arange(SHAPE[0]) == tensor().rows[0][0][0]
+    partitioned = Partitioned(*draw_counts(truth, 300_000, seed=7), SHAPE, (4, 1, 1, 1))
+    whole = job(partitioned, method=method).run()
+    monkeypatch.setattr(budget, "LEAST_SHARE_ENTRIES", 1)
+    monkeypatch.setattr(budget, "LEAST_SLICES_PER_ROW", 6)
+    running, shares = job(partitioned, method=method), []
+    while running.verdict is Verdict.CONTINUE:
+        shares.append(running.controller.plan.share)
+        running.step()
+    assert shares[:6] == [1 / 8, 1 / 4, 1 / 2, 1, 1, 1]
+    assert running.passes < running.exchanges - 2
+    assert running.verdict is Verdict.CONVERGED and running.fit() > 0.9995 * whole.fit()

@@ -31,6 +31,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Below 1 after the loss has risen or diverged. It shortens even the steps that have no noise."""
     momentum: float = 0.0
     """Start beyond the center by this part of its latest move, or by as much as the solver bears."""
+    onward: float = 0.0
+    """Poisson: and by this part of the step from the previous period's start to the center."""
+    share: float = 1.0
+    """Poisson: let this part of the block's slices stand for all of them."""
     pull: float = 0.0
     """For `elastic`, the spring's strength; for `tied`, the part of the way that a replica is pulled in."""
     tolerance: float = 1.0

@@ -33,7 +33,7 @@ from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.choice import can_converge
-from elastic_cp.model.training.budget import REFIT_SHARE
+from elastic_cp.model.training.budget import REFIT_SHARE, partial_passes
 from elastic_cp.model.training.groups import gauged_part
 
 FORMAT = 2
@@ -47,11 +47,13 @@ RISE = {True: 2e-5, False: 0.02}
 OVERSHOOT = 1e-3
 """Without momentum, a smaller rise may be the gauge's sample and not the tensor."""
 LEAST_CAUTION, CAUTION_RECOVERY = 1 / 16, 1.2
-MOMENTUM = (0.75, 0.95)
+MOMENTUM = (0.85, 0.95)
 """The least and the most. Between them it grows as Nesterov's does, and it restarts when the loss rises, as
 in O'Donoghue and Candès, "Adaptive restart for accelerated gradient schemes" (2015)."""
-PULL = (0.5, 10.0, 1000.0)
-"""The least, the first and the most that `elastic` chooses."""
+PULL = (2.5, 10.0, 1000.0)
+"""The least, the first and the most that `elastic` chooses for counts. With less, a pass is not precise."""
+GENERAL_PULL = 0.5
+"""For the other losses."""
 TIED_RATE = 0.9
 """Zhang, Choromanska and LeCun's pull ("Deep learning with elastic averaging SGD", 2015) is this over the
 number of workers."""
@@ -93,6 +95,7 @@ class Controller:
             self._memory.step = min(self._memory.step, AVERAGE_STEP)
         self._quorum = Quorum(problem.blocks, GRACE)
         self._gauges = Stationarity(problem)
+        self._partial_passes = partial_passes(problem)
         self._mass: Array | None = None
         self._caution = self._most_caution = 0.5**setbacks
         self._accelerated = 0
@@ -212,10 +215,13 @@ class Controller:
             if gauges.gain < PLATEAU:
                 memory.step /= 2
                 gauges.restart()
-        elif (residual := gauges.residual()) <= 1:
+        elif (residual := gauges.residual) <= 1 and self._has_gauged_a_whole_pass():
             memory.stage, memory.converged = Stage.FINISH, can_converge(self._problem)
         elif math.isfinite(residual):
             self._status["residual"] = residual
+
+    def _has_gauged_a_whole_pass(self) -> bool:
+        return not self._partial_passes or self._memory.passes >= self._partial_passes + 2
 
     def _measure_pull(self, reports: Mapping[int, Report]) -> None:
         """How far a block goes alone is the center's move plus the block's own noise. The pull is the ratio
@@ -257,6 +263,8 @@ class Controller:
             anew=waits,
             caution=self._caution,
             momentum=self._momentum(),
+            onward=self._onward(),
+            share=0.5 ** max(self._partial_passes - int(memory.passes), 0),
             pull=self._pull(),
             gauge=gauge,
         )
@@ -267,6 +275,15 @@ class Controller:
             return 0.0
         return min(max((steps - 1) / (steps + 2), MOMENTUM[0]), MOMENTUM[1]) * self._most_caution
 
+    def _onward(self) -> float:
+        """With the momentum this is Kim and Fessler's optimized gradient method (2016), which goes nearly
+        twice as far. It needs a step that never overshoots, as EM's does not.
+        """
+        is_due = (
+            self._accelerated and self._settings.is_poisson and self._settings.method in ("elastic", "sync")
+        )
+        return MOMENTUM[0] * self._caution if is_due else 0.0
+
     def _pull(self) -> float:
         settings = self._settings
         if settings.pull is not None:
@@ -275,7 +292,7 @@ class Controller:
             return TIED_RATE / self._problem.blocks
         if settings.method != "elastic":
             return 0.0
-        return self._memory.pull if settings.is_poisson else PULL[0]
+        return self._memory.pull if settings.is_poisson else GENERAL_PULL
 
 
 def barriers_in(memory: bytes) -> int | None:

@@ -29,9 +29,6 @@ LEAST_NOISY_WINDOW = 3
 """Where steps sample their zeros, one round may be flat by chance, and cannot show its own error."""
 STALE = 0.25
 """Rounds, as a mean over the nonzeros. Blocks that are further behind would pin the center where it is."""
-NEARLY_AT_REST = 3.0
-"""A group's pace within so many times the limit may be judged by how it is falling."""
-DYING_AWAY = 0.6
 DIVERGENCE = 0.5
 
 
@@ -57,9 +54,9 @@ class Stationarity:
         self._count = 0
         is_sampled = not (problem.settings.is_poisson or loss_of(problem).quadratic)
         self._least_window = LEAST_NOISY_WINDOW if is_sampled else 1
-        self._paces: list[float] = []
-        self._overall_pace = np.inf
-        self._is_exact = problem.settings.is_poisson
+        self._group_paces: list[tuple[float, float]] = []
+        self.residual = self.overall = np.inf
+        """At most 1 at rest: what `HORIZON` passes would gain, over what they may."""
 
     def record(self, reports: Mapping[int, Report], gauged: bool) -> None:
         """Takes in a step. If it was `gauged`, it ends a round, which tells of the center before it."""
@@ -79,7 +76,7 @@ class Stationarity:
             self._first_loss = self._first_loss if self._count else loss
             self._least_loss = min(self._least_loss, loss)
             self._count += 1
-            self._paces = [*self._paces[-2:], self._pace()]
+            self.residual = self._residual()
         strides = sum(self._entries[block] * report.stride for block, report in reports.items())
         self._travelled += strides / self._entries.sum()
 
@@ -105,26 +102,14 @@ class Stationarity:
         """Forgets the rounds so far, when those to come will take steps of another size."""
         del self.rounds[:-1]
         # A long fit keeps most of its window, or the top of a swing would pass for rest.
-        self._count, self._paces = max(1, self._count - SHORT_FIT), [np.inf]
+        self._count, self.residual = max(1, self._count - SHORT_FIT), np.inf
 
     def diverged(self) -> bool:
         loss = self.rounds[-1].loss
         lost = loss - self._least_loss > DIVERGENCE * self.explained
         return lost and loss > max(self._first_loss, self.null) + 0.01 * abs(self.null)
 
-    def residual(self) -> float:
-        """At most 1 at rest: what `HORIZON` passes would gain, over what they may."""
-        pace = self._paces[-1]
-        if self._is_exact and self.window == 1 and len(self._paces) > 2 and pace < NEARLY_AT_REST:
-            # The first passes' gains die away geometrically, and only the pace that is left will be kept up.
-            fall, earlier_fall = self._paces[-2] - pace, self._paces[-3] - self._paces[-2]
-            if 0 < fall < DYING_AWAY * earlier_fall < np.inf:
-                levelled = pace - fall**2 / (earlier_fall - fall)  # Aitken's extrapolation
-                return max(self._overall_pace, levelled)
-        return pace
-
-    def _pace(self) -> float:
-        """The residual if the window's pace were kept up."""
+    def _residual(self) -> float:
         first = len(self.rounds) - 1 - self.window
         while first >= 0 and self._staleness(self.rounds[first].step) > STALE:
             first -= 1
@@ -132,13 +117,27 @@ class Stationarity:
             return np.inf
         _, travelled, losses, groups = map(np.array, zip(*self.rounds[first:], strict=True))
         loss_slope, doubt = _slopes(travelled, losses[:, None])
-        overall = (abs(loss_slope[0]) + 2 * doubt[0]) / self.explained / OVERALL_GAIN
-        self._overall_pace = float(HORIZON * overall)
+        self.overall = float(HORIZON * (abs(loss_slope[0]) + 2 * doubt[0]) / self.explained / OVERALL_GAIN)
         groups = groups.reshape(len(groups), -1)
         rounding = QUIET_GROUP * self.explained / groups.shape[1]
         gains = _slopes(travelled, groups)[0] - rounding / np.ptp(travelled)
-        by_group = np.max(gains / (np.abs(groups[0]) + rounding)) / GROUP_GAIN
-        return float(HORIZON * max(overall, by_group))
+        pace = float(np.max(gains / (np.abs(groups[0]) + rounding)))
+        return max(self.overall, pace * self._lasting(pace) / GROUP_GAIN)
+
+    def _lasting(self, pace: float) -> float:
+        """How many passes at this pace the horizon is worth, for the fastest group.
+
+        A group's loss follows the shared rows' error itself, so its pace is the last to fall. It is taken to
+        go on falling by the power of the time by which it has lately fallen, and at most by the first.
+        """
+        now = self._travelled
+        earlier = [(then, its_pace) for then, its_pace in self._group_paces if 0 < then <= now / 2]
+        if len(self.rounds) > 2:  # The first round mostly undoes the smoothing of the start.
+            self._group_paces.append((now, pace))
+        if not earlier or not 0 < pace < earlier[-1][1]:
+            return HORIZON
+        power = min(np.log(earlier[-1][1] / pace) / np.log(now / earlier[-1][0]), 1)
+        return float(np.sum((1 + np.arange(HORIZON) / now) ** -power))
 
     def _staleness(self, since: int) -> float:
         """Of the blocks whose latest exchange had its effect before that step."""

@@ -5,10 +5,30 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 
 from elastic_cp.model.exchange import Plan
-from elastic_cp.model.problem import Settings
+from elastic_cp.model.problem import Problem, Settings
 
 REFIT_SHARE = 1 / 4
 """Of a time limit: what the search leaves for a refit of the slice mode, and the most that one may take."""
+LEAST_SLICES_PER_ROW = 160
+"""Of the longest shared mode, in a share. Fewer would be learnt by heart, which takes passes to undo."""
+LEAST_SHARE_ENTRIES = 1 << 22
+"""In a block. A shorter period costs less than its exchange."""
+
+
+def partial_passes(problem: Problem) -> int:
+    """How many of a cold fit's first passes see only a share of the slices: the last a half, the one before
+    it a quarter, and so on. The start's error is then still larger than such a sample's.
+    """
+    settings = problem.settings
+    counts_passes = settings.method in ("elastic", "sync") and not (settings.period or settings.batch)
+    if problem.warm or not (settings.is_poisson and problem.has_private_slices and counts_passes):
+        return 0
+    rows = max(size for mode, size in enumerate(problem.shape) if mode != problem.slice_mode)
+    parts = min(
+        problem.shape[problem.slice_mode] / (LEAST_SLICES_PER_ROW * rows),
+        problem.totals.nnz / (LEAST_SHARE_ENTRIES * problem.blocks),
+    )
+    return int(math.log2(max(parts, 1)))
 
 
 class Budget:

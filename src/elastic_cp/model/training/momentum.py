@@ -15,29 +15,44 @@ class Momentum:
         self.stride = 1.0
         """How many plain steps the latest one is worth, along a direction in which the fit creeps."""
         self._before: Sequence[Array] = ()
+        self._started: Sequence[Array] = ()
 
     def ahead_of(
-        self, center: Sequence[Array], part: float, ways: Sequence[Extrapolation | None]
+        self, center: Sequence[Array], part: float, ways: Sequence[Extrapolation | None], onward: float = 0.0
     ) -> list[Array]:
-        """Where a period starts. A mode without a way starts at the center."""
-        before, self._before = (
-            self._before,
-            [rows if way else rows[:0].copy() for rows, way in zip(center, ways, strict=True)],
-        )
-        if not (part and before):
-            self.stride = 1.0
-            return list(center)
-        self.stride = 1 + part * self.stride
-        return [
-            way(rows, earlier, part) if way and len(earlier) else rows
-            for rows, earlier, way in zip(center, before, ways, strict=True)
-        ]
+        """Where a period starts: beyond the center by `part` of its latest move, and by `onward` of the step
+        from the latest start. A mode without a way starts at the center.
+        """
+        before, ahead = self._before, list(center)
+        for mode, way in enumerate(ways if before else ()):
+            if way and part and len(before[mode]):
+                ahead[mode] = way(center[mode], before[mode], part)
+            if way and onward:
+                ahead[mode] = ahead[mode] * _further(center[mode], self._started[mode], onward)
+        self.stride = 1 + onward + part * self.stride if before else 1.0
+        self._before, self._started = _kept(center, ways), _kept(ahead, ways)
+        return ahead
+
+
+def _kept(factors: Sequence[Array], ways: Sequence[Extrapolation | None]) -> list[Array]:
+    return [rows if way else rows[:0].copy() for rows, way in zip(factors, ways, strict=True)]
+
+
+def _growth(rows: Array, before: Array) -> Array:
+    growth = before + np.float32(1e-30)
+    return np.asarray(np.clip(np.divide(rows, growth, out=growth), 1 / 4, 4, out=growth))
+
+
+def _further(rows: Array, before: Array, part: float) -> Array:
+    growth = _growth(rows, before)
+    growth *= np.float32(part)
+    growth += np.float32(1 - part)
+    return growth
 
 
 def extrapolate_positive(rows: Array, before: Array, part: float) -> Array:
     """By the entries' ratios, since a multiplicative step cannot bring back a zero."""
-    growth = before + np.float32(1e-30)
-    np.clip(np.divide(rows, growth, out=growth), 1 / 4, 4, out=growth)
+    growth = _growth(rows, before)
     growth **= np.float32(part)
     growth *= rows
     return growth

@@ -21,7 +21,6 @@ from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
 from elastic_cp.model.training.scoring import poisson_null_losses, poisson_score
 
-FIRST_INNER = Inner(16, 0.01, floor=0.1)
 INNER = Inner(8, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
 REPLICATED_INNER = Inner(1, floor=1e-3)
@@ -30,6 +29,8 @@ MEMORY = 0.25
 """The time constant of a replica's running average, in passes, at a step of 1."""
 PRECISE = 0.3
 """A replica that goes at most this part of the way to its block's own optimum leaves no bias to be seen."""
+SHARE_WEIGHT = 0.9
+"""The rest stays with the center, which so keeps the entries and components that a share of the slices lacks."""
 BATCH_ENTRIES_PER_ROW = 8
 """The end of a mini-batch touches every shared row, and should cost a small part of it."""
 MOST_BATCHES = 16
@@ -86,7 +87,10 @@ class PoissonReplica:
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
-        mode, entries = self._block.slice_mode, len(self._block.values)
+        mode, starts = self._block.slice_mode, self._block.starts
+        # A share is the last slices, since the first are gauged and must not be known by heart.
+        first_slice = int(np.searchsorted(starts, (1 - plan.share) * starts[-1], side="right")) - 1
+        entries = int(starts[-1] - starts[first_slice])
         batches = min(max(1, entries // (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1)), MOST_BATCHES)
         if self._problem.threads > 1:
             batches = 1  # Such a block has few nonzeros a row, and no other blocks to save exchanges with.
@@ -103,10 +107,15 @@ class PoissonReplica:
         gauge = self._gauge(center, own) if plan.gauge else None
         moved = _distance(self._started, _sampled(center.shared), center.own_sums)
         ways = [None if self._private and n == mode else extrapolate_positive for n in range(len(factors))]
-        ahead = self._momentum.ahead_of(factors, plan.momentum * (budget.planned >= entries), ways)
+        is_whole = budget.planned >= entries
+        ahead = self._momentum.ahead_of(factors, plan.momentum * is_whole, ways, plan.onward * is_whole)
+        if plan.share < 1:
+            self._kernel.seek(first_slice)
         start = self._start(ahead, center.own_sums if self._private else None)
         counts, looseness, weight = self._run_period(plan, budget, start, own)
         self._started = _sampled(start.shared)
+        if plan.share < 1:
+            weight *= SHARE_WEIGHT
 
         proposals, mass = self._propose(plan, start, counts, own, weight)
         return proposals, Report(
@@ -197,7 +206,7 @@ class PoissonReplica:
         method, kernel = self._settings.method, self._kernel
         if not self._total:
             return [np.zeros_like(rows) for rows in start.shared], 0.0, 1.0
-        self._load_slices(start, own, INNER if self._started else FIRST_INNER)
+        self._load_slices(start, own, INNER)
         first, memory = start.shared, MEMORY / plan.step / plan.caution
 
         def run() -> None:

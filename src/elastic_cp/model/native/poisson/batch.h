@@ -8,6 +8,7 @@ struct mode {
     int is_first; /* The period's first mini-batch, which finds an earlier period's sums. */
     float keep, add, least, share, even, power;
     float scales[MOST_WIDTH];
+    float seen[MOST_WIDTH], most[MOST_WIDTH]; /* For each component. See `weigh`. */
 };
 
 /* Defines `name`, which runs `name##_row` on a run of rows and adds up the columns of what that gives. */
@@ -43,18 +44,19 @@ INLINE void fold_row(const struct state *s, const struct mode *m, int64_t at, ve
 }
 ROW_SWEEP(fold)
 
-/* Folds, and rebuilds the replica:  replica = prior + (average - weight * prior) / (1 + anchor / prior). */
+/* Folds, and rebuilds the replica:  replica = prior + most * (average - seen * prior) / (1 + anchor / prior). */
 INLINE void pull_row(const struct state *s, const struct mode *m, int64_t at, vector *sums, int64_t n) {
     vector *row = (vector *)s->rows + at, *proposal = (vector *)s->proposal + at, unused[MOST_VECTORS];
     vector *average = (vector *)s->average + at;
     const vector *prior = (const vector *)s->prior + at;
-    const float weight = s->weight, anchor = s->anchor + 1e-30f;
+    const vector *seen = (const vector *)m->seen, *most = (const vector *)m->most;
+    const float anchor = s->anchor + 1e-30f;
     if (m->is_first) EACH(v) proposal[v] = average[v] = splat(0);
     EACH(v) proposal[v] += ((const vector *)s->counts)[at + v], unused[v] = splat(0);
     fold_row(s, m, at, unused, n);
     EACH(v) {
         vector trust = (prior[v] + 1e-30f) / (prior[v] + anchor);
-        sums[v] += row[v] = prior[v] + trust * (average[v] - weight * prior[v]);
+        sums[v] += row[v] = prior[v] + trust * most[v] * (average[v] - seen[v] * prior[v]);
     }
 }
 ROW_SWEEP(pull)
@@ -72,10 +74,29 @@ INLINE void soften_row(const struct state *s, const struct mode *m, int64_t at, 
 }
 ROW_SWEEP(soften)
 
-static TARGET void rebuild_mode(struct state *s, int m, int is_first, float keep, float add) {
-    const int64_t size = s->first_row[m + 1] - s->first_row[m];
-    struct mode mode = {.is_first = is_first, .keep = keep, .add = add, .least = s->row_floor / sqrt(size),
-                        .even = (s->smoothing[m] + 1e-12) / size, .power = s->powers[m]};
+static int64_t rows_of(const struct state *s, int m) { return s->first_row[m + 1] - s->first_row[m]; }
+
+/* `seen`: each component's count in the next average, over that in the prior. The spring yields more for some
+ * entries than for others, so a count that is merely larger would bend the column. `most` keeps it from
+ * weighing more than the average does. Every mode has the same sums. */
+static TARGET void weigh(const struct state *s, struct mode *mode) {
+    int smallest = 0;
+    for (int m = 1; m < s->modes; m++) smallest = rows_of(s, m) < rows_of(s, smallest) ? m : smallest;
+    double next[MOST_WIDTH] = {0}, prior[MOST_WIDTH] = {0};
+    for (int64_t row = s->first_row[smallest]; row < s->first_row[smallest + 1]; row++)
+        for (int64_t r = 0, at = row * s->width; r < s->width; r++, at++) {
+            next[r] += (mode->is_first ? 0 : mode->keep * s->average[at]) + mode->add * s->counts[at];
+            prior[r] += s->prior[at];
+        }
+    for (int64_t r = 0; r < s->width; r++) {
+        mode->seen[r] = next[r] / (prior[r] + 1e-25);
+        mode->most[r] = mode->seen[r] > s->weight ? s->weight / mode->seen[r] : 1;
+    }
+}
+
+static TARGET void rebuild_mode(struct state *s, int m, struct mode mode) {
+    const int64_t size = rows_of(s, m);
+    mode.least = s->row_floor / sqrt(size), mode.even = (s->smoothing[m] + 1e-12) / size, mode.power = s->powers[m];
     struct sweep sweep = {s->annealing ? fold : pull, &mode, s->first_row[m], s->first_row[m + 1], RUN_ROWS,
                           size * s->width, NULL};
     double sums[MOST_WIDTH], all = 0;
@@ -95,10 +116,11 @@ static TARGET void end_batch(struct state *s) {
     const double passes = (double)s->in_batch / s->starts[s->slices];
     const double taken = s->in_batch ? -expm1(-passes / s->memory) : 0, add = s->in_batch ? taken / passes : 0;
     poisson_unspill(s);
-    const int is_first = s->weight == 0;
+    struct mode mode = {.is_first = s->weight == 0, .keep = 1 - taken, .add = add};
     s->weight += taken * (1 - s->weight);
     s->in_batch = s->unspilled = 0;
-    for (int m = 0; m < s->modes; m++) rebuild_mode(s, m, is_first, 1 - taken, add);
+    if (!s->annealing) weigh(s, &mode);
+    for (int m = 0; m < s->modes; m++) rebuild_mode(s, m, mode);
 }
 
 /* The sum of -x log(x) over two columns added together. Their length is a multiple of 16. */
