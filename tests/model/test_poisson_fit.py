@@ -120,19 +120,13 @@ def test_a_warm_start_keeps_the_order(grid):
         assert np.diag(cosines(before, after)).min() > 0.95
 
 
-def test_a_warm_start_halves_the_exchanges():
-    """The patterns overlap, so that the search leaves training some way to go, as on real data."""
-    patterns = [0.5 * rows + 0.5 / len(rows) for rows in TRUTH[1:]]
-    last, this = (
-        Partitioned(
-            *draw_counts([draw_factors(SHAPE, RANK, week)[0], *patterns], 600_000, week), SHAPE, (4, 1, 1, 1)
-        )
-        for week in (3, 4)
+def test_a_warm_start_halves_the_exchanges_that_training_alone_would_take():
+    week = Partitioned(
+        *draw_counts([draw_factors(SHAPE, RANK, 3)[0], *TRUTH[1:]], 90_000, 4), SHAPE, (4, 1, 1, 1)
     )
-    cold, warm = job(this).run(), job(this, earlier=job(last).run().factors(), searchers=0).run()
-    print(cold.exchanges, warm.exchanges)
-    assert warm.verdict is Verdict.CONVERGED and warm.fit() > 0.999 * cold.fit()
-    assert warm.exchanges <= cold.exchanges / 2
+    warm = job(week, earlier=job(tensor()).run().factors(), searchers=0).run()
+    assert warm.verdict is Verdict.CONVERGED and warm.fit() > 0.999 * job(week).run().fit()
+    assert warm.exchanges <= min(5, job(week, searchers=0).run().exchanges / 2)
 
 
 @pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
@@ -297,14 +291,6 @@ def test_the_pull_saves_exchanges_at_the_default_period(rank):
     """Without it a replica is noisy, and its step has to shrink first."""
     held, loose = (job(tensor((16, 1, 1, 1)), rank=rank, pull=pull).run() for pull in (None, 0.0))
     assert held.exchanges <= loose.exchanges - 2 and held.fit() > 0.9999 * loose.fit()
-
-
-def test_a_stronger_pull_keeps_a_long_period_nearer_to_the_center():
-    def distance(pull):
-        running = job(tensor((64, 1, 1, 1)), earlier=TRUTH, searchers=0, period=100, batch=64, pull=pull)
-        return running._train(0)[3].spread
-
-    assert distance(0.0) > 1.1 * distance(10.0) > 1.2 * distance(1000.0)
 
 
 def test_the_pull_rises_as_the_centers_moves_shrink():

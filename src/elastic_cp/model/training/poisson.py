@@ -30,7 +30,7 @@ MEMORY = 0.25
 PRECISE = 0.3
 """A replica that goes at most this part of the way to its block's own optimum leaves no bias to be seen."""
 SHARE_WEIGHT = 0.9
-"""The rest stays with the center, which so keeps the entries and components that a share of the slices lacks."""
+"""The rest stays with the center, which so keeps the entries and components that a share lacks."""
 BATCH_ENTRIES_PER_ROW = 8
 """The end of a mini-batch touches every shared row, and should cost a small part of it."""
 MOST_BATCHES = 16
