@@ -21,6 +21,7 @@ from elastic_cp.protocol.core.records import (
     Event,
     Inputs,
     JobRecord,
+    Lease,
     Roster,
     Spec,
 )
@@ -37,6 +38,8 @@ ASSEMBLY_PATIENCE_S = 60.0
 ASK_TIMEOUT_S = 2.0
 PROGRESS_TIMEOUT_S = 3.5
 """No answer shows as a stall. That is due within 5 s, and a busy leader must not cause it."""
+LEASE_KEPT_S = 0.5
+"""Each reading of the ledger is a commit, on machines that may be training."""
 PROBES_AT_ONCE = 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
 LISTING_TIMEOUT_S = 60.0
@@ -54,6 +57,7 @@ class Control:
         self.network = network
         self.registry = Registry(ledger, LEDGER_PATIENCE_S, explain)
         self.wall_clock = wall_clock
+        self._lease: tuple[Lease | None, float] = None, 0.0
 
     async def submit(
         self,
@@ -251,7 +255,10 @@ class Control:
                 await self.update(job, lambda record: replace(record))
 
     async def _ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
-        lease, _ = await self.registry.lease()
+        lease, read_at = self._lease
+        if lease is None or now() - read_at > LEASE_KEPT_S:
+            lease, _ = await self.registry.lease()
+            self._lease = lease, now()
         return await ask(self.network, lease.leader.address, request, timeout_s) if lease else None
 
     def _noted(self, record: JobRecord, text: str) -> JobRecord:
