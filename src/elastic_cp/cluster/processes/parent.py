@@ -49,9 +49,13 @@ def main(make_node: MakeNode | None = None) -> None:
         _report(f"{type(error).__name__}: {error}")
         raise
     finally:
-        if plan.remove_at_end is not None:
-            shutil.rmtree(plan.remove_at_end, ignore_errors=True)
+        _remove_folder(plan)
     os._exit(0)  # The launcher is waiting, and unloading the libraries takes a while.
+
+
+def _remove_folder(plan: Plan) -> None:
+    if plan.remove_at_end is not None:
+        shutil.rmtree(plan.remove_at_end, ignore_errors=True)
 
 
 def _read_plan() -> Plan:
@@ -114,6 +118,7 @@ class _Parent:
         finally:
             for pid in self._children:
                 os.kill(pid, signal.SIGKILL)
+            _remove_folder(self._plan)  # While they free their memory. A write under way may leave something.
             for pid in self._children:
                 os.waitpid(pid, 0)
 
