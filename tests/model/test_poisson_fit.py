@@ -121,12 +121,13 @@ def test_a_warm_start_keeps_the_order(grid):
 
 
 def test_a_warm_start_halves_the_exchanges_that_training_alone_would_take():
-    week = Partitioned(
-        *draw_counts([draw_factors(SHAPE, RANK, 3)[0], *TRUTH[1:]], 90_000, 4), SHAPE, (4, 1, 1, 1)
-    )
-    warm = job(week, earlier=job(tensor()).run().factors(), searchers=0).run()
-    assert warm.verdict is Verdict.CONVERGED and warm.fit() > 0.999 * job(week).run().fit()
-    assert warm.exchanges <= min(5, job(week, searchers=0).run().exchanges / 2)
+    """The patterns overlap, so that training has some way to go, as on real data."""
+    patterns = [0.15 * rows + 0.85 / len(rows) for rows in TRUTH[1:]]
+    weeks = (draw_counts([draw_factors(SHAPE, RANK, n)[0], *patterns], 300_000, n) for n in (3, 4))
+    last, this = (Partitioned(*week, SHAPE, (4, 1, 1, 1)) for week in weeks)
+    warm, alone = job(this, earlier=job(last).run().factors(), searchers=0), job(this, searchers=0)
+    assert warm.run().verdict is Verdict.CONVERGED and warm.fit() > 0.999 * alone.run().fit()
+    assert warm.exchanges <= alone.exchanges / 2
 
 
 @pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
