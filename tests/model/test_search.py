@@ -36,11 +36,12 @@ def test_a_sample_of_any_grid_holds_whole_slices_of_the_tensor(seed):
     problem, orders = tensor.problem(Settings(rank=2)), [np.concatenate(each) for each in tensor.rows[1:]]
     everything = slices_of(whole.blocks[0], [each[0] for each in whole.rows[1:]])
     has_heavy = tensor.margins[0].max() > samples.HEAVY * tensor.margins[0].mean()
+    favoured = np.sum(tensor.margins[0] > samples.PIECE * tensor.margins[0].mean())
     for part in (1.0, 0.4):
         cuts = [Cut(block, part, seed, whole=has_heavy) for block in range(problem.blocks)]
         found = slices_of(sample(tensor, problem, not ranges, cuts).block, orders)
         assert all(each in everything for each in found) and (part < 1 or found == everything)
-        assert len(found) < shape[0] or part == 1
+        assert -grid[0] <= len(found) - part * shape[0] <= grid[0] + (1 - part) * favoured
 
 
 @pytest.mark.parametrize("grid", [(4, 1, 1), (2, 2, 1)])
@@ -84,7 +85,9 @@ def test_searchers_share_one_sample_and_have_their_own_to_train_on(monkeypatch):
     monkeypatch.setattr(samples, "VALIDATION", (0, 100, 100))
     coords, values = draw_counts(draw_factors((600, 9, 8), 2, 0), 2000, 0)
     problem = Partitioned(coords, values, (600, 9, 8), (8, 1, 1)).problem(Settings(rank=2))
-    assert [[cut.block for cut in samples.training_cuts(problem, True, b)] for b in (2, 5)] == [[2], [5]]
+    for block in (2, 5):
+        (cut,) = samples.training_cuts(problem, True, block)
+        assert (cut.block, cut.part / 8) == (block, pytest.approx(100 / len(values)))
     for cuts in (samples.validation_cuts(problem, True), samples.training_cuts(problem, False, 2)):
         assert sum(cut.part for cut in cuts) / 8 == pytest.approx(100 / len(values)) and len(cuts) == 8
 

@@ -428,6 +428,16 @@ async def test_a_deleted_job_leaves_a_node_that_returns_later(world):
         await world.control.restart(job)
 
 
+@scenario()
+async def test_a_submission_waits_for_all_nodes_of_a_cluster_that_is_starting(world):
+    await finished(world, await users.submit(world, exchanges=2))
+    for order, place in enumerate(world.places):
+        place.lose_power()
+        world.scheduler.after(10 + order / 2, place.start)
+    await world.control.until_assembled()
+    assert len(await world.control.alive()) == len(world.places)
+
+
 @scenario(machines=3)
 async def test_a_node_that_joins_is_given_work(world):
     job = await training(world, exchanges=30, grid=(4, 1, 1))

@@ -137,6 +137,18 @@ async def test_a_node_that_is_cut_off_from_the_leader_alone_shows_within_5_secon
     mend()
 
 
+@scenario(machines=MACHINES)
+async def test_a_lower_node_that_is_cut_off_from_the_leader_alone_holds_nothing_up(world):
+    job = await long_job(world)
+    epoch, mend = world.records[job].epoch, world.wires.cut(plain_followers(world)[:1], [world.leader])
+    for _ in range(3):
+        version = world.records[job].version
+        assert await seconds_until(world, lambda record, seen=version: record.version > seen) < 5
+    assert world.records[job].epoch == epoch and not failures(world, job)
+    await world.control.cancel(job)
+    mend()
+
+
 @scenario()
 async def test_a_peer_counts_as_unreachable_only_until_a_repeat_gets_through(world):
     """Even if that repeat then waits long for its answer."""

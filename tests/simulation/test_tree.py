@@ -14,7 +14,7 @@ from elastic_cp.protocol.core.forwarding import Forwarder
 from elastic_cp.protocol.nodes.branch import Branch
 from tests.simulation import users
 from tests.simulation.checkers import Violation
-from tests.simulation.scenarios import finished, followers, play, request, scenario, training, written
+from tests.simulation.scenarios import finished, followers, play, request, role, scenario, training, written
 from tests.simulation.test_placement import cluster
 from tests.simulation.world import World
 
@@ -121,6 +121,31 @@ async def test_a_takeover_moves_no_owner(world):
     lost.start()
 
 
+@scenario(machines=MACHINES)
+async def test_a_lost_owners_rows_go_to_a_node_that_the_workers_are_connected_to(world):
+    job = await training(world, exchanges=200, owners=3, grid=(BLOCKS, 1, 1))
+    seen = watch_connections(world)
+    await asyncio.sleep(A_ROUND_OF_GREETINGS_S)
+    lost, epoch, earlier = await role(world, "owner"), world.records[job].epoch, set(seen)
+    lost.kill()
+    await world.when(written(lambda record: record.latest.epoch > epoch))
+    await world.control.cancel(job)
+    assert max(Counter(callee for _, callee, _ in seen - earlier).values(), default=0) < BLOCKS / 2
+    lost.start()
+
+
+@scenario(machines=MACHINES)
+async def test_another_successor_takes_over_when_one_goes_with_the_leader(world):
+    job = await training(world)
+    lost = [world.leader, next(place for place in followers(world) if place.node._following.pulse.successor)]
+    for place in lost:
+        place.kill()
+    await users.until(world, lambda: world.leader not in lost, within_s=4)
+    await finished(world, job, within_s=30)
+    for place in lost:
+        place.start()
+
+
 def test_a_node_that_vouches_for_the_dead_is_caught(plant):
     @plant(Branch, "lines")
     def everyone(_, branch):
@@ -156,7 +181,9 @@ async def test_nodes_on_one_host_keep_no_connections_for_later(world):
     await asyncio.sleep(10)
     seen = watch_connections(world)
     await asyncio.sleep(A_ROUND_OF_GREETINGS_S)
-    assert all(urgent for _, _, urgent in seen)
+    for *ends, urgent in seen:
+        parents = {end.node._following.parent for end in ends}
+        assert urgent and (world.leader in ends or parents & {end.member.address for end in ends})
 
 
 @scenario()

@@ -90,10 +90,15 @@ def test_results_and_parts_keep_every_figure(stored, tmp_path):
     assert warm["converged"] and min(warm["similarities"]) > 0.95
 
 
+FILLED_IN = (("members", None), ("heavy", None))
+
+
 def _holds(new, old):
     """Whether all that is in the old value is in the new."""
     if isinstance(old, dict):
-        return all(key in new and _holds(new[key], each) for key, each in old.items())
+        return all(
+            key in new and _holds(new[key], each) for key, each in old.items() if (key, each) not in FILLED_IN
+        )
     if isinstance(old, list):
         return len(new) == len(old) and all(map(_holds, new, old))
-    return old is None or new == old
+    return new == old
