@@ -42,6 +42,14 @@ def parse():
     add("--seconds", type=float, default=300, help="the least; the run goes on until it has met every case")
     add("--most-seconds", type=float, default=1800, help="after which it stops waiting for cases")
     add("--seed", type=int, default=0)
+    add(
+        "--share",
+        type=int,
+        nargs=2,
+        default=(0, 1),
+        metavar=("K", "N"),
+        help="the K-th of N parts of the faults",
+    )
     add("--gap", type=float, default=5, help="mean seconds between faults")
     add("--time-limit", type=float, default=8, help="for all jobs but Poisson by the default method")
     add("--cluster", type=Path, help="a running cluster")
@@ -91,7 +99,7 @@ def main():
         environment = LONG_FORM | (IN_ROWS if options.rows else {})
         with kind(options.out, options.machines, nodes=nodes, environment=environment) as bed:
             with loaded(options, bed.path, bed.recorder, bed.data, options.nodes) as (clients, is_over):
-                Chaos(bed, clients, options.seed, options.gap).run(is_over)
+                Chaos(bed, clients, options.seed, options.gap, options.share).run(is_over)
             audit(bed, thorough=True)
     findings = check(
         Record(record), clock_error_s=options.clock_error, stall_limit_s=options.stall_limit, is_long=True

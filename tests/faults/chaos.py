@@ -34,16 +34,21 @@ log = logging.getLogger(__name__)
 
 
 class Chaos:
-    def __init__(self, bed, clients, seed, gap_s):
+    def __init__(self, bed, clients, seed, gap_s, share=(0, 1)):
+        """With a `share` (k, n), runs of seeds s + k for each k below n draw every fault between them."""
         self._bed, self._clients, self._gap_s = bed, clients, gap_s
         self._random = random.Random(seed)
         self._damaged_at = 0.0
         self._faults = [getattr(self, name) for name in dir(self) if name.startswith("do_")]
         if isinstance(bed, LocalTestbed):
             self._faults = [fault for fault in self._faults if "etcd" not in fault.__name__]
-            self._faults.remove(self.do_cut_link)
+            self._faults = [fault for fault in self._faults if "_cut_" not in fault.__name__]
         if not bed.has_rows():
             self._faults.remove(self.do_kill_relay_or_head)
+        if not bed.has_inner_nodes():
+            self._faults = [fault for fault in self._faults if "inner" not in fault.__name__]
+        number, count = share
+        self._faults = random.Random(seed - number).sample(self._faults, len(self._faults))[number::count]
 
     def run(self, is_over):
         """Goes through all the faults in a shuffled order, and then again until `is_over()`."""
@@ -92,6 +97,19 @@ class Chaos:
 
     def do_kill_relay_or_head(self):
         self._trap(self._random.choice(ROW_POINTS), "kill")
+
+    def do_kill_inner_node(self):
+        """Only a node with others below it in the tree is asked to forward."""
+        self._trap("Forward", "kill")
+
+    def do_pause_inner_node(self):
+        self._trap("Forward", "pause")
+
+    def do_pause_inner_machine(self):
+        self._hold(self._bed.paused(self._inner_machine()))
+
+    def do_cut_off_inner_machine(self):
+        self._hold(self._bed.partitioned([self._inner_machine()]))
 
     def do_kill_between_parts(self):
         self._trap("Stage", "kill")
@@ -142,6 +160,15 @@ class Chaos:
     def do_cut_link(self):
         self._hold(self._bed.cut([self._random.sample(self._bed.machines, 2)]))
 
+    def do_cut_off_minority(self):
+        machines = self._bed.machines
+        self._hold(self._bed.partitioned(self._random.sample(machines, (len(machines) - 1) // 2)))
+
+    def do_cut_off_leader(self):
+        """From the other nodes, and every other time from the ledger too."""
+        leaders = [self._bed.machine_of(node) for node in self._with_role("coordinator")]
+        self._hold(self._bed.partitioned(leaders, from_ledger=self._random.random() < 0.5))
+
     def do_kill_etcd(self):
         hosts = self._random.sample(self._bed.machines[:LEDGER_HOSTS], self._random.randint(1, LEDGER_HOSTS))
         self._hold(self._bed.ledger_signalled(hosts, signal.SIGKILL), 0)
@@ -159,6 +186,11 @@ class Chaos:
 
     def _machine(self):
         return self._random.choice(self._bed.machines)
+
+    def _inner_machine(self):
+        self._bed.set_trap("Forward", "name")
+        node = self._bed.trapped("Forward", "name", TRAP_PATIENCE_S)
+        return self._bed.machine_of(node) if node else self._machine()
 
     def _machine_to_damage(self):
         """Gives the cluster time to replace what the last damage took."""

@@ -19,13 +19,14 @@ from pathlib import Path
 import xxhash
 from msgspec.structs import replace
 
+from elastic_cp.cluster.ledger.etcd_ledger import ATTEMPT_S
 from elastic_cp.cluster.processes import parent
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.exchange import Plan
 from elastic_cp.protocol.core import mesh, packing, tree
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import registry as registry
-from elastic_cp.protocol.core.ports import Entry, Unreachable
+from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.jobs import leader
 from elastic_cp.protocol.node import Node
@@ -53,6 +54,7 @@ class Tap:
         self._is_trapped = False
 
     async def pass_point(self, point, linger_s=0.0):
+        self.switches.claim(f"trap-{point}-name", self.me.id)
         for action, number in (("kill", signal.SIGKILL), ("pause", signal.SIGSTOP)):
             if not self._is_trapped and self.switches.claim(f"trap-{point}-{action}", self.me.id):
                 self._is_trapped = True
@@ -134,12 +136,19 @@ class RecordedLedger(Wrapper):
         self._newest = {}
 
     async def read(self, key):
+        await self._pass_cut()
         return self._seen(key, await self._inner.read(key))
 
+    async def peek(self, key):
+        await self._pass_cut()
+        return await self._inner.peek(key)
+
     async def scan(self, prefix):
+        await self._pass_cut()
         return {key: self._seen(key, entry) for key, entry in (await self._inner.scan(prefix)).items()}
 
     async def swap(self, key, revision, value):
+        await self._pass_cut()
         commits = False
         if key in self._newest:
             _, version = self._newest[key]
@@ -151,6 +160,11 @@ class RecordedLedger(Wrapper):
                 await self._tap.pass_point("committed")
             self._seen(key, Entry(value, written))
         return written
+
+    async def _pass_cut(self):
+        if f"no-ledger-{self._tap.me.machine}" in self._tap.switches:
+            await asyncio.sleep(ATTEMPT_S)
+            raise LedgerUnavailable("the ledger does not answer")
 
     def _seen(self, key, entry):
         if entry and key.startswith("jobs/") and entry.revision != self._newest.get(key, (0,))[0]:

@@ -2,6 +2,7 @@
 
 full-MACHINE        writes fail as on a full disk
 cut-MACHINE-HOST    the machine's calls to that host get no answer
+no-ledger-MACHINE   its nodes' calls to the ledger get none
 brake               workers wait after BRAKE_AFTER exchanges, so that the job cannot end
 crawl               steps with momentum are slow, so that versions are saved among them
 momentum            no step with momentum is sealed
@@ -10,7 +11,7 @@ generation-N        that generation's trials wait
 rank-N              training at that rank cannot begin
 withhold-NODE       the node keeps exports waiting for their files
 linger              an export that has let go of its version waits before it returns
-trap-POINT-ACTION   the first node to come to the point is killed or paused there
+trap-POINT-ACTION   the first node to come to the point is killed or paused there, or just gives its name
 """
 
 import os
@@ -32,8 +33,9 @@ class Switches:
             self._names, self._listed_at = set(os.listdir(self._folder)), time.monotonic()
         return name in self._names
 
-    def on(self, name):
-        (self._folder / name).touch()
+    def on(self, *names):
+        for name in names:
+            (self._folder / name).touch()
         time.sleep(2 * STALE_AFTER_S)
 
     def off(self, name):

@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 import xxhash
 
-from elastic_cp.protocol.core import mesh
+from elastic_cp.protocol.core import mesh, tree
 from tests.cluster.machines import Machines
 from tests.faults import recorded_node
 from tests.faults.record import Recorder
@@ -45,6 +45,10 @@ def list_files(node_folders):
                     checksum = xxhash.xxh3_64_intdigest(path.read_bytes())
                     found[str(path.relative_to(folder / "files"))] = checksum
     return found
+
+
+def _cuts(pairs):
+    return [f"cut-{caller.name}-{callee.address}" for caller, callee in pairs]
 
 
 class Testbed:
@@ -94,6 +98,13 @@ class Testbed:
         return len(self.members()) > int(
             self._environment.get("FAULTS_MOST_IN_ONE_ROW", mesh.MOST_IN_ONE_ROW)
         )
+
+    def has_inner_nodes(self):
+        """Whether the leader reaches some nodes by way of others."""
+        return self.has_rows() or len(self.members()) > tree.WIDEST
+
+    def machine_of(self, node):
+        return self.machine(node.rpartition("-")[0])
 
     def machine(self, name):
         return next(machine for machine in self.machines if machine.name == name)
@@ -200,7 +211,14 @@ class Testbed:
 
     def cut(self, pairs):
         """Calls from the first machine of each pair to the second are lost. The ledger is not affected."""
-        return self._switched("cut", [f"cut-{caller.name}-{callee.address}" for caller, callee in pairs])
+        return self._switched("cut", _cuts(pairs))
+
+    def partitioned(self, side, *, from_ledger=False):
+        """No call passes between the nodes of these machines and the others. Clients reach both sides."""
+        pairs = [(one, other) for one in self.machines for other in self.machines]
+        names = _cuts(pair for pair in pairs if (pair[0] in side) != (pair[1] in side))
+        names += [f"no-ledger-{machine.name}" for machine in side if from_ledger]
+        return self._switched("partition" + ", with the ledger" * from_ledger, names)
 
     @contextlib.contextmanager
     def ledger_signalled(self, machines, number):
@@ -234,8 +252,7 @@ class Testbed:
 
     @contextlib.contextmanager
     def _switched(self, what, names):
-        for name in names:
-            self.switches.on(name)
+        self.switches.on(*names)
         try:
             with self.noted(what):
                 yield
