@@ -37,6 +37,8 @@ def parse():
     add("--out", type=Path, required=True, help="a new folder for the cluster and the record")
     add("--nodes", type=int, default=16)
     add("--machines", type=int, default=8, help="over which the nodes are spread, three with etcd members")
+    add("--analysts", type=int, default=2, help="each of whom keeps one job submitted")
+    add("--blocks", type=int, help="of each job; by default one a node, so that all jobs use all machines")
     add("--local", action="store_true", help="a local cluster with SQLite, in place of etcd and TLS")
     add("--rows", action="store_true", help="relays and heads, however few the nodes")
     add("--seconds", type=float, default=300, help="the least; the run goes on until it has met every case")
@@ -71,11 +73,11 @@ def parse():
 
 
 @contextlib.contextmanager
-def loaded(options, cluster_path, recorder, data, blocks):
-    results = options.out / "results"
+def loaded(options, cluster_path, recorder, data, nodes):
+    results, blocks = options.out / "results", options.blocks or nodes
     with Clients(cluster_path, recorder, data, results, blocks=blocks, exporters=EXPORTERS) as clients:
-        assert until(lambda: sum(node["alive"] for node in clients.nodes() or ()) >= blocks), "too few nodes"
-        with Workload(clients, options.seed, blocks, options.time_limit) as workload:
+        assert until(lambda: sum(node["alive"] for node in clients.nodes() or ()) >= nodes), "too few nodes"
+        with Workload(clients, options.seed, blocks, options.time_limit, options.analysts) as workload:
             began = time.monotonic()
 
             def is_over():

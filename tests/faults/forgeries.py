@@ -1,6 +1,7 @@
 """For each rule of the checker, a change to a sound record that the rule must catch."""
 
 import copy
+import itertools
 import math
 import pickle
 from types import SimpleNamespace
@@ -445,6 +446,15 @@ def convergence_without_a_gauge(story):
 def a_later_job_that_starts_first(story):
     for event in story.where("ledger", job=story.warm):
         event["t"] -= 3600
+
+
+@breaks("a failure disturbs only the jobs that used the machine")
+def a_stall_for_another_jobs_machine(story):
+    for before, after in itertools.pairwise(story.history):
+        if (before["state"], after["state"]) == ("running", "stalled"):
+            story["fault"].append(
+                {"what": "pause", "t": before["t"], "until": after["t"], "silent": ["other"]}
+            )
 
 
 @breaks("a warm start names its origin")

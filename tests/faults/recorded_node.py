@@ -189,6 +189,7 @@ def summary_of(job):
         "job": job.id,
         "epoch": job.epoch,
         "reason": job.reason,
+        "coordinator": job.coordinator,
         "latest": latest,
         "outdone": any("came to rest below" in event.text for event in job.events),
         "labels": labels,

@@ -15,7 +15,6 @@ from typing import NamedTuple
 from tests.faults.tensors import KIND_FOR_LOSS
 
 METHODS = ("elastic", "tied", "average", "sync")
-ANALYSTS = 2
 ENDING_PATIENCE_S = 300.0
 """How long a job may take once the faults have stopped."""
 
@@ -33,7 +32,7 @@ class Trial(NamedTuple):
 
 
 class Workload:
-    def __init__(self, clients, seed, blocks, time_limit_s):
+    def __init__(self, clients, seed, blocks, time_limit_s, analysts):
         self._clients, self._blocks, self._time_limit_s = clients, blocks, time_limit_s
         others = [loss for loss in KIND_FOR_LOSS if loss != "poisson"]
         random.Random(seed).shuffle(others)
@@ -53,7 +52,7 @@ class Workload:
         self._closed_at = None
         self._threads = [
             threading.Thread(target=self._keep_submitting, args=[random.Random(f"{seed}-{n}")], daemon=True)
-            for n in range(ANALYSTS)
+            for n in range(analysts)
         ]
 
     def __enter__(self):

@@ -10,6 +10,7 @@ from tests.faults.checker import (
     coverage,
     files,
     holds,
+    neighbours,
     readers,
     route,
     search,
@@ -32,6 +33,7 @@ def check(record, *, clock_error_s=0.0, stall_limit_s=None, is_long=False):
     route.check(record, ledger, findings)
     stalls.check(record, ledger, findings, clock_error_s, stall_limit_s)
     service.check(record, ledger, findings)
+    neighbours.check(record, ledger, findings)
     holds.check(record, ledger, findings, clock_error_s)
     if is_long and ledger.histories:
         coverage.check(record, ledger, findings)

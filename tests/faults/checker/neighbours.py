@@ -1,0 +1,42 @@
+"""Jobs side by side: a machine's failure concerns those that use it, and all of them use the leader's."""
+
+import itertools
+from collections import defaultdict
+
+RULE = "a failure disturbs only the jobs that used the machine"
+NOTICED_WITHIN_S = 5.0
+
+
+def check(record, ledger, findings):
+    machine_of = {event["node"]: event["machine"] for event in record["opened"] + record["ledger"]}
+    used = defaultdict(set)
+    for event in record["opened"]:
+        used[event["job"], event["epoch"]].add(event["machine"])
+
+    def spares(fault, revision):
+        """Of a fault that silences nobody, such as a cut, the record does not say whom it concerns."""
+        needed = used[revision["job"], revision["epoch"]] | {machine_of[revision["coordinator"]]}
+        return fault.get("silent") and not needed & {machine_of.get(node) for node in fault["silent"]}
+
+    for fault in record["fault"]:
+        found = (ledger.at(job, fault["t"]) for job in ledger.histories)
+        running = [then for then in found if then and then["state"] == "running"]
+        findings.seen["faults under several running jobs"] += len(running) > 1
+        for then in (then for then in running if spares(fault, then)):
+            others = [each for each in record["fault"] if _end(each) > fault["t"] and not spares(each, then)]
+            until = min([_end(fault), *(each["t"] for each in others)])
+            if until > fault["t"]:
+                later = [each for each in ledger.histories[then["job"]] if then["t"] < each["t"] < until]
+                epoch = itertools.takewhile(lambda each, then=then: _is_unmoved(each, then), later)
+                reasons = [each["reason"] for each in epoch if each["state"] == "stalled"]
+                detail = f"job {then['job']}, after {fault['what']} at {fault['t']:.3f}: {reasons[:1]}"
+                findings.require(not reasons, RULE, detail)
+
+
+def _end(fault):
+    return fault.get("until", fault["t"]) + NOTICED_WITHIN_S
+
+
+def _is_unmoved(revision, then):
+    """An epoch that begins with no stall was planned, and may use other machines."""
+    return revision["epoch"] == then["epoch"] or revision["state"] == "stalled"
