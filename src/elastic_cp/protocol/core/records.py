@@ -79,6 +79,8 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True):
     """To be fitted too, in rising order."""
     grid: tuple[int, ...] | None = None
     partition: Literal["hash", "ranges"] = "hash"
+    """`ranges` keeps neighbouring labels in one block, and is off since that skews the blocks. Choose it to
+    compare the methods under skew. See journal/skewed-blocks.md."""
     owners: int | None = None
     time_limit_s: float | None = None
     assigns: str | None = None
