@@ -5,7 +5,7 @@
 DATA holds Parquet files with integer columns, the long mode first and the count last. A worker that steps on
 has done part of its next pass, or all of it, before the new center arrives. So that part is taken from the
 older center here. Both start from the same model, and take whole EM passes with the product's momentum.
-Prints the shortfall after each exchange. journal/training.md has the figures.
+Prints the shortfall after each exchange. journal/training.md has the figures. Runs on commit 56597c8.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """How likely a pause of one process is to block the other writers of a local cluster's ledger.
 
-python benchmarks/paused_writer.py FOLDER
+python experiments/paused_writer.py FOLDER
 
 One process writes twice a second, as a leader does. Another tries the write lock at random moments.
 """

@@ -3,6 +3,7 @@
     python -m experiments.save_gaps INPUT --nodes 3 --kill-after 24
 
 Each policy runs on a copy of the source with the constants of protocol/versions.py replaced.
+Runs on commit 55dcf9d. See journal/cost-of-a-failure.md.
 """
 
 import argparse
