@@ -1,5 +1,7 @@
 # The coordinator's core is the limit at 512 machines
 
+[One tree](one-tree.md) now adds up the heartbeats, and the coordinator works on a block again.
+
 With the search, relays and the mesh in place, we expected the shuffle's bytes and the search's trials to set the time. Runs on 64 machines with real-size blocks had taken 21 to 31 s.
 The first run on 512 took 46.6 s, and the same code later took anything from 35 to 60.
 

@@ -1,5 +1,7 @@
 # What a failure costs
 
+Superseded by [resuming from memory](resuming-from-memory.md).
+
 The aim is that four failures in one job cost at most half of its clean time. A failure costs detection, recovery, and the training
 since the last version.
 

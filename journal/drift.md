@@ -1,5 +1,7 @@
 # Drift lives in the private rows
 
+Mostly superseded by [the search](search.md) and [training](training.md).
+
 Fits below are shares of deviance explained, times 10,000. Unless a row says otherwise they are means of 4
 seeds from the in-process driver, at rank 32, on three tensors of 3 million nonzeros (40,000 × 1,200 × 168 × 9):
 *planted* (near low rank), *commuters* (far from it) and the *stand-in*. Six blocks give a block as many

@@ -1,5 +1,7 @@
 # One label with a tenth of the entries
 
+Exploring and its pieces are superseded by [the search](search.md), whose samples cut up a heavy slice.
+
 One run said "converged" with 1.2% still to gain, and runs took about 167 exchanges where the stand-in took 40.
 
 ## The wrong guess

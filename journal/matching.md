@@ -1,5 +1,7 @@
 # Matching components at the first exchange
 
+Superseded by [the search](search.md).
+
 Fits are times 10,000, at rank 32, on the stand-in of 3 million nonzeros unless stated. A shortfall of 1% is 3175.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Exchanges through rows
 
+Relays stand. [One tree](one-tree.md) has replaced the heads, and owners now lie on a diagonal of the mesh, whoever leads.
+
 On 512 one-core machines an exchange took 1.6 s, and a pass 0.17 s (512-machines.md). Halving the owners had changed nothing: each still answered 512 workers,
 and the coordinator 512 more. The cost was messages and peers at the busiest nodes, and hardly bytes.
 

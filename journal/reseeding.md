@@ -1,5 +1,7 @@
 # Reseeding
 
+Superseded by [the search](search.md).
+
 Five `sync` seeds on the stand-in end between 0.3126 and 0.3282, so a fit within 1% of their median cannot be
 left to luck.
 

@@ -1,5 +1,7 @@
 # Skewed blocks
 
+The cures here are superseded by [the search](search.md) and [training](training.md).
+
 `--grid 8x16x1x1 --partition ranges` on the stand-in has three faults at once. Eight blocks hold 28 times the
 median's nonzeros. Rider rows are replicated on 16 blocks. And riders are not in random order, so the rider
 layers are unlike. Fits are times 10,000, from the in-process driver.

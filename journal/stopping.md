@@ -1,5 +1,7 @@
 # When to stop
 
+Superseded by [one stopping measure](training.md#one-stopping-measure).
+
 The rule reads the center's loss on a fixed sample, since scoring a version costs a pass and a save. It was wrong
 three times.
 

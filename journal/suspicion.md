@@ -1,5 +1,7 @@
 # Telling a failure from load
 
+[One tree](one-tree.md) has replaced the observers: a node's neighbours in it now give the second opinion. The rules on silence stand.
+
 ## The problem
 
 On 512 busy one-core machines, two of three clean jobs reported "no answer from" over 100 nodes. Yet a machine that really was paused held everyone up for 8 s, and one that came back

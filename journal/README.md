@@ -1,0 +1,110 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, and the choice. An entry's figures are those of its day.
+Today's are in [docs/](../README.md#documentation), and the alternatives that lost are in `experiments/`.
+
+## Finding and training the model
+
+| Entry | Subject | Today |
+|---|---|---|
+| [search](search.md) | Annealed trials on samples find the components before training | Stands |
+| [training](training.md) | Local steps, steps without a barrier, and one stopping measure | Stands |
+| [poisson-kernel](poisson-kernel.md) | Counts in a second array, and what each trick gave | Stands |
+| [large-modes](large-modes.md) | Threads on one replica, where several modes are large | Stands |
+| [limits](limits.md) | Keeping to the time limit and to the estimate of memory | Stands |
+| [true-figures](true-figures.md) | Epsilon, precision, and never ending below the best version | Stands |
+| [drift](drift.md) | Drift lives in the private rows | Mostly superseded by training |
+| [stopping](stopping.md) | Three stopping rules that were wrong, and saddles | Superseded by training |
+| [reseeding](reseeding.md) | Merging and splitting components while training | Superseded by search |
+| [matching](matching.md) | Matching the blocks' components at the first exchange | Superseded by search |
+| [heavy-slices](heavy-slices.md) | One label with a tenth of the entries | Its cure is superseded by search |
+| [skewed-blocks](skewed-blocks.md) | Unequal blocks and slow workers | Its cures are superseded by search and training |
+
+## Losses other than Poisson
+
+| Entry | Subject | Today |
+|---|---|---|
+| [every-loss](every-loss.md) | Every loss on the one route | Stands |
+| [general-losses](general-losses.md) | Native loops that know no loss; sampling the zeros | Stands; every-loss replaced its exploring and stopping |
+| [log-links](log-links.md) | Pools of draws for `poisson-log` and `bernoulli-logit` | Stands; every-loss replaced its stopping and its last section |
+| [shared-slices](shared-slices.md) | Five faults where blocks share the long mode | Stands |
+| [gaussian-reseeding](gaussian-reseeding.md) | Leaving a poor Gaussian optimum | Superseded by every-loss |
+| [gaussian-settling](gaussian-settling.md) | Ending a Gaussian fit | Superseded by every-loss |
+
+## Comparisons
+
+| Entry | Subject | Today |
+|---|---|---|
+| [comparing-the-methods](comparing-the-methods.md) | How the four methods were measured, and the surprises | Stands |
+| [tuning-the-baselines](tuning-the-baselines.md) | Their periods, batches and steps | Its last section stands; training replaced the rest |
+| [allreduce](allreduce.md) | The exchange of `sync` against MPI and Gloo | Measured before relays |
+| [peers](peers.md) | Giving other programs a fair run | Stands |
+| [generator](generator.md) | One synthetic tensor from any number of machines | Stands |
+
+## Input and loading
+
+| Entry | Subject | Today |
+|---|---|---|
+| [one-reader](one-reader.md) | One reader and one rule for labels in every command | Stands |
+| [misread-input](misread-input.md) | When to read, to ask and to refuse | Stands; continued by one-reader |
+| [reading-input](reading-input.md) | Cutting CSV into pieces, and the readers' speed | Stands |
+| [unreliable-input](unreliable-input.md) | Input that changes or hangs | Stands |
+| [choosing-the-grid](choosing-the-grid.md) | The grid from a survey | Stands |
+| [building-blocks](building-blocks.md) | Sorting rows into a block in little memory | Stands |
+| [shuffling-in-groups](shuffling-in-groups.md) | Fewer bytes, peers and barriers | Stands |
+| [resuming-a-load](resuming-a-load.md) | Receipts, so that a failure costs only the lost blocks | Stands |
+
+## The protocol
+
+| Entry | Subject | Today |
+|---|---|---|
+| [protocol-as-coroutines](protocol-as-coroutines.md) | Coroutines over ports, and requests that can be repeated | Stands |
+| [one-tree](one-tree.md) | One tree for calls, heartbeats and announcements | Stands |
+| [relays](relays.md) | Exchanges added up in rows | Relays stand; one-tree replaced heads and the owners' places |
+| [suspicion](suspicion.md) | Telling a failure from load | The second opinion stands; one-tree replaced observers |
+| [resuming-from-memory](resuming-from-memory.md) | Recovery from the workers' rows | Stands |
+| [repeated-kills](repeated-kills.md) | Not waiting for a dead process; trials that outlive an epoch | Stands |
+| [cost-of-a-failure](cost-of-a-failure.md) | How often to save | Superseded by resuming-from-memory |
+| [slow-disk](slow-disk.md) | A slow disk deposed the leader | Stands |
+
+## Machines
+
+| Entry | Subject | Today |
+|---|---|---|
+| [ledger-members](ledger-members.md) | Founding the ledger, old disks, and why witnesses went | Stands |
+| [joining](joining.md) | Hundreds of machines start without swamping the ledger | Stands |
+| [transport](transport.md) | TLS, connections and dead peers | Stands |
+| [starting-nodes](starting-nodes.md) | Forking the nodes from one parent | Stands |
+| [start-up](start-up.md) | Where a small fit's time goes | Stands |
+| [assumptions](assumptions.md) | What the code assumes of SQLite, etcd, TLS and others | Stands |
+| [upgrading](upgrading.md) | A job that was running during an upgrade | Stands |
+
+## Results and answers
+
+| Entry | Subject | Today |
+|---|---|---|
+| [predictive-fit](predictive-fit.md) | A fit that says when there is no pattern | Stands from "Why it was wrong" |
+| [several-ranks](several-ranks.md) | Several ranks in one job, and stability | Ranks stand; stability now [compares lineages](../docs/results.md#ranks-and-stability) |
+| [anomalies](anomalies.md) | Telling an outage from a holiday or a wrong model | Stands |
+| [what-a-report-may-say](what-a-report-may-say.md) | Counting cards, no all-clear without a comparison, no paths | Stands |
+| [the-client](the-client.md) | Start-up, warm starts, hidden modes and killed clients | Stands |
+| [export](export.md) | Fewer bytes through one client | Stands |
+| [object-storage](object-storage.md) | A whole result without a rename | Stands |
+| [verifying-at-full-size](verifying-at-full-size.md) | A second opinion on 3 billion nonzeros | Stands |
+
+## Testing
+
+| Entry | Subject | Today |
+|---|---|---|
+| [simulator](simulator.md) | Its design, and the bugs that it found | Stands |
+| [fault-tests](fault-tests.md) | Checking the promises on real processes; every run | Stands |
+| [reviewing-the-native-code](reviewing-the-native-code.md) | Sanitizers, and an overflow in Python | Stands |
+
+## Runs at full size
+
+| Entry | Subject | Today |
+|---|---|---|
+| [first-complete](first-complete.md) | The first complete version | History |
+| [full-size](full-size.md) | One machine, from one bottleneck to the next | History |
+| [512-machines](512-machines.md) | The first runs on 512 machines | History; relays and one-tree replaced its standby connections |
+| [coordinator-load](coordinator-load.md) | The coordinator's core was the limit | The diagnosis stands; one-tree replaced the spared coordinator |
