@@ -30,7 +30,7 @@ CONFIRMATIONS = 4
 """The search ends once so many trials from random starts have come to the best score."""
 IDLE_TRIAL = 1 / 4
 """Or once enough have failed to pass it, in two generations or more. They start near it, so count less."""
-ENOUGH = (3, 24)
+ENOUGH = (3, 20)
 """It also ends after this many generations and trials. Above the usual rank they cost more, and are fewer."""
 USUAL_RANK = 32
 MOST_COSTLY_THREADS = 8
@@ -81,10 +81,11 @@ def choose_trials(problem: Problem, standings: Standings, searchers: int) -> lis
     for searcher in range(searchers):
         heat = HEAT[1] - (HEAT[1] - HEAT[0]) * ((searcher + draws.random()) / searchers) ** 2
         parent = searcher % len(standings.kept) if standings.kept else None
-        grouped = searcher % 2 == 0
+        grouped = (standings.trials + searcher) % 2 == 1
         if parent is not None:
-            grouped = standings.kept[parent].grouped != (draws.random() < REGROUPING)
             heat = min(max(draws.gauss(standings.kept[parent].heat, HEAT_CHANGE), HEAT[0] / 2), HEAT[1])
+        if parent is not None and standings.trials > 1:  # Both ways have been tried.
+            grouped = standings.kept[parent].grouped != (draws.random() < REGROUPING)
         trials.append(Trial(draws.getrandbits(32), parent, heat, standings.generations, grouped))
     return trials
 
