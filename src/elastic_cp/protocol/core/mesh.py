@@ -73,14 +73,14 @@ class Mesh(msgspec.Struct, frozen=True):
         return self.at(end.row, start.column) or self.at(start.row, end.column) or destination
 
 
-def arrange(known: Iterable[Member], present: Collection[Member], width: int | None = None) -> Mesh:
+def arrange(known: Iterable[Member], present: Collection[Member]) -> Mesh:
     """The mesh of the workers in `present`. `known` has them too, with those that are down or set aside."""
     addresses = {member.id: member.address for member in present if member.works}
     ordered = sorted((member for member in known if member.works), key=lambda each: (each.machine, each.id))
     places = [addresses.get(member.id) for member in ordered]
     if places.count(None) > MOST_GAPS * len(places):
         places = [address for address in places if address]
-    return Mesh(tuple(places), width or _width(len(places)))
+    return Mesh(tuple(places), _width(len(places)))
 
 
 def _width(count: int) -> int:

@@ -63,7 +63,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
         if not options.modes:
             yield from doubts.of_modes(table, {name: sample[name] for name in named}, value, options)
         if value and unsure_value:
-            yield from doubts.of_value(table, value, sample)
+            yield from doubts.of_value(value, sample)
 
     doubt = next((f"{table.path}: {doubt}" for doubt in all_doubts()), None)
     try:

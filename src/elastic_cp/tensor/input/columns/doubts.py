@@ -56,7 +56,7 @@ def of_header(table: Table, sample: Sample, options: InputOptions) -> Iterator[s
         yield f"the first row holds {(plainly or alike)[0]!r}, which looks like data; {NAME_THE_COLUMNS}"
 
 
-def of_value(table: Table, value: str, sample: Sample) -> Iterator[str]:
+def of_value(value: str, sample: Sample) -> Iterator[str]:
     """On raw events, a column that happens to be named `value` may be a price. `sample` has all columns."""
     others = [cells for name, cells in sample.items() if name != value]
     if any(map(_holds_clock_times, others)) or (_holds_prices(sample[value]) and _repeats(others)):
