@@ -47,7 +47,7 @@ Sources: the 3.4 configuration page, `CHANGELOG/README.md`, `isTxnReadonly` in t
 
 | Assumed | Found | Now |
 |---|---|---|
-| A scan returns everything at once | **Wrong** for 3.4.16, conda-forge's build: its gateway passes on 4 MiB at most, and our own contract test failed on it. Enough old jobs would have stopped the leader. | Scans go in pages, which halve when an answer is too large. The ledger tests pass on 3.4.16 and 3.4.23. |
+| A scan returns everything at once | **Wrong** for 3.4.16: its gateway passes on 4 MiB at most, and our own contract test failed on it. Enough old jobs would have stopped the leader. | Scans go in pages, which halve when an answer is too large. The ledger tests pass on 3.4.16 and 3.4.23. |
 | Any release from 3.4 speaks TLS 1.3 | **Wrong.** 3.5 had it only from 3.5.8. 3.5.0 to 3.5.2 can also lose commits on a member that is killed. | `node` refuses those, and anything before 3.4. No 3.5 or 3.6 has been run. |
 | A write in the branch not taken sends a transaction through the log | Holds: both branches are classified before the comparison | |
 | A request may have 1.5 MiB | Holds; values are limited to 1,000,000 bytes | |

@@ -163,7 +163,7 @@ at 5 s an exchange. This `elastic` run is slower than the three above, of which 
 | 3 | 253 s | 52 s | 186 s | 2.2 s | 39 | 0.2332 | 104 GB | 2 |
 
 That is four to six times as long as with the default 32 nodes. The stalls that were timed lasted 3 s at most. With seed 1, **140 s passed before training that no phase accounts for**; the cause is not known. With seed 2, the VM's
-CPU counters miss 63 s of the wall time, as if its host had paused it. [journal/full-size.md](full-size.md#512-nodes-on-one-machine) has the stages.
+CPU counters miss 63 s of the wall time, as if its host had paused it. [An earlier section](#512-nodes-on-one-machine) has the stages.
 
 ### On 8 cores
 
@@ -193,13 +193,13 @@ Ten times the data takes 1.8 and then 3.7 times the time, and 3.5 and then 3.2 t
 
 ### Scaling with cores
 
-![Strong and weak scaling](../docs/plots/scaling.png)
+![Strong and weak scaling](plots/scaling.png)
 
 ```sh
 python benchmarks/scaling.py measure DIR --seed 1 >> runs.csv && python benchmarks/scaling.py plot runs.csv scaling.png
 ```
 
-Each point is three runs of commit `4751d53` on a quiet host, listed in [plots/scaling.csv](../docs/plots/scaling.csv).
+Each point is three runs of commit `4751d53` on a quiet host, listed in [plots/scaling.csv](plots/scaling.csv).
 With the same data a core, the time is 4 to 9 s from 1 to 32 cores. The work is not constant along either curve, since the job chooses its own sample and periods.
 
 The 30 million nonzeros above take 17.8 s (17.4–19.5) on 1 core, and 5.9 s (5.6–6.2) on 32, for which they are too few.
