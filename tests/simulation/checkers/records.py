@@ -153,11 +153,12 @@ class RecordChecker:
                 self._complain(f"P1: {name} is committed, and was never durable on two machines")
 
     def _check_loaded(self, record):
-        """The job says on how many machines its blocks are. Their labels must be on as many."""
+        """The job says on how many machines its blocks are. Its labels and warm start must be too."""
         promised = int(re.fullmatch(r"loaded: .* (\d) machines", record.events[-1].text)[1])
         if not all(stored.size for stored in record.layout.blocks.files):
             self._complain("loading: the job is loaded, and a block has no copy")
-        for name in folder_files(record.layout.blocks) | folder_files(record.layout.dictionaries):
+        warm = folder_files(record.warm_start.rows) if record.warm_start else {}
+        for name in folder_files(record.layout.blocks) | folder_files(record.layout.dictionaries) | warm:
             if len({file.place.machine for file in self._written[name]}) < promised:
                 self._complain(f"loading: the job is loaded, and {name} is on fewer than {promised} machines")
 

@@ -156,7 +156,8 @@ async def _say_loaded(view: View) -> None:
     assert layout.blocks is not None
     waiting = m.AwaitCopies((layout.dictionaries.path, layout.blocks.path))
     await every(ask(peers, node.address, waiting, SPARE_COPIES_S) for node in view.members)
-    files = layout.dictionaries.saved() | layout.blocks.saved()
+    warm = view.writer.record.warm_start
+    files = layout.dictionaries.saved() | layout.blocks.saved() | (warm.rows.saved() if warm else {})
     while True:
         mended, complete = await inventory.repair(
             peers, files, view.members, view.members, members.known(), members.patience_s
