@@ -140,3 +140,14 @@ def test_a_warm_start_from_anywhere_is_as_good_as_a_cold_one():
     )
     assert near.verdict is far.verdict is Verdict.CONVERGED
     assert near.exchanges < 30 and far.fit() > 0.995 * near.fit()
+
+
+@pytest.mark.parametrize(("batch", "acts"), [(None, False), (50, True)])
+def test_the_pull_acts_only_between_the_local_steps_of_a_period(batch, acts):
+    def proposed(pull):
+        settings = Settings(rank=4, loss="gaussian", pull=pull, batch=batch)
+        job = Job(partitioned(among_strays(), (3, 1, 1)), settings, searchers=0)
+        job.step()
+        return job._train(0)[2][1].rows
+
+    assert np.allclose(proposed(0.0), proposed(2.0), rtol=1e-3, atol=1e-4) is not acts

@@ -127,3 +127,9 @@ def test_values_too_small_for_float32_factors_are_refused():
 def test_a_bad_name_or_parameter_is_refused(name):
     with pytest.raises(InputError, match=name.partition(":")[0]):
         loss_named(name)
+
+
+def test_which_losses_have_a_closed_form_and_which_are_fitted_by_counts():
+    losses = {name: loss_named(name) for name in NAMES}
+    assert {name for name, loss in losses.items() if loss.closed_form} == {"poisson", "gaussian"}
+    assert {name for name, loss in losses.items() if loss.by_counts} == {"poisson"}

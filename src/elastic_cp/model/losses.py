@@ -61,6 +61,16 @@ class Loss:
     epsilon = EPSILON
     """The derivatives leave it out, since with it a model that starts below it would never be pulled up."""
 
+    @property
+    def closed_form(self) -> bool:
+        """Whether the absent cells' cost has one, so that no step or gauge has to draw any."""
+        return self.near_zero is not None and math.isinf(self.near_zero.reach)
+
+    @property
+    def by_counts(self) -> bool:
+        """Whether EM fits it. Its expected counts add up over blocks, and its step never overshoots."""
+        return self.closed_form and self.nonnegative
+
     def epsilon_for(self, shape: tuple[int, ...], totals: Totals) -> float:
         """An epsilon that does not distort this tensor's fit."""
         return EPSILON

@@ -33,6 +33,7 @@ from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.choice import can_converge
+from elastic_cp.model.solvers.steps import are_listed
 from elastic_cp.model.training.budget import REFIT_SHARE, partial_passes
 from elastic_cp.model.training.groups import gauged_part
 
@@ -41,11 +42,9 @@ REPLICATED_STARTING_STEPS = 8
 """Where blocks share the slice mode's rows, an exchange gives those just one step."""
 GRACE = 0.5
 PLATEAU = 1e-3
-"""A round that gains less of what is explained."""
+"""A round that gains or loses less of what is explained. That may be the gauge's sample, not the tensor."""
 RISE = {True: 2e-5, False: 0.02}
 """A round that loses more has overshot: by whether the zeros' term is exact, or sampled and so noisy."""
-OVERSHOOT = 1e-3
-"""Without momentum, a smaller rise may be the gauge's sample and not the tensor."""
 LEAST_CAUTION, CAUTION_RECOVERY = 1 / 16, 1.2
 MOMENTUM = (0.85, 0.95)
 """The least and the most. Between them it grows as Nesterov's does, and it restarts when the loss rises, as
@@ -53,13 +52,12 @@ in O'Donoghue and Candès, "Adaptive restart for accelerated gradient schemes" (
 PULL = (2.5, 10.0, 1000.0)
 """The least, the first and the most that `elastic` chooses for counts. With less, a pass is not precise."""
 GENERAL_PULL = 0.5
-"""For the other losses."""
+"""For the other losses. It cancels where a period is one local step, as it is by default under `gaussian`."""
 TIED_RATE = 0.9
 """Zhang, Choromanska and LeCun's pull ("Deep learning with elastic averaging SGD", 2015) is this over the
 number of workers."""
 AVERAGE_STEP = 1 / 16
 """The largest at which a pass of `average` is precise. Coming down to it takes a third more exchanges."""
-LEAST_TOLERANCE = 0.01
 MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
 LEAST_MASS = 1e-9
@@ -90,8 +88,9 @@ class Memory(msgspec.Struct):
 class Controller:
     def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
         self._problem, self._settings = problem, problem.settings
-        self._memory = _recall(memory)
-        if self._settings.method == "average" and self._settings.is_poisson and not self._settings.period:
+        self._memory, self._loss = _recall(memory), loss_of(problem)
+        self._rise = RISE[self._loss.closed_form or are_listed(problem.shape, problem.totals.nnz)]
+        if self._settings.method == "average" and self._loss.by_counts and not self._settings.period:
             self._memory.step = min(self._memory.step, AVERAGE_STEP)
         self._quorum = Quorum(problem.blocks, GRACE)
         self._gauges = Stationarity(problem)
@@ -201,14 +200,12 @@ class Controller:
         self._status["probe_loss"] = gauges.rounds[-1].loss
         # A row that moves by a part x gains about x² a count. That must be small beside what is explained.
         gauged = gauged_part(self._problem) * self._problem.totals.nnz
-        memory.tolerance = min(max(math.sqrt(gauges.explained / gauged), LEAST_TOLERANCE), 1.0)
-        loss = loss_of(self._problem)
-        rise = RISE[self._settings.is_poisson or loss.quadratic or loss.positive]
-        if gauges.gain >= -rise:
+        memory.tolerance = min(math.sqrt(gauges.explained / gauged), 1.0)
+        if gauges.gain >= -self._rise:
             self._caution = min(self._caution * CAUTION_RECOVERY, self._most_caution)
         elif self._accelerated > 2:
             self._accelerated = 0
-        elif gauges.gain < -OVERSHOOT:
+        elif gauges.gain < -PLATEAU:
             self._caution, self._accelerated = max(self._caution / 2, LEAST_CAUTION * self._most_caution), 0
 
         if not all(report.precise for report in reports.values()):
@@ -234,7 +231,7 @@ class Controller:
 
     def _rule(self, reports: Mapping[int, Report]) -> Rule:
         plan, problem = self.plan, self._problem
-        if not self._settings.is_poisson:
+        if not self._loss.by_counts:
             tied = self._settings.method == "tied" and not plan.refit
             return Rule(rate=min(1.0, plan.pull * problem.blocks) if tied else 1.0)
         if plan.refit:
@@ -253,7 +250,7 @@ class Controller:
             return replace(common, barrier=True, anew=True, refit=True, final=final, gauge=False)
         # Only counts can be kept up block by block. Other steps add up to the right one only all together.
         waits = first or settings.method in ("sync", "average")
-        waits |= settings.method == "elastic" and not settings.is_poisson
+        waits |= settings.method == "elastic" and not self._loss.by_counts
         gauge = self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1
         if gauge:
             self._ungauged = 0
@@ -279,9 +276,7 @@ class Controller:
         """With the momentum this is Kim and Fessler's optimized gradient method (2016), which goes nearly
         twice as far. It needs a step that never overshoots, as EM's does not.
         """
-        is_due = (
-            self._accelerated and self._settings.is_poisson and self._settings.method in ("elastic", "sync")
-        )
+        is_due = self._accelerated and self._loss.by_counts and self._settings.method in ("elastic", "sync")
         return MOMENTUM[0] * self._caution if is_due else 0.0
 
     def _pull(self) -> float:
@@ -292,7 +287,7 @@ class Controller:
             return TIED_RATE / self._problem.blocks
         if settings.method != "elastic":
             return 0.0
-        return self._memory.pull if settings.is_poisson else GENERAL_PULL
+        return self._memory.pull if self._loss.by_counts else GENERAL_PULL
 
 
 def barriers_in(memory: bytes) -> int | None:
@@ -303,7 +298,7 @@ def barriers_in(memory: bytes) -> int | None:
 
 def _starting_steps(problem: Problem) -> int:
     if problem.has_private_slices:
-        return int(not problem.settings.is_poisson)  # Poisson fits a row whenever it visits it.
+        return int(not loss_of(problem).by_counts)  # EM fits a row whenever it visits it.
     return REPLICATED_STARTING_STEPS
 
 

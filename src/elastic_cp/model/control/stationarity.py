@@ -20,8 +20,6 @@ OVERALL_GAIN = 0.01
 """Of the gain over the null model. A fit is at rest if `HORIZON` passes at its present pace gain no more."""
 GROUP_GAIN = 0.12
 """The same for a group. Half of what "converged" allows, since neighbouring labels may gain together."""
-QUIET_GROUP = 1e-10
-"""Of the mean group. A smaller change is rounding."""
 SHORT_FIT = 5
 """Rounds. The window is a third of those beyond them."""
 LONGEST_WINDOW = 100
@@ -52,10 +50,9 @@ class Stationarity:
         self._travelled = 0.0
         self._first_loss = self._least_loss = np.inf
         self._count = 0
-        is_sampled = not (problem.settings.is_poisson or loss_of(problem).quadratic)
-        self._least_window = LEAST_NOISY_WINDOW if is_sampled else 1
+        self._least_window = 1 if loss_of(problem).closed_form else LEAST_NOISY_WINDOW
         self._group_paces: list[tuple[float, float]] = []
-        self.residual = self.overall = np.inf
+        self.residual = np.inf
         """At most 1 at rest: what `HORIZON` passes would gain, over what they may."""
 
     def record(self, reports: Mapping[int, Report], gauged: bool) -> None:
@@ -117,12 +114,10 @@ class Stationarity:
             return np.inf
         _, travelled, losses, groups = map(np.array, zip(*self.rounds[first:], strict=True))
         loss_slope, doubt = _slopes(travelled, losses[:, None])
-        self.overall = float(HORIZON * (abs(loss_slope[0]) + 2 * doubt[0]) / self.explained / OVERALL_GAIN)
+        overall = float(HORIZON * (abs(loss_slope[0]) + 2 * doubt[0]) / self.explained / OVERALL_GAIN)
         groups = groups.reshape(len(groups), -1)
-        rounding = QUIET_GROUP * self.explained / groups.shape[1]
-        gains = _slopes(travelled, groups)[0] - rounding / np.ptp(travelled)
-        pace = float(np.max(gains / (np.abs(groups[0]) + rounding)))
-        return max(self.overall, pace * self._lasting(pace) / GROUP_GAIN)
+        pace = float(np.max(_slopes(travelled, groups)[0] / (np.abs(groups[0]) + 1e-300)))
+        return max(overall, pace * self._lasting(pace) / GROUP_GAIN)
 
     def _lasting(self, pace: float) -> float:
         """How many passes at this pace the horizon is worth, for the fastest group.

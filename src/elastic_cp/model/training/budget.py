@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 
 from elastic_cp.model.exchange import Plan
+from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem, Settings
 
 REFIT_SHARE = 1 / 4
@@ -21,7 +22,7 @@ def partial_passes(problem: Problem) -> int:
     """
     settings = problem.settings
     counts_passes = settings.method in ("elastic", "sync") and not (settings.period or settings.batch)
-    if problem.warm or not (settings.is_poisson and problem.has_private_slices and counts_passes):
+    if problem.warm or not (loss_of(problem).by_counts and problem.has_private_slices and counts_passes):
         return 0
     rows = max(size for mode, size in enumerate(problem.shape) if mode != problem.slice_mode)
     parts = min(

@@ -7,7 +7,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal, Rule
 from elastic_cp.model.kernel import mixed
-from elastic_cp.model.losses import loss_named
+from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers import units
 from elastic_cp.model.training import first_rows, merging
@@ -31,9 +31,9 @@ def initial_rows(problem: Problem, mode: int, margins: Array, hashes: Array, ear
     """The first center for some rows of a mode. `earlier` has a row of NaN for each new label."""
     if problem.assigning:
         return fixed_rows(problem, margins, earlier)
-    if problem.settings.is_poisson:
+    loss = loss_of(problem)
+    if loss.by_counts:
         return _nonnegative_rows(problem, mode, margins, hashes, earlier)
-    loss = loss_named(problem.settings.loss)
     if not loss.nonnegative:
         rows = first_rows.signed_rows(problem, mode, margins, _noise(problem, mode, hashes), earlier)
     elif mode == problem.slice_mode:
@@ -66,9 +66,10 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
     """Applies one step to some rows of a mode. Writes none of its inputs."""
     if not proposals:
         return center
-    if problem.is_private(mode) and (mode == problem.slice_mode or not problem.settings.is_poisson):
+    by_counts = loss_of(problem).by_counts
+    if problem.is_private(mode) and (mode == problem.slice_mode or not by_counts):
         return proposals[0].rows
-    if problem.settings.is_poisson:
+    if by_counts:
         return _merge_counts(problem, rule, mode, center, combine(problem, rule, proposals)[0].rows)
     if proposals[0].rows.shape[1] > center.shape[1]:
         return merging.merge_by_entry(center, proposals, rule.rate)
@@ -77,7 +78,7 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
 
 def combine(problem: Problem, rule: Rule, proposals: Sequence[Proposal]) -> list[Proposal]:
     """The sum of proposals of shared rows where they merge by addition, and otherwise all of them."""
-    if not problem.settings.is_poisson or len(proposals) == 1:
+    if not loss_of(problem).by_counts or len(proposals) == 1:
         return list(proposals)
     rows = proposals[0].rows + proposals[1].rows
     for proposal in proposals[2:]:

@@ -41,7 +41,7 @@ class Groups:
         self._faintest = FAINTEST[loss_of(problem).signed]
         self._parts = problem.blocks // problem.grid[mode]
         self._count = min(max(REPORTED_GROUPS // problem.blocks, GROUPS[0]), GROUPS[1])
-        if not (problem.settings.is_poisson or loss_of(problem).quadratic):
+        if not loss_of(problem).closed_form:
             self._count = min(self._count, max(1, int(part * problem.shape[mode]) // LEAST_NOISY_SLICES))
         # A layer with fewer slices than there are groups must not always use the same ones.
         offset = np.random.default_rng(int(np.unravel_index(index, problem.grid)[mode])).random()

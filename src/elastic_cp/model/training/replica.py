@@ -5,6 +5,7 @@ from typing import Protocol
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
+from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.assigning import AssigningReplica
 from elastic_cp.model.training.general import GeneralReplica
@@ -33,7 +34,7 @@ def make_replica(problem: Problem, index: int, block: Block, margins: list[Array
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
     if problem.assigning:
         return AssigningReplica(problem, block)
-    kind = PoissonReplica if problem.settings.is_poisson else GeneralReplica
+    kind = PoissonReplica if loss_of(problem).by_counts else GeneralReplica
     return kind(problem, index, block, margins)
 
 
