@@ -134,9 +134,8 @@ def test_an_earlier_result_stands_unless_it_is_clearly_beaten(score, kept):
     assert bool(winners) == kept == (not standings.done)
 
 
-def test_the_children_of_one_model_take_one_place_at_first_and_later_all():
-    standings, counts = judged([1.0, 0.9, 0.8, 0.7])[0], []
-    for generation in range(1, 4):
-        standings, winners = judged([1.0 + generation] * 8, standings, parent=0)
-        counts.append(sum(winner.searcher is not None for winner in winners))
-    assert counts == [1, 1, 4]
+def test_the_children_of_one_model_take_one_place():
+    standings = judged([1.0, 0.9, 0.8, 0.7])[0]
+    for generation in range(1, 6):
+        standings, winners = judged([1.0 + generation] * 2, standings, parent=0)
+        assert winners == [(0, None), (None, 1), (None, 2), (None, 3)]

@@ -1,6 +1,10 @@
 import numpy as np
 
+from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search.stability import matched, stability
+from elastic_cp.model.search.tournament import Kept, Standings, choose_trials
+
+TOTALS = Totals(9, 9.0, 9.0, 9.0, 1.0)
 
 
 def test_components_are_matched_whatever_their_order_scale_and_sign():
@@ -15,5 +19,16 @@ def test_a_component_that_was_split_in_two_recurs_only_once():
     assert matched(model, other)[1].tolist() == [1, 0, 1]
 
 
-def test_stability_is_the_mean_likeness_in_the_other_lineages():
-    assert stability([np.array([0.9, 0.1]), np.array([0.7, 0.3])]) == (0.8, 0.2)
+def test_one_lineage_that_lags_does_not_make_a_component_unstable_and_two_of_three_do():
+    assert stability([np.array([0.9, 0.0]), np.array([0.0, 0.2]), np.array([1.0, 1.0])]) == (0.95, 0.6)
+    assert stability([np.array([0.9, 0.1])]) == (0.9, 0.1)
+
+
+def test_every_lineage_goes_on_in_the_way_that_has_suited_the_best():
+    kept = (Kept(1.0, 0.2, 1), *(Kept(0.9, 0.5, lineage, grouped=True) for lineage in (2, 3, 4)))
+    problem = Problem(settings=Settings(rank=4), shape=(9, 9), grid=(1, 1), slice_mode=0, totals=TOTALS)
+    trials = choose_trials(problem, Standings(1, 4, kept=kept), 400)
+    for parent in range(4):
+        own = [trial for trial in trials if trial.parent == parent]
+        assert abs(np.median([trial.heat for trial in own]) - 0.2) < 0.05
+        assert sum(trial.grouped for trial in own) < len(own) / 2

@@ -29,7 +29,7 @@ def kept_files(record):
     folders = [manifest.shards for manifest in record.manifests]
     for rank, found in record.searches.items():
         if rank not in {manifest.rank for manifest in record.manifests}:
-            folders += (*found.models, *found.independent)
+            folders += found.models
     if record.layout:
         folders += filter(None, (record.layout.dictionaries, record.layout.blocks))
     if record.warm_start:

@@ -14,14 +14,14 @@ from elastic_cp.model.problem import Problem
 
 MOST_SEARCHERS = 32
 KEPT = 4
-RIVAL_GENERATIONS = 3
-"""In so many, the kept models descend from different first trials. Siblings would crowd out the rest, and
-the best of the first trials is often not the best in the end."""
+"""Models, of different lineages. Siblings would crowd out the rest, the best of the first trials is often not
+the best in the end, and only independent models show which components are stable."""
 HEAT = (0.15, 0.5)
-HEAT_CHANGE = 0.05
-"""A trial has its parent's heat, give or take this much."""
+HEAT_CHANGE = 0.1
+"""A trial has the best model's heat, give or take this much. What suits the tensor suits every lineage, and
+one that kept a poor heat would never catch up."""
 REGROUPING = 1 / 4
-"""The chance that a trial groups the rows although its parent did not, or the reverse."""
+"""The chance that a trial groups the rows although the best model's did not, or the reverse."""
 GAIN = 5e-4
 """Of what the best model explains. Models that differ by less are as good as each other."""
 RENAMING_GAIN = 0.01
@@ -83,9 +83,9 @@ def choose_trials(problem: Problem, standings: Standings, searchers: int) -> lis
         parent = searcher % len(standings.kept) if standings.kept else None
         grouped = (standings.trials + searcher) % 2 == 1
         if parent is not None:
-            heat = min(max(draws.gauss(standings.kept[parent].heat, HEAT_CHANGE), HEAT[0] / 2), HEAT[1])
+            heat = min(max(draws.gauss(standings.kept[0].heat, HEAT_CHANGE), HEAT[0] / 2), HEAT[1])
         if parent is not None and standings.trials > 1:  # Both ways have been tried.
-            grouped = standings.kept[parent].grouped != (draws.random() < REGROUPING)
+            grouped = standings.kept[0].grouped != (draws.random() < REGROUPING)
         trials.append(Trial(draws.getrandbits(32), parent, heat, standings.generations, grouped))
     return trials
 
@@ -104,10 +104,8 @@ def judge(
         lineage = trial.seed if trial.parent is None else standings.kept[trial.parent].lineage
         field.append((Kept(score, trial.heat, lineage, trial.grouped), Winner(searcher, None)))
     field.sort(key=lambda each: -each[0].score)
-    if standings.generations < RIVAL_GENERATIONS:
-        best_of_lineage = {each[0].lineage: each for each in reversed(field)}
-        field = [each for each in field if each is best_of_lineage[each[0].lineage]]
-    field = field[:KEPT]
+    best_of_lineage = {each[0].lineage: each for each in reversed(field)}
+    field = [each for each in field if each is best_of_lineage[each[0].lineage]][:KEPT]
     best = field[0][0].score if field else -math.inf
     before = standings.kept[0].score if standings.kept else earlier
     margin = GAIN * abs(best)

@@ -156,10 +156,8 @@ class Found(msgspec.Struct, frozen=True):
     standings: Standings = Standings()
     models: tuple[Folder, ...] = ()
     """Those that the standings keep, stored as a warm start's rows are, until the first version."""
-    independent: tuple[Folder, ...] = ()
-    """The best of the other lineages, when they last competed. Kept until the search is done."""
     stability: tuple[float, ...] = ()
-    """Then how well each component recurs among those. Empty after a warm start, or with one searcher."""
+    """How well the first's components recur in the rest. Empty after a warm start, or with one searcher."""
     counts: tuple[float, ...] = ()
     """The tensor's, in each of a warm start's patterns."""
 
@@ -362,7 +360,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         found = [manifest.shards for manifest in self.manifests]
         for rank, search in self.searches.items():
             if self._latest_of(rank) is None:
-                found += (*search.models, *search.independent)
+                found += search.models
         if self.layout:
             found.append(self.layout.dictionaries)
         if self.layout and self.layout.blocks:

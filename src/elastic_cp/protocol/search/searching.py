@@ -84,7 +84,7 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
     steadiness, _ = await both(
         _stability(view, nodes[0], found), view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank))
     )
-    found = Found(replace(found.standings, done=True), found.models[:1], (), steadiness, found.counts)
+    found = Found(replace(found.standings, done=True), found.models[:1], steadiness, found.counts)
     await commit(found)
 
 
@@ -143,8 +143,8 @@ def _trials(view: View, layout: Layout, searchers: list[int], standings: Standin
 
 async def _stability(view: View, node: Member, found: Found) -> tuple[float, ...]:
     inventory = view.inventory
-    others = tuple(inventory.locate(each, 0) for each in found.independent if inventory.can_read(each))
-    if not others or not found.models:
+    others = tuple(inventory.locate(each, 0) for each in found.models[1:] if inventory.can_read(each))
+    if not others or view.writer.record.warm_start:
         return ()
     return await view.call(node, m.CompareTrials(view.epoch, inventory.locate(found.models[0], 0), others))
 
@@ -191,10 +191,7 @@ async def _generation(
 
     wanted = sorted(each.searcher for each in winners if each.searcher is not None)
     kept = dict(zip(wanted, await every(map(keep, wanted)), strict=True))
-    models = tuple(map(model, winners)) or found.models
-    rivals = {each.lineage: folder for each, folder in zip(standings.kept, models, strict=False)}
-    are_rivals = not warm and len(rivals) == len(models)
-    return Found(standings, models, models[1:] if are_rivals else found.independent, counts=found.counts)
+    return Found(standings, tuple(map(model, winners)) or found.models, counts=found.counts)
 
 
 def _setting(

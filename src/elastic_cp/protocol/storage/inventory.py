@@ -158,9 +158,7 @@ def with_holders(record: JobRecord, mended: Mapping[str, Stored]) -> JobRecord:
         record,
         layout=layout,
         searches={
-            rank: replace(
-                each, models=tuple(map(fresh, each.models)), independent=tuple(map(fresh, each.independent))
-            )
+            rank: replace(each, models=tuple(map(fresh, each.models)))
             for rank, each in record.searches.items()
         },
         manifests=tuple(replace(manifest, shards=fresh(manifest.shards)) for manifest in record.manifests),
