@@ -1,8 +1,9 @@
 import numpy as np
+import pytest
 
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search.stability import matched, stability
-from elastic_cp.model.search.tournament import Kept, Standings, choose_trials
+from elastic_cp.model.search.tournament import Kept, Standings, Trial, choose_trials, judge
 
 TOTALS = Totals(9, 9.0, 9.0, 9.0, 1.0)
 
@@ -32,3 +33,16 @@ def test_every_lineage_goes_on_in_the_way_that_has_suited_the_best():
         own = [trial for trial in trials if trial.parent == parent]
         assert abs(np.median([trial.heat for trial in own]) - 0.2) < 0.05
         assert sum(trial.grouped for trial in own) < len(own) / 2
+
+
+@pytest.mark.parametrize(
+    ("rank", "searchers", "generations"), [(32, 5, 4), (6, 5, 8), (32, 32, 3), (6, 32, 3)]
+)
+def test_few_searchers_go_on_for_longer_at_a_low_rank_and_many_do_not(rank, searchers, generations):
+    standings = Standings()
+    while not standings.done:
+        trials = {
+            each: (Trial(each, None, 0.2), 100.0 * standings.trials + each) for each in range(searchers)
+        }
+        standings, _ = judge(rank, standings, trials, None)
+    assert standings.generations == generations

@@ -33,6 +33,8 @@ IDLE_TRIAL = 1 / 4
 ENOUGH = (3, 20)
 """It also ends after this many generations and trials. Above the usual rank they cost more, and are fewer."""
 USUAL_RANK = 32
+LEAST_COST = 1 / 2
+"""Below it they cost less, down to this, and a few searchers get more of them. Many never need to."""
 MOST_COSTLY_THREADS = 8
 """So do those that need several threads. Up to this many, the budget stays the same for each core."""
 MOST_GENERATIONS = 24
@@ -120,7 +122,8 @@ def judge(
         confirmations, field = standings.confirmations + len(trials) * 2 * IDLE_TRIAL, []
     generations, count = standings.generations + 1, standings.trials + len(trials)
     cost = max(1.0, rank / USUAL_RANK) ** 2 * min(threads, MOST_COSTLY_THREADS)
-    spent = generations * cost >= (ENOUGH[0] if count * cost >= ENOUGH[1] else MOST_GENERATIONS)
+    work = count * cost * min(max(rank / USUAL_RANK, LEAST_COST), 1)
+    spent = generations * cost >= (ENOUGH[0] if work >= ENOUGH[1] else MOST_GENERATIONS)
     done = spent or confirmations >= CONFIRMATIONS
     kept = tuple(each for each, _ in field)
     return Standings(generations, count, confirmations, kept, done), [winner for _, winner in field]
