@@ -24,7 +24,7 @@ from elastic_cp.model.training.scoring import poisson_null_losses
 from elastic_cp.model.training.slice_rows import slice_totals
 
 INNER = Inner(8, 0.05, floor=0.0)
-MEMORY_PER_ROW, MEMORY_SLICES_PER_COMPONENT = 5, 32
+MEMORY_PER_ROW, MEMORY_SLICES_PER_COMPONENT = 5, 16
 LEAST_MEMORY, MOST_MEMORY = 30_000, 800_000
 """The running average's memory is in nonzeros. A trial's phases are in memories:"""
 FROM_RANDOM, SPLIT, MERGED, COOLING = 24, 20, 6, 2
@@ -77,12 +77,16 @@ class AnnealingSearcher:
             return max(
                 map(self._score, (counts, oven.train(counts, SPLIT, COOL, stopped))), key=itemgetter(0)
             )
-        splits = min(rank if parent is None or random.random() < 0.5 else math.ceil(rank / 2), MOST_SPLITS)
-        counts = oven.with_misfits(_split(counts, splits - 1, random), random)
-        counts = oven.train(counts, SPLIT, trial.heat, stopped)
-        for size in dict.fromkeys((rank + splits // 2, rank)):
-            counts = merged_down(oven.slice_rows(counts), counts, size)
-            counts = oven.train(counts, MERGED, trial.heat, stopped)
+        # On groups, two rounds take no longer than another searcher's one.
+        for _ in range(2 if parent and oven.rows.ties_any else 1):
+            splits = min(
+                rank if parent is None or random.random() < 0.5 else math.ceil(rank / 2), MOST_SPLITS
+            )
+            counts = oven.with_misfits(_split(counts, splits - 1, random), random)
+            counts = oven.train(counts, SPLIT, trial.heat, stopped)
+            for size in dict.fromkeys((rank + splits // 2, rank)):
+                counts = merged_down(oven.slice_rows(counts), counts, size)
+                counts = oven.train(counts, MERGED, trial.heat, stopped)
         return self._score(oven.rows.spread(oven.train(counts, COOLING, min(trial.heat, COOL), stopped)))
 
     def _score(self, counts: list[Array]) -> tuple[float, list[Array]]:

@@ -5,6 +5,7 @@ directions of the leading singular vectors of the normalised counts of slices by
 """
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.solvers.cells import Cells
@@ -27,25 +28,24 @@ class Grouping:
         self.sample, self.margins = sample, list(margins)
         self._groups: dict[int, tuple[Array, Array]] = {}
         """By mode, each row's group and its part of that group's counts."""
-        for mode, margin in enumerate(margins):
-            if random and len(margin) > 4 * GROUPS and len(sample.values):
-                groups = _clustered(_embedded(sample, mode, len(margin), random), margin, random)
-                self.margins[mode] = np.bincount(groups, margin)
-                parts = margin / (self.margins[mode][groups] + 1e-30)
-                self._groups[mode] = groups, parts.astype(np.float32)[:, None]
-        if self._groups:
-            stride = min(max(len(sample.values) // (len(sample.starts) * GLIMPSE), 1), MOST_STRIDE)
-            indices, sizes = sample.indices[::stride].copy(), list(map(len, self.margins))
-            for mode, (groups, _) in self._groups.items():
-                indices[:, mode] = groups.astype(indices.dtype)[indices[:, mode]]
-            sizes.insert(sample.slice_mode, len(sample.starts) - 1)
-            self.sample = Block(
-                tuple(sizes),
-                sample.slice_mode,
-                -(-sample.starts // stride),
-                indices,
-                sample.values[::stride].copy(),
-            )
+        large = [mode for mode, margin in enumerate(margins) if len(margin) > 4 * GROUPS]
+        if not (random and large and len(sample.values)):
+            return
+        sample = _thinned(sample)
+        for mode in large:
+            margin = margins[mode]
+            groups = _clustered(_embedded(sample, mode, len(margin), random), margin, random)
+            self.margins[mode] = np.bincount(groups, margin)
+            parts = margin / (self.margins[mode][groups] + 1e-30)
+            self._groups[mode] = groups, parts.astype(np.float32)[:, None]
+            sample.indices[:, mode] = groups.astype(sample.indices.dtype)[sample.indices[:, mode]]
+        sizes = list(map(len, self.margins))
+        sizes.insert(sample.slice_mode, len(sample.starts) - 1)
+        self.sample = replace(sample, sizes=tuple(sizes))
+
+    @property
+    def ties_any(self) -> bool:
+        return bool(self._groups)
 
     def summed(self, counts: list[Array]) -> list[Array]:
         found = list(counts)
@@ -58,6 +58,13 @@ class Grouping:
         for mode, (groups, parts) in self._groups.items():
             found[mode] = counts[mode][groups] * parts
         return found
+
+
+def _thinned(sample: Block) -> Block:
+    """A copy."""
+    stride = min(max(len(sample.values) // (len(sample.starts) * GLIMPSE), 1), MOST_STRIDE)
+    indices, values = sample.indices[::stride].copy(), sample.values[::stride].copy()
+    return replace(sample, starts=-(-sample.starts // stride), indices=indices, values=values)
 
 
 def _embedded(sample: Block, mode: int, size: int, random: np.random.Generator) -> Array:
