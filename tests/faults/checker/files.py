@@ -81,8 +81,13 @@ def _machines(copies):
 
 
 def _last_known_as_latest(history, version):
-    """A time before which nothing can have replaced the version: when its last revision was first seen."""
-    return max(event["t"] for event in history if event["latest"] and event["latest"]["version"] == version)
+    """When the version's last revision was first seen.
+
+    A writer that is paused sees its own revision late, perhaps when others have long seen the next version.
+    """
+    own = [event for event in history if event["latest"] and event["latest"]["version"] == version]
+    later = [event["t"] for event in history if event["revision"] > own[-1]["revision"]]
+    return min([max(event["t"] for event in own), *later])
 
 
 def _check_audits(record, ledger, audits, findings):

@@ -26,7 +26,10 @@ def check(record, ledger, findings):
             others = [each for each in record["fault"] if _end(each) > fault["t"] and not spares(each, then)]
             until = min([_end(fault), *(each["t"] for each in others)])
             if until > fault["t"]:
-                later = [each for each in ledger.histories[then["job"]] if then["t"] < each["t"] < until]
+                history = ledger.histories[then["job"]]
+                later = [
+                    each for each in history if each["revision"] > then["revision"] and each["t"] < until
+                ]
                 epoch = itertools.takewhile(lambda each, then=then: _is_unmoved(each, then), later)
                 reasons = [each["reason"] for each in epoch if each["state"] == "stalled"]
                 detail = f"job {then['job']}, after {fault['what']} at {fault['t']:.3f}: {reasons[:1]}"
