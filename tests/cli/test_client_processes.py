@@ -1,5 +1,6 @@
 """Clients that are killed outright, or forked."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -82,6 +83,19 @@ def test_a_killed_export_leaves_a_whole_result_in_place_and_nothing_else(
     if left:
         assert Result(out).summary.job == jobs[left].id and verify(out, taps_csv).agrees
     assert jobs["new"].export(out, overwrite=True).converged
+
+
+@pytest.mark.parametrize("command", ["fit", "demo"])
+def test_a_killed_command_leaves_neither_its_cluster_nor_its_input(command, taps_csv, tmp_path):
+    arguments = [taps_csv, *MODES, "--rank", "2"] if command == "fit" else []
+    with subprocess.Popen(
+        [*COMMAND, command, *arguments, "--out", tmp_path / "out"],
+        env=os.environ | {"TMPDIR": str(tmp_path)},
+        start_new_session=True,
+    ) as client:
+        eventually(lambda: any(tmp_path.glob("*/*/nodes")))
+        os.killpg(client.pid, signal.SIGKILL)
+    eventually(lambda: not any(tmp_path.iterdir()))
 
 
 def test_a_client_with_few_open_files_exports_from_more_nodes_than_that(taps_csv, tmp_path):

@@ -1,6 +1,5 @@
 """Commands that start a fit."""
 
-import tempfile
 from pathlib import Path
 from typing import Annotated
 
@@ -11,7 +10,9 @@ from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, say
 from elastic_cp.cli.watching import announce, watching
 from elastic_cp.client.results.staging import check_destination
+from elastic_cp.client.scratch import working_folder
 from elastic_cp.errors import STALL_TIMEOUT_S
+from elastic_cp.resources import work_folder
 
 _DEMO_RIDERS = 20_000
 _DEMO_STATIONS = 120
@@ -80,7 +81,8 @@ def submit(
 def demo(out: p.Out = "demo-result", overwrite: p.Overwrite = False) -> None:
     """Generate a small week of transit taps, fit it on a local cluster, and write the result and report."""
     check_destination(out, overwrite)
-    with tempfile.TemporaryDirectory(prefix="elastic-cp-demo-") as folder:
+    with working_folder(work_folder()) as scratch:
+        folder = scratch / "week"
         generated = elastic_cp.generate(folder, _DEMO_RIDERS, _DEMO_STATIONS)
         say(f"generated {generated.nnz:,} nonzeros (--riders {_DEMO_RIDERS} --stations {_DEMO_STATIONS})")
         with watching(None) as on_status:
