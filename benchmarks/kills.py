@@ -3,8 +3,9 @@
     elastic-cp generate week --kind neighbourhoods --riders 4000000
     python benchmarks/kills.py week [--nodes 8] [--pairs 3] [-- OPTIONS OF FIT]
 
-The kills begin with the submission and go on until the job ends. Each takes a node at random, which may be
-the coordinator, and the cluster restarts it. Each run has a new cluster, and each answer is verified.
+The first kill comes within a second of the submission, and they go on until the job ends. Each takes a node
+at random, which may be the coordinator, and the cluster restarts it. Each run has a new cluster, and each
+answer is verified.
 """
 
 import argparse
@@ -21,6 +22,7 @@ from job import parse_arguments, timed_fit
 from elastic_cp import Cluster
 from elastic_cp.cluster import local
 
+FIRST_S = (0, 1)
 GAP_S = (3, 5)
 
 
@@ -30,7 +32,9 @@ def keep_killing(folder: Path, draw: random.Random, stop: threading.Event) -> in
     with Cluster(folder) as cluster:
         cluster.wait_for_nodes()
         parent = psutil.Process(cluster.nodes()[0].pid).parent()
-        while not stop.wait(draw.uniform(*GAP_S)):
+        while not (cluster.jobs() or stop.wait(0.02)):
+            pass
+        while not stop.wait(draw.uniform(*(GAP_S if kills else FIRST_S))):
             with contextlib.suppress(psutil.NoSuchProcess):
                 draw.choice(parent.children()).kill()
                 kills += 1
@@ -47,8 +51,9 @@ def main() -> None:
     parser.add_argument("input", type=Path)
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--pairs", type=int, default=3)
+    parser.add_argument("--first-seed", type=int, default=0)
     args, fit_options = parse_arguments(parser)
-    for seed in range(args.pairs):
+    for seed in range(args.first_seed, args.first_seed + args.pairs):
         options = ["--seed", str(seed), *fit_options]
         with local.temporary(args.nodes) as cluster:
             clean = timed_fit(args.input, ["--cluster", str(cluster), *options])
