@@ -1,5 +1,6 @@
 """A standing cluster that several analysts share."""
 
+import getpass
 import json
 import os
 import shutil
@@ -54,11 +55,15 @@ def test_a_job_from_submit_to_a_shared_export(at, taps_csv, tmp_path):
 
 
 def test_jobs_queue_and_one_ending_badly_does_not_touch_the_next(cluster, at, taps_csv):
-    first = running_job(cluster, taps_csv)
-    bad, good = cluster.submit(taps_csv, 3), cluster.submit(taps_csv, 3, modes=TAP_MODES)
+    first, *others = [running_job(cluster, taps_csv) for _ in range(3)]
+    bad, good = cluster.submit(taps_csv, 3), cluster.submit(taps_csv, 3, modes=TAP_MODES, name="Zoë's <b>")
     eventually(lambda: bad.status().ended)  # Its columns are checked before its turn comes.
-    assert [status.state for status in cluster.jobs()] == ["running", "failed", "queued"]
-    assert run("status", good.id, *at).stdout.startswith(f"job {good.id}: queued\n")
+    assert [status.state for status in cluster.jobs()] == ["running"] * 3 + ["failed", "queued"]
+    eventually(lambda: good.status().queue_place == 1)
+    lines = [f"job {good.id}: queued, place 1", "name: Zoë's <b>", f"submitted by: {getpass.getuser()}"]
+    assert run("status", good.id, *at).stdout.splitlines() == lines
+    assert run_json("status", first.id, *at)["machines"] == sorted({n.machine for n in cluster.nodes()})
+    assert "one line" in run("submit", taps_csv, "--rank", 3, "--name", "a\nb", *at, status=2).stderr
     nodes = run_json("status", *at)["nodes"]
     assert {role for node in nodes for role in node["roles"]} == {"coordinator", "owner", "worker"}
     assert all(node["alive"] and Path(node["data_dir"]).is_dir() for node in nodes)
@@ -67,6 +72,7 @@ def test_jobs_queue_and_one_ending_badly_does_not_touch_the_next(cluster, at, ta
     assert "cancelled" in run("wait", first.id, *at, status=1).stderr
     assert "raw timestamps" in run("wait", bad.id, *at, status=2).stderr
     assert good.wait().state == "converged"
+    assert [job.cancel().state for job in others] == ["cancelled"] * 2
 
 
 def test_restart_reads_the_corrected_input(cluster, at, tmp_path):

@@ -5,11 +5,14 @@ import contextlib
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core import mesh
+from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import shuffler
 from tests.simulation import inputs, users
 from tests.simulation.faults import Faults
 from tests.simulation.world import World, narrow_rows, narrow_tree
 
+CROWDED_FROM = 10**9
+"""From this seed on jobs are small, so they run side by side, and there are more of them."""
 GRIDS = (None, None, None, (1, 1, 1), (2, 1, 1), (3, 1, 1), (2, 2, 1), (1, 3, 1), (1, 1, 5), (3, 2, 1))
 
 
@@ -23,7 +26,11 @@ def make_world(seed, log=None):
     machines, nodes_a_machine = draw.choice(((2, 1), (2, 2), (3, 1), (3, 1), (3, 2), (4, 1), (4, 1), (6, 1)))
     if is_subtle(seed) and draw.random() < 0.3:
         machines, nodes_a_machine = draw.choice((7, 9, 12)), 1
+    if seed >= CROWDED_FROM and draw.random() < 0.6:
+        machines, nodes_a_machine = draw.choice(((6, 1), (5, 2), (9, 1)))
     world = World(seed, machines, nodes_a_machine, one_host=draw.random() < 0.15, log=log)
+    if seed >= CROWDED_FROM:
+        world.rows_a_node = allocation.ROWS_A_NODE
     world.wires.latency_s = draw.choice((0.0002, 0.002, 0.02))
     world.ledger.latency_s = draw.choice((0.001, 0.005, 0.05))
     if draw.random() < 0.3:
@@ -69,6 +76,8 @@ async def story(world):
         ranks[world.seed // 5 % len(ranks)] = 3 - later
     people = [_analyst(world, draw, 0.0, stormy_s, ranks[0])]
     people += [_analyst(world, draw, stormy_s / 2, stormy_s, each) for each in ranks[1:]]
+    if world.seed >= CROWDED_FROM:
+        people += [_analyst(world, draw, stormy_s / 2, stormy_s, 1) for _ in range(2)]
     if draw.random() < 0.2 and not cure:
         people.append(_operator(world, draw, expendable, stormy_s))
     busy = asyncio.gather(*people)

@@ -9,7 +9,7 @@ from elastic_cp.protocol.access import exporting
 from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import packing, records
 from elastic_cp.protocol.core.messages import Epoch
-from elastic_cp.protocol.epochs.turns import Turns
+from elastic_cp.protocol.epochs.allocation import Allocation
 from elastic_cp.protocol.jobs import coordinator, leader
 from tests.simulation import users
 from tests.simulation.checkers import rest
@@ -73,7 +73,7 @@ async def test_a_leader_that_keeps_crashing_loses_its_lease(world):
 @pytest.mark.parametrize("period_s", [2.5, 5.5, 6.0, 6.5, 7.0])
 def test_a_job_that_rests_gets_past_a_machine_that_keeps_crashing(period_s, is_alone, monkeypatch):
     """A resting job has left the line, as a stalled one has. That is no reason to let that machine lead."""
-    monkeypatch.setattr(Turns, "holds_up_others", lambda *_: not is_alone)
+    monkeypatch.setattr(Allocation, "holds_up_others", lambda *_: not is_alone)
 
     async def story(world):
         job = await users.submit(world, exchanges=6, period_ms=1200)

@@ -16,6 +16,7 @@ from elastic_cp.protocol.core import mesh, tree
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Host, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
+from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.node import Node
 from tests.simulation import counting, inputs
 from tests.simulation.checkers import Violation
@@ -165,6 +166,8 @@ class World:
         self.watchers = []
         self.limits = narrow_rows(width) if width else []
         """(module, name, value): size limits to lower, so that a tiny job takes the paths of a large one."""
+        self.rows_a_node = 1e-3
+        """So few that every job is large: it takes all nodes, and the next waits for it."""
         self.stalls = StallChecker(self)
         self.wires, self.ledger = Wires(self), Store(self)
         self.center = CenterChecker(self.random("serials"), self.complain)
@@ -296,6 +299,7 @@ class World:
             inputs.seen_through(self._mtime_shift, self.mounts.read),
             mock.patch.object(secrets, "token_hex", lambda size: draw.randbytes(size).hex()),
             mock.patch.object(logging.getLogger("elastic_cp"), "handlers", [handler]),
+            mock.patch.object(allocation, "ROWS_A_NODE", self.rows_a_node),
             contextlib.ExitStack() as lowered,
         ):
             for limit in self.limits:

@@ -14,6 +14,7 @@ from elastic_cp.client.status import Node, Status
 from elastic_cp.client.wording import duration, moment
 from elastic_cp.errors import STALL_TIMEOUT_S
 
+_MACHINES_SHOWN = 8
 _ONE_HOST = "note: both saved copies are on one host"
 
 
@@ -30,11 +31,18 @@ def status(
             _show_cluster(connected.nodes(), [each for each in connected.jobs() if not each.ended], as_json)
 
 
+def _about(job: Status) -> list[str]:
+    more = f" and {len(job.machines) - _MACHINES_SHOWN} more" if len(job.machines) > _MACHINES_SHOWN else ""
+    machines = " ".join(job.machines[:_MACHINES_SHOWN]) + more
+    facts = {"name": job.name, "submitted by": job.submitter, "machines": machines}
+    return [f"{what}: {fact}" for what, fact in facts.items() if fact]
+
+
 def _show_job(found: Status, as_json: bool) -> None:
     if as_json:
         answer_json(found)
         return
-    lines = [f"job {found.job}: {status_line(found)}", *tensor_lines(found)]
+    lines = [f"job {found.job}: {status_line(found)}", *_about(found), *tensor_lines(found)]
     if found.ended and found.reason:
         lines.append(f"reason: {found.reason}")
     if found.stragglers:
@@ -50,7 +58,7 @@ def _show_cluster(nodes: list[Node], active: list[Status], as_json: bool) -> Non
     rows = [(node.id, node.machine, node.pid, node.condition, ",".join(node.roles) or None) for node in nodes]
     answer_table(("NODE", "MACHINE", "PID", "STATE", "ROLES"), rows)
     for each in active:
-        answer(f"job {each.job}: {status_line(each)}")
+        answer("\n  ".join([f"job {each.job}: {status_line(each)}", *_about(each)]))
     if one_host:
         answer(_ONE_HOST)
 
@@ -63,7 +71,7 @@ def jobs(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
         answer_json(found)
         return
     answer_table(
-        ("JOB", "SUBMITTED", "STATE", "RANK", "VERSION", "FIT", "INPUT"),
+        ("JOB", "SUBMITTED", "STATE", "RANK", "VERSION", "FIT", "INPUT", "BY", "NAME"),
         [
             (
                 each.job,
@@ -73,6 +81,8 @@ def jobs(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
                 each.version,
                 None if each.fit is None else f"{each.fit:.4f}",
                 each.inputs[0] + (" ..." if len(each.inputs) > 1 else ""),
+                each.submitter,
+                each.name,
             )
             for each in found
         ],

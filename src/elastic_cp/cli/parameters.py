@@ -149,6 +149,7 @@ class FitFlags(InputFlags):
     time_limit: Annotated[
         float | None, _model(metavar="SECONDS", help="Stop fitting after this long, converged or not.")
     ] = None
+    name: Annotated[str | None, Option(help="Shown in `status` and on the dashboard.")] = None
     method: Annotated[Method, _tuning(help="How workers exchange rows.")] = "elastic"
     grid: Annotated[str | None, _tuning(metavar="64x8x1x1", help="Parts in each mode.")] = None
     partition: Annotated[Literal["hash", "ranges"], _tuning(help="How labels are put in parts.")] = "hash"

@@ -21,6 +21,8 @@ def status_line(status: Status) -> str:
     if status.phase and status.state != "stalled":
         done = "" if status.phase_done is None else f" {status.phase_done:.0%}"
         parts = [f"{status.state} ({status.phase}{done})"]
+    if status.queue_place:
+        parts.append(f"place {status.queue_place}")
     if status.version is not None:
         of_rank = f" of rank {status.rank}" if len(status.ranks) > 1 else ""
         parts.append(f"version {status.version}{of_rank}, fit {status.fit:.4f}")

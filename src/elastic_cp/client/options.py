@@ -2,6 +2,7 @@
 
 import math
 import os
+import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date
 from pathlib import Path
@@ -14,6 +15,7 @@ from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.model.problem import Method
 
 MAX_RANK = 256
+LONGEST_NAME = 100
 MOST_RANKS = 12
 """The job's record in the ledger lists the files of a version for each."""
 MOST_LEFT_OUT = 20_000
@@ -55,6 +57,7 @@ class Options(TypedDict, total=False):
     owners: int | None
     seed: int
     time_limit: float | None
+    name: str | None
 
 
 _CHECKED_AS: dict[str, Any] = {
@@ -106,11 +109,18 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
             raise InputError(f"--{name} needs numbers of {least} or more that fit in 63 bits")
     if (values.get("since") or date.min) > (values.get("until") or date.max):
         raise InputError("--since is after --until, so no date would be left")
+    if len(title := values.get("name") or "") > LONGEST_NAME or _has_controls(title):
+        raise InputError(f"--name takes one line of up to {LONGEST_NAME} characters")
     if values.get("count_rows") and values.get("value"):
         raise InputError("--count-rows counts each row as 1, so it cannot go with --value")
     if values.get("method") == "tied" and not 0 < (values.get("pull") or 1) <= 1:
         raise InputError("--pull is a fraction of the way for --method tied, so it must be at most 1")
     return values
+
+
+def _has_controls(text: str) -> bool:
+    """They would reach other people's terminals."""
+    return any(unicodedata.category(letter) in ("Cc", "Cs") for letter in text)
 
 
 def _lists(given: Any) -> dict[str, list[str]]:

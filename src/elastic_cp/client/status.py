@@ -28,6 +28,10 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     fit: float | None
     epoch: int
     submitted_at: float
+    name: str | None = None
+    submitter: str | None = None
+    machines: tuple[str, ...] = ()
+    """Those that it works on now."""
     inputs: tuple[str, ...]
     rank: int
     """Of that version, or else the first to be fitted."""
@@ -46,6 +50,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """Nodes that the system has lately killed under this job, for lack of memory."""
     phase: str | None = None
     phase_done: float | None = None
+    queue_place: int | None = None
+    """From 1, once its files are listed. A small job does not wait for a large one before it."""
     exchanges: float = 0.0
     bytes_exchanged: int = 0
     stragglers: tuple[str, ...] = ()

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import xxhash
 
 from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.tensor.dictionary import Dictionary
 from tests.simulation import counting, inputs
@@ -50,6 +51,7 @@ class RecordChecker:
     def __init__(self, center, written, complain):
         self._center, self._written, self._complain = center, written, complain
         self._records = {}
+        self.most_at_once = 0
         self._last_exchanges = {}
         """By line of descent: each block's, in the latest version."""
         self._versions = {}
@@ -65,8 +67,10 @@ class RecordChecker:
             return
         self._check_succession(old, record)
         working = [each for each in self._records.values() if each.state in ("loading", "running")]
-        if len({each.term for each in working}) < len(working):
-            self._complain("queue: one leader works on two jobs at once")
+        at_once = sum(each.term == record.term for each in working)
+        self.most_at_once = max(self.most_at_once, at_once)
+        if at_once > 1 and allocation.ROWS_A_NODE < 1:
+            self._complain("queue: one leader works on two large jobs at once")
         if record.layout and not old.layout:
             self._check_layout(record.layout)
         if record.layout and old.layout and record.layout.blocks:

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import getpass
 import os
 import weakref
 from collections import defaultdict
@@ -39,6 +40,13 @@ async def _why_waiting(config: ClusterConfig, network: Network) -> list[str]:
     from elastic_cp.cluster.ledger.operating import why_waiting  # aiohttp is slow to import.
 
     return await why_waiting(config, network)
+
+
+def _user() -> str:
+    try:
+        return getpass.getuser()
+    except (KeyError, OSError):  # A container's user may have no name.
+        return f"uid {os.getuid()}"
 
 
 class Cluster:
@@ -120,6 +128,8 @@ class Cluster:
                 partition=values.get("partition", "hash"),
                 owners=values.get("owners"),
                 time_limit_s=values.get("time_limit"),
+                name=values.get("name"),
+                submitter=_user(),
                 notes=warm.notes_on(earlier) if earlier else {},
             )
             if not self.config.is_local:

@@ -23,7 +23,8 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import keep_connected
 from elastic_cp.protocol.access.head_start import HeadStart
 from elastic_cp.protocol.core.ports import LedgerUnavailable
-from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.records import ACTIVE, JobRecord
+from elastic_cp.protocol.core.tasks import both
 
 _POLL_S = 0.25
 """A write to the job's record, such as its end, cuts the pause short."""
@@ -200,6 +201,9 @@ async def status_of(control: Control, record: JobRecord, *, patient: bool = Fals
         fit=saved.fit if saved else None,
         epoch=record.epoch,
         submitted_at=record.submitted_at,
+        name=record.spec.name,
+        submitter=record.spec.submitter,
+        machines=record.machines if record.state in ACTIVE else (),
         inputs=record.spec.inputs,
         rank=saved.rank if saved and saved.rank else record.rank,
         ranks=record.ranks,
@@ -223,8 +227,10 @@ async def status_of(control: Control, record: JobRecord, *, patient: bool = Fals
     if record.ended:
         return status
     if record.state == "queued":
-        down = await _no_node_runs(control, None if patient else _ROLL_CALL_S)
-        return replace(status, reason=_NO_NODES) if down else status
+        down, place = await both(
+            _no_node_runs(control, None if patient else _ROLL_CALL_S), _queue_place(control, record.id)
+        )
+        return replace(status, reason=_NO_NODES if down else status.reason, queue_place=place)
     if progress := await control.progress(record.id):
         if record.state == "running" and progress.failure:
             status = replace(status, state="stalled", reason=progress.failure)
@@ -245,6 +251,14 @@ async def status_of(control: Control, record: JobRecord, *, patient: bool = Fals
     if (newer := await _undeleted(control, record.id)) and newer.ended:
         return await status_of(control, newer)  # A job that has just ended needs no coordinator.
     return replace(status, state="stalled", reason=record.reason or _NO_COORDINATOR)
+
+
+async def _queue_place(control: Control, job: str) -> int | None:
+    try:
+        progress = await asyncio.wait_for(control.progress(job), _ROLL_CALL_S)
+    except TimeoutError:
+        return None
+    return progress.queue_place if progress else None
 
 
 async def _undeleted(control: Control, job: str) -> JobRecord | None:

@@ -63,7 +63,8 @@ class Snapshot:
 
     @property
     def queue(self) -> list[Status]:
-        return [job for job in self.jobs if job.state == "queued"]
+        queued = [job for job in self.jobs if job.state == "queued"]
+        return sorted(queued, key=lambda job: job.queue_place or len(queued))
 
 
 def token_for(config: ClusterConfig) -> str:

@@ -129,6 +129,7 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     """Node ids."""
     failure: str | None = None
     """What holds the job up. The record that the client has read may not show it yet."""
+    queue_place: int | None = None
     ending: Ending | None = None
 
 

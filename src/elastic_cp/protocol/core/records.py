@@ -87,6 +87,9 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True):
     """A mode whose rows are all that is fitted. The others stay as the warm start has them."""
     earlier: Earlier | None = None
     """Where a Poisson result starts a Poisson fit."""
+    name: str | None = None
+    submitter: str | None = None
+    """As the client says, for display alone."""
     notes: dict[str, str] = {}
     """The client's own, such as where a warm start came from."""
 
@@ -270,6 +273,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     coordinator: str | None = None
     term: int = 0
     """The leader's term in which the epoch was raised."""
+    workers: tuple[str, ...] = ()
+    """The ids of the nodes that it was last given to work on, which a new leader gives it again."""
+    machines: tuple[str, ...] = ()
+    """Theirs, with those that read its input or keep its copies."""
     waited_in: int = 0
     """An epoch in which the job waited for its turn or advanced. Earlier failures are not held against it."""
     rolled_back_in: int = 0

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement, tree
 from elastic_cp.protocol.core.forwarding import Downward, Forwarder
+from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Host, Member, Request
@@ -20,7 +21,7 @@ from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Phase, Sp
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Signal, both, every, now
 from elastic_cp.protocol.core.timeline import span
-from elastic_cp.protocol.epochs.turns import Turns
+from elastic_cp.protocol.epochs.allocation import Allocation, Share
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
 from elastic_cp.tensor.grid import Sharding
@@ -61,7 +62,7 @@ class Cluster:
     numerics: Numerics
     term: int
     learn: Callable[[JobRecord], None]
-    turns: Turns
+    allocation: Allocation
 
 
 @dataclass
@@ -80,6 +81,8 @@ class JobWriter:
         self.record = record
         self.phase = "recover" if record.layout else "list"
         self.done: float | None = None
+        self.share: Share | None = None
+        """Goes into the record with the next write."""
         self._cluster = cluster
         self._writing = asyncio.Lock()
         self._undecided = False
@@ -110,6 +113,9 @@ class JobWriter:
                 if record.epoch != mine.epoch or record.ended or record.term > self._cluster.term:
                     raise Superseded
                 record = functools.reduce(JobRecord.with_phase, phases, record)
+                if share := self.share:
+                    machines = tuple(sorted({node.machine for node in share.members}))
+                    record = replace(record, workers=tuple(n.id for n in share.workers), machines=machines)
                 return change(self._with_time(record, seconds))
 
             self._undecided = True
@@ -160,17 +166,17 @@ class JobWriter:
 class View:
     """The nodes of one epoch. They are fixed: if one is lost, the epoch ends."""
 
-    def __init__(self, cluster: Cluster, writer: JobWriter, blind: Blind) -> None:
+    def __init__(self, cluster: Cluster, writer: JobWriter, blind: Blind, share: Share) -> None:
         assert writer.record.spec is not None
         self.cluster = cluster
         self.writer = writer
         self.spec: Spec = writer.record.spec
         self.epoch = m.Epoch(writer.record.id, writer.record.epoch)
         self.generation = cluster.members.generation
-        self.members = cluster.members.usable()
-        self.workers = [member for member in self.members if member.works]
+        self.usable = cluster.members.usable()
+        self.members, self.workers = share.members, share.workers
         self.down = Downward(cluster.forwarder, tree.grow(cluster.members.known(), self.members))
-        self.mesh = cluster.members.mesh()
+        self.mesh = arrange(cluster.members.known(), self.workers)
         self.by_id = {member.id: member for member in self.members}
         self.blind = blind
         self.hung: dict[str, set[str]] = {}
@@ -200,7 +206,8 @@ class View:
 
         files, timeout_s = record.files(), 2 * self.cluster.members.patience_s
         listing = m.ListFolders(tuple(folders_of(files)), readable_only=True)
-        others = [member for member in self.cluster.members.alive() if files and member.id not in self.by_id]
+        elsewhere = {holder for file in files.values() for holder in file.holders}.difference(self.by_id)
+        others = [member for member in self.cluster.members.alive() if member.id in elsewhere]
         ended = {rank for rank, found in record.searches.items() if found.standings.done}
         searches = tuple(rank for rank in record.ranks if rank not in ended)
 
@@ -230,6 +237,11 @@ class View:
     async def take_inventory(self) -> Inventory:
         members, files = self.cluster.members, self.writer.record.files()
         return await Inventory.for_files(self.down, members.alive(), files, 2 * members.patience_s)
+
+    def reserve(self, memory: Mapping[str, int]) -> None:
+        """Bytes by host. Ends the epoch if the job must wait for other jobs to free them."""
+        if not self.cluster.allocation.reserve(self.epoch.job, memory):
+            raise Recover
 
     def go_on(self, state: State) -> None:
         """Ends a stall. The coordinator's watch writes it to the ledger."""

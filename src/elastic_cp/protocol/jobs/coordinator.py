@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -16,8 +17,9 @@ from elastic_cp.model.control.controller import Controller
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import UNSAVED, JobRecord, Layout, State
+from elastic_cp.protocol.core.records import UNSAVED, JobRecord, Layout, Source, State
 from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
+from elastic_cp.protocol.epochs.allocation import Claim, Share
 from elastic_cp.protocol.epochs.stalls import Stalls
 from elastic_cp.protocol.epochs.view import (
     QUEUE_PHASE,
@@ -57,6 +59,9 @@ class Coordinator:
     def __init__(self, cluster: Cluster, record: JobRecord) -> None:
         self._cluster = cluster
         self._writer = JobWriter(cluster, record)
+        self._claim = Claim(record, [Source(upload.file, upload=upload) for upload in record.uploads])
+        self._ready = False
+        """Whether the last epoch found that the job lacks nothing but its share."""
         self._newest = record
         self._learned = Signal()
         self._view: View | None = None
@@ -97,10 +102,11 @@ class Coordinator:
                     roles[node.id].add("owner")
         return roles
 
-    def progress(self) -> m.Progress | None:
-        if self._writer.phase == QUEUE_PHASE:
-            return None
+    def progress(self) -> m.Progress:
         epoch = self._writer.record.epoch
+        if self._writer.phase == QUEUE_PHASE:
+            place = self._cluster.allocation.place(self._claim)
+            return m.Progress(epoch=epoch, phase=QUEUE_PHASE, queue_place=place)
         if self._view is None or self._fit is None:
             failure = self._failure if self._writer.phase == "recover" else None
             return m.Progress(epoch=epoch, phase=self._writer.phase, done=self._writer.done, failure=failure)
@@ -125,7 +131,7 @@ class Coordinator:
                 self._cluster.learn(record)
             await asyncio.sleep(TICK_S)
         finally:
-            self._cluster.turns.leave(self._writer.record.id)
+            self._cluster.allocation.leave(self._claim)
 
     async def _until_superseded(self) -> None:
         run = self._writer.record.run
@@ -136,14 +142,16 @@ class Coordinator:
         reason = self._failure
         while True:
             self._failure = reason
-            self._cluster.turns.join(writer.record)
+            self._claim.record = writer.record
+            self._cluster.allocation.join(self._claim)
             try:
                 await self._raise_epoch(reason)
                 if reason is not None:
                     await self._rest_if_fruitless()
                 await members.changed.until(members.settled)
+                share = await self._next_share()
                 self._began_at = now()
-                self._view = view = View(self._cluster, writer, self._blind)
+                self._view = view = View(self._cluster, writer, self._blind, share)
                 await first(self._run_past_blind_machines(view), self._watch(view))
                 if writer.record.ended:
                     return
@@ -216,13 +224,13 @@ class Coordinator:
         if writer.record.layout is None:
             writer.enter("list")
             inputs = await listing.fixed_inputs(view)
-            await self._take_turn(view)
+            self._take_turn(view, inputs.sources)
             await loading.load(view, inputs)
         else:
             restoring.require_files(view, writer.record.layout)
             if ranks.are_fitted(writer.record):
                 return await ranks.conclude(writer)
-            await self._take_turn(view)
+            self._take_turn(view, ())
             copies.place_blocks(view, writer.record.layout)
         assert writer.record.layout is not None
         await self._search_and_train(view, writer.record.layout.at_rank(writer.record.rank))
@@ -270,7 +278,7 @@ class Coordinator:
 
     async def _take_a_third_machine(self, view: View) -> None:
         """With two, each generation waits for the slower one's disk. Its trials outlive the epoch."""
-        members, made = self._cluster.members, placement.copy_count(view.members)
+        members, made = self._cluster.members, placement.copy_count(view.usable)
         await members.changed.until(lambda: placement.copy_count(members.usable()) > made)
         raise Recover
 
@@ -290,22 +298,43 @@ class Coordinator:
         if record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS // 2 and snapshot.sealed_in > record.waited_in:
             await self._writer.write(lambda record: replace(record, waited_in=snapshot.sealed_in))
 
-    async def _take_turn(self, view: View) -> None:
-        turns, job = self._cluster.turns, self._writer.record.id
-        if not turns.take(job):
-            self._writer.enter(QUEUE_PHASE)
-            view.go_on("queued")
-            if self._writer.record.fruitless_epochs < MOST_FRUITLESS_EPOCHS:
-                await self._writer.write(lambda record: replace(record, waited_in=record.epoch))
-            await turns.wait(job)
-            raise Recover  # The wait may have been long, so the view is chosen afresh.
+    async def _next_share(self) -> Share:
+        """A job that has none yet may use all nodes to list its input and look for its files."""
+        writer, claim, allocation = self._writer, self._claim, self._cluster.allocation
+        claim.record = writer.record
+        share = allocation.take(claim) if claim.rows < math.inf else None
+        if share is None and (self._ready or claim.memory):
+            phase, self._view, self._failure = writer.phase, None, None
+            writer.enter(QUEUE_PHASE)
+            await writer.set_state("queued")
+            if writer.record.fruitless_epochs <= MOST_FRUITLESS_EPOCHS:
+                await writer.write(lambda record: replace(record, waited_in=record.epoch))
+            share = await allocation.wait(claim)
+            writer.enter(phase)
+        self._ready, writer.share = False, share
+        return share or Share.of_all(self._cluster.members.usable())
 
-    async def _stall(self, stall: Stall) -> str:
+    def _take_turn(self, view: View, sources: Sequence[Source]) -> None:
+        """Goes on in this epoch only if its nodes are the job's share."""
+        claim, allocation = self._claim, self._cluster.allocation
+        claim.sources = sources or claim.sources
+        allocation.join(claim)
+        if self._writer.share is None:
+            share = allocation.take(claim)
+            if share != Share.of_all(self._cluster.members.usable()):
+                self._ready = True
+                raise Recover
+            self._writer.share = share
+
+    async def _stall(self, stall: Stall) -> str | None:
         """Lets other jobs have the cluster until it is worth trying again. Returns the reason."""
         view, self._view = self._view, None
         assert view is not None
+        if view.workers != Share.of_all(view.usable).workers:  # Other nodes may have what it lacks.
+            self._claim.wants_all = True
+            return None
         await self._writer.set_state("stalled", str(stall))
-        self._cluster.turns.leave(self._writer.record.id)
+        self._cluster.allocation.leave(self._claim)
         await self._stalls.wait_out(stall, view)
         self._stalled_in, self._blind = self._writer.record.epoch, Blind()
         return str(stall)
@@ -315,17 +344,17 @@ class Coordinator:
 
         With no other job in line, a rest only keeps epochs that fail at once from swamping the ledger.
         """
-        record, turns = self._writer.record, self._cluster.turns
-        helps = turns.holds_up_others(record.id) or now() - self._began_at < BRIEF_EPOCH_S
+        record, allocation = self._writer.record, self._cluster.allocation
+        helps = allocation.holds_up_others(record.id) or now() - self._began_at < BRIEF_EPOCH_S
         if (
             helps
             and record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS
             and self._stalled_in != record.epoch - 1
         ):
             self._view = None
-            turns.leave(record.id)
+            allocation.leave(self._claim)
             await asyncio.sleep(FRUITLESS_REST_S)
-            turns.join(record)
+            allocation.join(self._claim)
 
     async def _train(self, view: View, layout: Layout, start: Start) -> None:
         record, memory = self._writer.record, start.snapshot.controller
@@ -354,7 +383,7 @@ class Coordinator:
             takers = sum(member.works for member in usable)
             best = math.ceil(len(view.blocks) / max(1, takers))
             movable = layout is not None and layout.blocks is not None and UNSAVED not in layout.blocks.files
-            return movable and len(usable) > len(view.members) and best < max(Counter(view.blocks).values())
+            return movable and len(usable) > len(view.usable) and best < max(Counter(view.blocks).values())
 
         generation = None
         while True:
@@ -378,7 +407,7 @@ class Coordinator:
                     raise Recover(f"lost {_described(view, lost)}")
                 aside = list(filter(members.is_aside, view.members))
                 trouble = f"set aside {_described(view, aside)}" if aside else self._fit and view.obstacle
-                if trouble and members.usable() != view.members:  # Another view may do better.
+                if trouble and members.usable() != view.usable:  # Another view may do better.
                     raise Recover(trouble)
                 await members.changed.wait(TICK_S)
 
@@ -412,7 +441,7 @@ class Coordinator:
             return self._shown[0]
         return view.obstacle or (self._fit[2].overdue() if self._fit else None)
 
-    async def _explain(self, refusal: Refused) -> str:
+    async def _explain(self, refusal: Refused) -> str | None:
         """A node refused: fails the job if that is the input's fault or a bug that keeps coming back."""
         if refusal.code == "input":
             await self._fail(str(refusal), bad_input=True)

@@ -18,7 +18,7 @@ from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, Jo
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Scope, Signal, every, first, now
 from elastic_cp.protocol.core.timeline import Timelines
-from elastic_cp.protocol.epochs.turns import Turns
+from elastic_cp.protocol.epochs.allocation import Allocation
 from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.jobs import memory
 from elastic_cp.protocol.jobs.coordinator import Coordinator
@@ -69,8 +69,9 @@ class Leader:
         self.renewal_due_at = now()
         """When the ledger should next show that this node has the lease."""
         self._members = Membership(now())
+        allocation = Allocation(self._members, host.me)
         self._cluster = Cluster(
-            host, registry, forwarder.peers, forwarder, self._members, numerics, term, self._learn, Turns()
+            host, registry, forwarder.peers, forwarder, self._members, numerics, term, self._learn, allocation
         )
         self._scope = Scope()
         self._records: dict[str, JobRecord] = {}
@@ -139,7 +140,7 @@ class Leader:
         return has_changed()
 
     def _all_stalled(self) -> bool:
-        return bool(self._coordinators) and self._cluster.turns.is_empty()
+        return bool(self._coordinators) and self._cluster.allocation.is_empty()
 
     def _hear(self, heartbeat: Heartbeat) -> Pulse:
         _, before = self._heard.by_sender.get(heartbeat.address, (0, ()))
@@ -188,7 +189,8 @@ class Leader:
         registry, time = self._cluster.registry, self._cluster.host.wall_clock()
         change = functools.partial(memory.with_memory_kill, successor=successor, time=time)
         active = [record.id for record in await registry.jobs() if record.state in ACTIVE]
-        for job in [job for job in active if job == self._cluster.turns.holder] or active:
+        hungriest = self._cluster.allocation.hungriest_on(successor)
+        for job in [hungriest] if hungriest in active else active:
             self._learn(await registry.update_job(job, change))
 
     def _list_nodes(self) -> list[m.NodeStatus]:

@@ -1,4 +1,4 @@
-"""What a node's death for lack of memory means for the job that was using the cluster."""
+"""What a node's death for lack of memory means for the job that was using it."""
 
 from msgspec.structs import replace
 

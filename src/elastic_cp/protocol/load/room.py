@@ -17,15 +17,18 @@ def host_memory(view: View) -> Counter[str]:
 
 
 def memory_shortage(view: View, by_block: Sequence[needs.Memory]) -> str | None:
-    """Why the placed blocks do not fit in their hosts' memory, if they do not."""
+    """Why the placed blocks do not fit in their hosts' memory, if they do not. Else it is reserved."""
     by_host: dict[str, dict[str, list[needs.Memory]]] = defaultdict(dict)
     for node in view.members:
         by_host[node.host][node.id] = []
     for node, memory in zip(view.blocks, by_block, strict=False):
         by_host[node.host][node.id].append(memory)
+    reserved = {}
     for host, has in host_memory(view).items():
-        if (wanted := needs.host_bytes(list(by_host[host].values()), has)) > has:
+        reserved[host] = wanted = needs.host_bytes(list(by_host[host].values()), has)
+        if wanted > has:
             return f"it needs {wanted / 1e9:.1f} GB of memory on {host}, which has {has / 1e9:.1f} GB"
+    view.reserve(reserved)
     return None
 
 

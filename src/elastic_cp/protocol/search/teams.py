@@ -6,10 +6,8 @@ from collections.abc import Sequence
 
 from elastic_cp.model.search import tournament
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.epochs.allocation import SMALLEST_TEAM
 from elastic_cp.protocol.epochs.view import View
-
-SMALLEST_TEAM = tournament.ENOUGH[1] // tournament.ENOUGH[0]
-"""With fewer searchers a search needs more generations, so nothing is gained by dividing them further."""
 
 
 def choose(view: View, ranks: Sequence[int]) -> list[list[int]]:

@@ -1,0 +1,186 @@
+"""Which nodes each job works on, and which jobs wait. See journal/jobs-side-by-side.md.
+
+Large jobs run one at a time, since two would only halve each other. Small ones run beside them, on the least
+busy nodes. Each kind starts in order: loaded jobs first, then the rest as they were submitted.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+from operator import attrgetter
+
+from elastic_cp.model.search.tournament import ENOUGH
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import JobRecord, Source
+from elastic_cp.protocol.core.tasks import Signal, first
+from elastic_cp.protocol.nodes.membership import Membership
+
+SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
+"""With fewer searchers a search needs more generations, so nothing is gained by dividing them further."""
+ROWS_A_NODE = 2_000_000
+"""With fewer, a node's passes over its block take less time than its exchanges."""
+LARGE_JOBS_PART = 0.8
+"""Of the nodes, if small jobs are there when it starts. Its steps wait for any node that it shares."""
+LARGE_JOBS_WEIGHT = 2
+"""So small jobs double up on the other nodes before they slow it."""
+MOST_SMALL_JOBS_A_NODE = 3
+
+
+@dataclass(frozen=True)
+class Share:
+    members: list[Member]
+    """With those that only read the input or keep copies."""
+    workers: list[Member]
+
+    @classmethod
+    def of_all(cls, usable: list[Member]) -> "Share":
+        return cls(usable, [node for node in usable if node.works])
+
+
+@dataclass
+class Claim:
+    """What is known of a job's needs. It outlasts the job's place in the line."""
+
+    record: JobRecord
+    sources: Sequence[Source] = ()
+    wants_all: bool = False
+    """The job has stalled on a share."""
+    share: Share | None = None
+    memory: Mapping[str, int] = field(default_factory=dict)
+    """Bytes by host, that it holds or waits for."""
+    used: set[str] = field(default_factory=set)
+    """The nodes of all its shares."""
+
+    @property
+    def order(self) -> tuple[bool, float, str]:
+        return self.record.layout is None, self.record.submitted_at, self.record.id
+
+    @property
+    def rows(self) -> float:
+        """Until its files are listed, a job may be of any size."""
+        if self.record.layout:
+            return self.record.layout.problem.totals.nnz + self.record.layout.repeats
+        return sum(source.file.rows for source in self.sources) if self.sources else math.inf
+
+
+class Allocation:
+    def __init__(self, members: Membership, leader: Member) -> None:
+        self._members, self._leader = members, leader
+        self._line: dict[str, Claim] = {}
+        self._freed = Signal()
+
+    def join(self, claim: Claim) -> None:
+        self._line[claim.record.id] = claim
+        self._freed.notify()
+
+    def leave(self, claim: Claim) -> None:
+        self._line.pop(claim.record.id, None)
+        claim.share, claim.memory = None, {}
+        self._freed.notify()
+
+    def is_empty(self) -> bool:
+        return not self._line
+
+    def holds_up_others(self, job: str) -> bool:
+        return bool(self._line.keys() - {job})
+
+    def place(self, claim: Claim) -> int:
+        """Among the jobs that wait, from 1."""
+        return 1 + sum(not other.share and other.order < claim.order for other in self._line.values())
+
+    def hungriest_on(self, node: Member) -> str | None:
+        """Of the jobs that have used the node, the one with the most memory on its host."""
+        users = [job for job, claim in self._line.items() if node.id in claim.used]
+        return max(users, key=lambda job: self._line[job].memory.get(node.host, 0), default=None)
+
+    def take(self, claim: Claim) -> Share | None:
+        """The nodes for the job's next epoch, unless it must wait. It keeps those that it had."""
+        everyone = Share.of_all(self._members.usable())
+        others = [each for each in self._line.values() if each is not claim]
+        large = {each.record.id for each in self._line.values() if _is_large(each, everyone)}
+        is_large, small_jobs, load = claim.record.id in large, Counter[str](), Counter[str]()
+        for other in others:
+            ids = [node.id for node in other.share.workers] if other.share else []
+            (load if other.record.id in large else small_jobs).update(ids)
+        had = {node.id for node in claim.share.workers} if claim.share else set(claim.record.workers)
+
+        def busyness(node: Member) -> tuple[bool, int, bool]:
+            jobs = LARGE_JOBS_WEIGHT * load[node.id] + small_jobs[node.id]
+            return node.id not in had, jobs, node == self._leader
+
+        company = [other for other in others if not (is_large and other.record.id in large)]
+        count = max(len(had), _wanted(claim, everyone, is_alone=not company))
+        ranked = sorted(placement.spread(everyone.members), key=busyness)
+        workers = [node for node in ranked if node.works][:count]
+        if claim.share is None:
+            peers = [other for other in others if (other.record.id in large) == is_large]
+            if any(other.share is None and other.order < claim.order for other in peers):
+                return None
+            is_full = any(small_jobs[node.id] >= MOST_SMALL_JOBS_A_NODE for node in workers)
+            if (any(other.share for other in peers) if is_large else is_full) or not self._has_room(claim):
+                return None
+            self._freed.notify()  # The next in line may fit too.
+        claim.share = everyone if len(workers) == len(everyone.workers) else _around(workers, ranked, claim)
+        claim.used.update(node.id for node in claim.share.members)
+        return claim.share
+
+    async def wait(self, claim: Claim) -> Share:
+        while not (share := self.take(claim)):
+            await first(self._freed.wait(1.0), self._members.changed.wait())
+        return share
+
+    def reserve(self, job: str, memory: Mapping[str, int]) -> bool:
+        """If others hold that memory, the job loses its share, and no later job gets the memory first."""
+        claim = self._line[job]
+        is_new, claim.memory = not claim.memory, memory
+        if not self._has_room(claim, yields=is_new):
+            claim.share = None
+        self._freed.notify()
+        return claim.share is not None
+
+    def _has_room(self, claim: Claim, *, yields: bool = True) -> bool:
+        free, taken = Counter[str](), Counter[str]()
+        for node in self._members.alive():
+            free[node.host] += node.memory_bytes
+        for other in self._line.values():
+            if other is not claim and (other.share or (yields and other.order < claim.order)):
+                taken.update(other.memory)
+        return all(taken[host] + wanted <= free[host] for host, wanted in claim.memory.items() if taken[host])
+
+
+def _is_large(claim: Claim, everyone: Share) -> bool:
+    return claim.rows / ROWS_A_NODE > max(SMALLEST_TEAM, len(everyone.workers) / 2)
+
+
+def _wanted(claim: Claim, everyone: Share, *, is_alone: bool) -> int:
+    """Alone, as many workers as make the job any faster. In company, as many as it keeps busy."""
+    record, most = claim.record, len(everyone.workers)
+    assert record.spec is not None
+    if claim.wants_all or (is_alone and _is_large(claim, everyone)):
+        return most
+    if record.layout:
+        return record.layout.grid.blocks * record.layout.grid.threads
+    useful = placement.block_count(most, int(claim.rows))
+    if not is_alone:
+        busy = min(claim.rows / ROWS_A_NODE, LARGE_JOBS_PART * most)
+        useful = min(useful, max(SMALLEST_TEAM * len(record.ranks), math.ceil(busy)))
+    return max(useful, math.prod(record.spec.grid or ()), record.spec.owners or 0)
+
+
+def _around(workers: Collection[Member], ranked: Sequence[Member], claim: Claim) -> Share:
+    """Adds a reader for each file that only some nodes have, and machines enough for three copies."""
+    members = set(workers)
+    for source in claim.sources:
+        holders, machines = source.upload.stored.holders if source.upload else (), source.machines or ()
+        able = [node for node in ranked if node.id in holders or node.machine in machines]
+        if members.isdisjoint(able):
+            members.update(able[:1])
+    for place in (attrgetter("machine"), attrgetter("host")):
+        places = set(map(place, members))
+        for node in ranked:
+            if len(places) < 3 and place(node) not in places:
+                places.add(place(node))
+                members.add(node)
+    return Share(sorted(members, key=lambda node: node.id), sorted(workers, key=lambda node: node.id))

@@ -1,0 +1,182 @@
+"""Several jobs at once: who gets which nodes, who waits, and whom a failure disturbs."""
+
+import asyncio
+
+import pytest
+
+from elastic_cp.client.api.job import status_of
+from elastic_cp.protocol.epochs import allocation
+from elastic_cp.protocol.load import room
+from elastic_cp.protocol.storage.sweeping import Retentions
+from elastic_cp.tensor import needs
+from tests.simulation import inputs, seeds, users
+from tests.simulation.checkers import Violation
+from tests.simulation.scenarios import finished, play, training
+from tests.simulation.world import World
+
+ENDLESS = 10**6
+LARGE = {"grid": (8, 1, 1), "exchanges": ENDLESS}
+
+
+def shared(machines):
+    """Every job has the same input, so in this world the grid `LARGE` is what makes one large."""
+
+    def make_test(story):
+        def test():
+            world = World(0, machines)
+            world.rows_a_node = allocation.ROWS_A_NODE
+            world.limits.append((allocation.Claim, "rows", property(rows_by_grid)))
+            play(story, world)
+
+        return test
+
+    return make_test
+
+
+def rows_by_grid(claim, rows=allocation.Claim.rows.fget):
+    return rows(claim) * (10**7 if claim.record.spec.grid == LARGE["grid"] else 1)
+
+
+async def cancel_all(world):
+    for job in world.records:
+        await world.control.cancel(job)
+
+
+def machines(world, job):
+    return set(world.records[job].machines)
+
+
+async def queued(world, **options):
+    job = await users.submit(world, **options)
+    await asyncio.sleep(10)
+    assert world.records[job].state == "queued"
+    return job
+
+
+@shared(10)
+async def test_a_small_job_runs_beside_a_large_one_and_a_large_one_waits(world):
+    large = await training(world, **LARGE)
+    epoch, waiting = world.records[large].epoch, [await queued(world, **LARGE) for _ in range(2)]
+    small = await finished(world, await users.submit(world), within_s=15)
+    assert (len(machines(world, large)), len(small.machines), world.records[large].epoch) == (10, 4, epoch)
+    statuses = [await status_of(world.control, world.records[job]) for job in (large, *waiting, small.id)]
+    assert [(each.queue_place, len(each.machines)) for each in statuses] == [
+        (None, 10),
+        (1, 0),
+        (2, 0),
+        (None, 0),
+    ]
+    await world.control.cancel(large)
+    await users.until(world, lambda: world.records[waiting[0]].version, within_s=15)
+    assert (len(machines(world, waiting[0])), world.records[waiting[1]].state) == (10, "queued")
+    await cancel_all(world)
+
+
+@shared(20)
+async def test_a_large_job_leaves_room_for_the_small_ones_that_are_there(world):
+    small = await training(world, exchanges=ENDLESS)
+    large = await training(world, **LARGE)
+    assert len(machines(world, large)) == 16 and not machines(world, large) & machines(world, small)
+    await cancel_all(world)
+
+
+@shared(9)
+async def test_a_failure_disturbs_only_the_jobs_on_that_machine(world):
+    hit, spared = [await training(world, exchanges=80) for _ in range(2)]
+    before, had = dict(world.records), machines(world, hit)
+    assert not had & machines(world, spared)
+    victim = world.on(min(had))[0]
+    victim.lose_power()
+    records = [await finished(world, job) for job in (hit, spared)]
+    assert [record.epoch > before[record.id].epoch for record in records] == [True, False]
+    assert not any(event.kind == "failure" for event in records[1].events)
+    assert had - machines(world, hit) == {victim.machine}
+    victim.start()
+
+
+@shared(9)
+async def test_a_new_leader_leaves_each_job_on_its_machines(world):
+    jobs = [await training(world, exchanges=80) for _ in range(2)]
+    had, leader = [machines(world, job) for job in jobs], world.leader
+    leader.kill()
+    assert [set((await finished(world, job)).machines) for job in jobs] == had
+    leader.start()
+
+
+@shared(8)
+async def test_a_file_on_one_machine_is_read_there(world):
+    world.input_holders = [["m7"]] * inputs.FILE_COUNT
+    record = await finished(world, await users.submit(world))
+    assert "m7" in record.machines and len(record.machines) == 5
+
+
+@shared(4)
+async def test_a_node_works_for_three_small_jobs_at_most(world):
+    first, *_ = [await training(world, exchanges=ENDLESS) for _ in range(3)]
+    fourth = await queued(world)
+    await world.control.cancel(first)
+    await finished(world, fourth, within_s=15)
+    await cancel_all(world)
+
+
+def let_jobs_need(monkeypatch, *parts):
+    """Of a node's memory if the job has four workers, by the order of submission."""
+    real = room.memory_shortage
+
+    def shortage(view, by_block):
+        wanted = parts[view.spec.settings.seed - 1] * 1e12 * 4 / len(view.workers)
+        monkeypatch.setattr(needs, "host_bytes", lambda *_: int(wanted))
+        return real(view, by_block)
+
+    monkeypatch.setattr(room, "memory_shortage", shortage)
+
+
+def test_a_job_waits_for_memory_and_no_later_one_takes_it_first(monkeypatch):
+    let_jobs_need(monkeypatch, 0.5, 0.8, 0.3)
+
+    async def story(world):
+        first = await training(world, exchanges=ENDLESS)
+        epoch = world.records[first].epoch
+        hungry, modest = await queued(world, exchanges=ENDLESS), await queued(world)
+        assert world.records[first].epoch == epoch
+        await world.control.cancel(first)
+        await users.until(world, lambda: world.records[hungry].version, within_s=15)
+        assert world.records[modest].state == "queued"
+        await world.control.cancel(hungry)
+
+    shared(4)(story)()
+
+
+def test_a_job_that_does_not_fit_on_its_share_gets_more(monkeypatch):
+    let_jobs_need(monkeypatch, 1.5)
+
+    async def story(world):
+        record = await finished(world, await users.submit(world))
+        assert len(record.machines) == 8 and not any(event.kind == "failure" for event in record.events)
+
+    shared(8)(story)()
+
+
+def test_the_checkers_catch_a_node_that_sweeps_one_job_as_if_it_were_another(plant):
+    @plant(Retentions, "of")
+    async def all_like_the_last(of, retentions, request):
+        found = await of(retentions, request)
+        return {job: found[max(found, key=lambda each: found[each].before)] for job in found}
+
+    async def story(world, jobs):
+        for _ in range(jobs):
+            await users.submit(world, exchanges=30)
+
+    shared(4)(lambda world: story(world, 1))()
+    with pytest.raises(Violation, match=r"P1: .* deletes"):
+        shared(4)(lambda world: story(world, 2))()
+
+
+@pytest.mark.parametrize("first", range(0, 120, 20))
+def test_random_faults_break_no_promise_of_any_job(first):
+    most_at_once = 0
+    for seed in range(seeds.CROWDED_FROM + first, seeds.CROWDED_FROM + first + 20):
+        world = seeds.make_world(seed)
+        world.run(seeds.story)
+        most_at_once = max(most_at_once, world.checker.most_at_once)
+    assert most_at_once >= 3
