@@ -16,7 +16,7 @@ from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import every, now
 from elastic_cp.protocol.core.timeline import Timelines, span
 from elastic_cp.protocol.core.watched_disk import WatchedDisk
 from elastic_cp.protocol.epochs.session import HeldBlock, KeptRows, Session
@@ -139,6 +139,9 @@ class Node:
         self._election = Election(host.me, self._registry, self._following, self._make_leader)
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
+        self._swept: dict[str, m.Retention] = {}
+        """By job. One job's writes must not make a node list the folders of all the others."""
+        self._has_freed_blocks = False
         self._handlers: dict[type, Handler] = {
             Probe: self._probe,
             Heartbeat: self._following.hear,
@@ -259,15 +262,17 @@ class Node:
         )
 
     async def _keep_sweeping(self) -> None:
-        swept = None
+        swept, all_swept_at = None, now()
         while True:
             if swept == self._following.pulse.catalog:
                 await self._following.catalog_changed.wait(SWEEP_EVERY_S)
             catalog = self._following.pulse.catalog
+            if now() - all_swept_at >= SWEEP_EVERY_S:
+                self._swept, all_swept_at = {}, now()
             try:
                 await self._sweep()
                 swept = catalog
-                if not self._roles:
+                if not self._roles or self._has_freed_blocks:
                     await self._release_memory()
             except (Refused, Unreachable, TimeoutError, OSError) as error:
                 log.debug("could not sweep: %s", error)
@@ -277,7 +282,8 @@ class Node:
     async def _release_memory(self) -> None:
         """Waits a moment first, for the threads of an epoch that has just ended."""
         await asyncio.sleep(RELEASE_AFTER_S)
-        if not self._roles:
+        if not self._roles or self._has_freed_blocks:
+            self._has_freed_blocks = False
             self._host.release_memory()
 
     async def _sweep(self) -> None:
@@ -298,6 +304,9 @@ class Node:
                     log.info("job %s: epoch %d has ended", job, roles.session.epoch.number)
                 roles.session.scope.close()
                 if retention.idle:
+                    self._has_freed_blocks |= bool(roles.session.blocks or roles.drafts.report())
                     self._roles.pop(job).searches.keep_only(())
         for job, retention in retentions.items():
-            await self._store.sweep(job, retention)
+            if self._swept.get(job) != retention or retention.deleted:
+                await self._store.sweep(job, retention)
+                self._swept[job] = retention

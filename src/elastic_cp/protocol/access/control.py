@@ -242,7 +242,7 @@ class Control:
         warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
     ) -> None:
         members = [node.member for node in await self.nodes() if node.alive and not node.drained]
-        uploader = Uploader(self.network, members, self.alive)
+        uploader = Uploader(job, self.network, members, self.alive)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
         await self.update(job, lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm))

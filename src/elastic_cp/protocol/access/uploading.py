@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import zlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 
@@ -25,14 +26,19 @@ class Uploader:
     """Puts each file on two machines, taking the nodes in turn."""
 
     def __init__(
-        self, network: Network, members: Sequence[Member], alive: Callable[[], Awaitable[list[Member]]]
+        self,
+        job: str,
+        network: Network,
+        members: Sequence[Member],
+        alive: Callable[[], Awaitable[list[Member]]],
     ) -> None:
         if not members:
             raise ElasticError("no node of the cluster is running")
         self._network = network
         self._members, self._alive = list(members), alive
         self._keepers = placement.keepers(members)
-        self._rota = itertools.cycle(placement.spread(members))
+        start = zlib.crc32(job.encode()) % len(members)  # Or the first node would read every job's input.
+        self._rota = itertools.islice(itertools.cycle(placement.spread(members)), start, None)
 
     async def send_input(self, job: str, index: int, file: InputFile) -> Upload:
         name, data = f"{packing.upload_path(job)}/{index}-{Path(file.path).name}", whole_content(file)
