@@ -148,7 +148,7 @@ async def test_another_successor_takes_over_when_one_goes_with_the_leader(world)
 
 def test_a_node_that_vouches_for_the_dead_is_caught(plant):
     @plant(Branch, "lines")
-    def everyone(_, branch):
+    def everyone(_, branch, me):
         return [line for _, lines in branch._heard.by_sender.values() for line in lines]
 
     plant(Branch, "missed")(lambda *_: [])

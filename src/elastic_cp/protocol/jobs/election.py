@@ -102,6 +102,8 @@ class Election:
                     mine = Lease(self._me, lease.term + 1 if lease else 1)
                     if claimed := await self._registry.claim_lease(mine, revision):
                         return mine, claimed
+                    if now() - began < LOOK_EVERY_S:  # The winner can be followed at once.
+                        continue
             await asyncio.sleep(self._pause_s(now() - began, due_in_s))
         return None
 

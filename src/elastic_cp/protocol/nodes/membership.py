@@ -291,13 +291,13 @@ class Membership:
     def mend_cuts(self, leader: Member) -> None:
         """Sets aside one end of each cut that lasts.
 
-        That is the end which is cut off from more machines. In a tie it is not the leader. Then it is the one
-        for which more machines were lately set aside, since a node may meet its cuts one at a time; and then
-        the one that has been set aside more often.
+        That is the end which is cut off from more machines. In a tie it is the one for which more
+        were lately set aside, since a node may meet its cuts one at a time. The leader is let off one.
+        Then it is not the leader, and then the one that has been set aside more often.
         """
         while suspects := self._cut_from(self.patience_s):
             cut_from = self._cut_from(0.0)
-            blame = {end: (cut_from[end], end != leader, *self._past_blame(end)) for end in suspects}
+            blame = {end: (cut_from[end], *self._past_blame(end, leader)) for end in suspects}
             worst = max(blame, key=blame.__getitem__)
             if any(map(self.is_aside, self.usable())):
                 if self.clock - self._set_aside_at > 2 * self.patience_s:  # By now every cut has shown.
@@ -326,10 +326,10 @@ class Membership:
         if self._harmless_s() <= silent_s < self.patience_s:
             self._harmless = (silent_s, self.clock)
 
-    def _past_blame(self, end: Member) -> tuple[int, float]:
+    def _past_blame(self, end: Member, leader: Member) -> tuple[int, bool, float]:
         presence = self.nodes[end.id]
         lately = sum(self.clock - time < FLAKY_WINDOW_S for time in presence.mended_cuts.values())
-        return lately, presence.aside_for_s
+        return max(0, lately - (end == leader)), end != leader, presence.aside_for_s
 
     def _blame(self, worst: Member) -> None:
         for cut in self.cuts(0.0):
