@@ -61,7 +61,7 @@ def slice_losses(problem: Problem, loss: Loss, model: Model, link=lambda m: m) -
     return present + np.concatenate([loss.value(ZERO, link(run @ across.T)).sum(axis=1) for run in runs])
 
 
-def continued(problem: Problem, model: Model) -> Model:
+def continued(problem: Problem, model: Model, momentum: float = MOMENTUM) -> Model:
     """On one block in this process, where no rule stops the passes and the long mode keeps its rows."""
     sizes, rank = np.abs(problem.values), len(model.weights)
     margins = [np.bincount(indices, sizes) for indices in problem.coords.T]
@@ -76,7 +76,7 @@ def continued(problem: Problem, model: Model) -> Model:
     )
     replica = GeneralReplica(fitted, 0, block, margins)
     factors = [rows.astype(np.float32) for rows in (model.factors[0] * model.weights, *model.factors[1:])]
-    passes = [Plan(step=LEAST_STEP, momentum=MOMENTUM, gauge=False)] * FURTHER_PASSES
+    passes = [Plan(step=LEAST_STEP, momentum=momentum, gauge=False)] * FURTHER_PASSES
     for plan in (*passes, Plan(step=LEAST_STEP, refit=True, gauge=False)):
         proposals, _ = replica.train(plan, factors, lambda: False)
         factors = [rows if new is None else new.rows for rows, new in zip(factors, proposals, strict=True)]

@@ -180,11 +180,11 @@ def _model(factors: list[np.ndarray], settings: Settings) -> Model:
 
 
 def _before_and_after(drawn: Drawn, model: Model) -> tuple[np.ndarray, np.ndarray]:
-    is_poisson = drawn.loss_name == "poisson"
-    after = (
-        audit.more_passes(drawn, model, audit.PASSES) if is_poisson else every_loss.continued(drawn, model)
-    )
-    return _slice_losses(drawn, model), _slice_losses(drawn, after)
+    if drawn.loss_name == "poisson":
+        afters = [audit.more_passes(drawn, model, audit.PASSES)]
+    else:  # Nothing restarts the momentum there, so it may swing, and hide a gain.
+        afters = [every_loss.continued(drawn, model), every_loss.continued(drawn, model, momentum=0.0)]
+    return _slice_losses(drawn, model), min((_slice_losses(drawn, each) for each in afters), key=np.sum)
 
 
 def _slice_losses(drawn: Drawn, model: Model | None) -> np.ndarray:

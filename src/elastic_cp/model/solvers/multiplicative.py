@@ -36,7 +36,7 @@ MOST_GROWTH = 2.0
 """Of an entry in a step, under the beta loss. Its ratio has no bound where the model is far below a value,
 and all modes take their steps at once."""
 MODES_AT_ONCE = 1.5
-"""Under the beta loss, the steps of the modes together correct a cell's error at most this many times."""
+"""Unless a step is nearly EM's, those of the modes together correct a cell's error at most so many times."""
 LEAST_RISE = 0.2
 """A sampled rise is not believed below this part of what the component would have alone."""
 
@@ -65,7 +65,7 @@ class MultiplicativeSteps(Steps):
         self._discounted = loss.near_zero is not None and not self.listed
         self._anchored = self._discounted or (self._power > 1 and not self.listed)
         """Whether only the rise's ratio to a closed form is sampled."""
-        if self._power != 1:
+        if self._power != 1 or self.listed:
             self.pace = min(1.0, MODES_AT_ONCE / len(block.sizes))
         if self._power > 1:
             self.momentum = Steps.momentum  # Its sampled rise is too noisy for more.
