@@ -117,6 +117,12 @@ def what_changed(result, **options):
     return " ".join(Page(result.report(**options)).text.split("What changed")[1].split("Overview")[0].split())
 
 
+def test_an_equal_total_is_not_called_fewer(tmp_path):
+    same = (LABELS, matrices(), [3000.0, 1000.0])
+    result = warm_result(tmp_path, *same, *same, changes=[Change(0, 3000, 3000), Change(1, 1000, 1000)])
+    assert "The whole input has as many taps as before, 4,000." in what_changed(result)
+
+
 def test_a_warm_report_opens_with_taps_and_blames_no_group_whose_share_alone_moved(tmp_path):
     renamed = {**LABELS, "station": [*LABELS["station"][:5], "Closed", *LABELS["station"][6:]]}
     now, before = (LABELS, matrices(), [1000.0, 1010.0]), (renamed, matrices(), [3000.0, 1000.0])
