@@ -27,6 +27,8 @@ On the large tensor that should be about 20 s of 93, and 5 s were measured: fitt
 
 ## Stability
 
+Superseded by [stability](stability.md), which compares lineages at the end of the search.
+
 Superseded: the figure now compares [lineages](../docs/results.md#ranks-and-stability), which have had time to find small components.
 
 The first generation's trials are independent fits that are already paid for. Their rows lie in the searchers' memory, which a failure clears, so up to eight are stored until the search ends.
