@@ -8,7 +8,7 @@ import pytest
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.storage import inventory
 from tests.simulation import inputs, users
-from tests.simulation.scenarios import finished, followers, holders, play, request, written
+from tests.simulation.scenarios import finished, followers, holders, play, request, role, written
 from tests.simulation.test_checkers import assert_caught
 from tests.simulation.test_loading import requests
 from tests.simulation.world import World
@@ -49,6 +49,29 @@ def test_a_holder_takes_over_the_block_and_the_machine_returns_unnoticed(victim,
         assert max(later - earlier for earlier, later in itertools.pairwise(steps)) < 5 * PERIOD_S
 
     play(story, World(0, BLOCKS, width=width))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_four_failures_in_six_seconds_are_mended_without_the_lost_machines(seed):
+    async def story(world):
+        job, draw = await loaded(world, exchanges=60, warm=bool(seed)), world.random("victims")
+        await world.when(request("Apply"))
+        (owner := await role(world, "owner")).kill()
+        others = draw.sample([place for place in followers(world) if place is not owner], 3)
+        await asyncio.sleep(2)
+        resume = others.pop().pause()
+        await asyncio.sleep(2)
+        (coordinator := world.leader).kill()
+        await asyncio.sleep(2)
+        (worker := next(place for place in others if place is not world.leader)).lose_power()
+        await asyncio.sleep(RUNS_AGAIN_S)
+        epoch = world.records[job].epoch
+        assert world.records[job].state == "running" and (await finished(world, job)).epoch == epoch
+        resume()
+        for place in (owner, coordinator, worker):
+            place.start()
+
+    play(story, World(seed, 12, width=3))
 
 
 async def lose_the_warm_starts_first_holders(world):
