@@ -1,5 +1,6 @@
 """What a job takes from an earlier result, and what its own result keeps of it for the report."""
 
+import itertools
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -85,12 +86,13 @@ def rows_of(earlier: ResultFolder, settings: Settings, assigned: str | None) -> 
     rows = {}
     for mode in earlier.modes:
         if not (mode == long_mode and refitted):
-            labels = earlier.labels(mode)
+            label_parts, row_parts = zip(*itertools.chain(*earlier.groups(mode)), strict=True)
+            labels = pa.chunked_array(label_parts)
             as_integers = pa.types.is_boolean(labels.type) or (
                 pa.types.is_integer(labels.type) and labels.type != pa.uint64()
             )
-            labels = labels.cast(pa.int64() if as_integers else pa.large_string())
-            matrix = earlier.matrix(mode).astype(np.float32, copy=False)
+            labels = labels.cast(pa.int64() if as_integers else pa.large_string()).combine_chunks()
+            matrix = np.ascontiguousarray(np.concatenate(row_parts, dtype=np.float32))
             if not np.isfinite(matrix).all() or (earlier.nonnegative and matrix.min() < 0):
                 raise InputError(
                     f"{earlier.location} is damaged: {mode!r} has rows that its loss does not allow"
