@@ -3,6 +3,7 @@
 import gzip
 import json
 import math
+import os
 import random
 import ssl
 import subprocess
@@ -296,3 +297,25 @@ def test_an_object_that_goes_while_it_is_read_is_not_waited_for(bucket, successo
     objects.delete(url) if successor is None else objects.put(url, successor)
     with objects.patience(0), pytest.raises(OSError, match=r"going/a\.csv"):
         opened.read()
+
+
+def test_a_forked_process_makes_a_client_of_its_own(bucket, monkeypatch):
+    url = bucket.put("forked/a.csv", TABLE)
+    stores = [objects._ask(url, lambda store: store) for _ in range(2)]
+    monkeypatch.setattr(os, "getpid", lambda: 0)
+    assert stores[0] is stores[1] is not objects._ask(url, lambda store: store)
+
+
+def test_a_job_that_is_deleted_during_its_export_gives_no_result_without_inputs(bucket, site, tmp_path):
+    job = site.submit(bucket.put("team/deleted/taps.parquet", taps()), 2, modes=TAP_MODES)
+    job.wait()
+    inputs = site._control.inputs
+
+    async def after_deletion(record):
+        await site._control.delete(job.id)
+        return await inputs(record)
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(InputError, match="deleted"):
+        patch.setattr(site._control, "inputs", after_deletion)
+        job.export(tmp_path / "out")
+    assert not list(tmp_path.iterdir())
