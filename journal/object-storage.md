@@ -10,12 +10,34 @@ On a disk a result is renamed into place. S3 has no rename, and Arrow offers no 
 | Parts under a fresh prefix, which `result.json` names | One atomic step, also for a replacement. But the layout differs from a folder's, so a downloaded result and every reader of `factors/MODE/` would break. |
 | Parts under a hidden prefix, copied by the server; `result.json` last | Chosen. Late writers reach only the hidden prefix. |
 
-The costs are one copy inside the server, and a moment in a replacement when neither result exists. A test fails the export at each
-request in turn, and finds the old result, none, or the new one, in that order.
+The cost is one copy inside the server. At first a replacement also had a moment with neither result, and we thought that exporting again
+cured a failure there. It did not: `fit` had removed its cluster, so a server that throttled the copies destroyed both results.
+
+Now the hidden prefix is marked once it holds a whole result, before the earlier `result.json` goes. While there is no `result.json`, readers
+take the marked prefix, and nothing deletes it. A test fails the export at each request in turn, and finds the old result and then the new one.
+If the bucket cannot be written at all, `fit` exports to a local folder before it stops its cluster.
+
+**What may be deleted.** Any key shaped like a part used to count as ours, so `--overwrite` deleted a user's `previous/taps-2024.parquet`, and an export
+to `fits` took the live one in `fits/week-2` for abandoned. Now a key is ours only if it fits the modes in `result.json`, by the rule for
+folders, or if a mark lists it. Only hidden prefixes directly under the result's are swept, and an export whose own was deleted fails.
 
 Racing exports could mix their parts. Each writes a claim and then lists the others', which S3's consistent listings make a
 lock: both may give up, but both cannot go on. A claim expires after 30 minutes, so an export that is paused for longer in the
-middle of its copying can still mix with a later one. Only a conditional write would close that.
+middle of its copying can still mix with a later one. Only a conditional write would close that. A claim from this host ends with its
+process, which its working folder shows. So two machines with the same host name must not export to one prefix at the same time.
+
+**Buckets with versions** keep the deleted hidden parts as noncurrent versions, as moto confirms. Arrow cannot delete a version, and a second
+client library with a further permission seemed too much for it. The manual asks for a lifecycle rule, which overwritten results need anyway.
+
+## A server in trouble
+
+Arrow's own retries last seconds, and their failure was reported as bad input. One function now repeats every request with growing pauses:
+a client's until its stall timeout, and a node's without end, since its job shows a long read as a stall. A refused connection counts only once
+the server has answered, or a mistyped endpoint would take the whole timeout to report.
+
+Arrow gives only a message to tell a busy server from a refusal, and one misleads. It reads a range straight into a buffer of that size, so a 404
+whose text is longer becomes `INTERNAL_FAILURE`. The test of racing exports hung on that, when one deleted a small object between another's HEAD and GET.
+After a failed read the object is now looked up again, which tells a missing or replaced one from a server in trouble.
 
 ## Requests
 

@@ -64,3 +64,15 @@ docs/performance.md has the figures.
   The constant was left: 3 million nonzeros were not timed on fewer than 8 cores, so the better rule is not known.
 - **Stopping early has a price.** Since `first-complete` the full-size job makes 16 to 20 exchanges where it made 42, and one seed in three on
   300 million ends 1.4% lower. The suspect is the rule that ends a dear search at its first failure. That was not confirmed.
+
+## A second look, which gained little
+
+`taskset -c 0-7 python benchmarks/client.py INPUT` gives the command's time less its loading and its fit. For 3 million nonzeros on a quiet
+machine it was 817 ms (718 to 879 in three runs of seven commands), and is 779 (759 to 837). That is within the noise. Two changes were kept, a line or two each:
+
+- Collecting rarely during a fit's imports. Timed alone, they take 310 ms without collections and 341 with them, at the best of 15.
+- Removing the cluster's files while its killed nodes free their memory. Each took about 50 ms on a busy machine, one after the other.
+
+What is left is imports. At their best the client's take 300 ms, with 60 for Arrow, 50 for NumPy and 70 for our own modules. Typer then loads Pydantic, in about 100 more.
+The nodes are ready 0.1 to 0.25 s before it on a busy machine. So only a client that needs neither Typer nor Arrow to submit would gain more.
+We guessed that Typer's building of 25 commands was dear. It takes 6 ms.
