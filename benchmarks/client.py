@@ -57,17 +57,13 @@ def standing(args: argparse.Namespace, folder: Path) -> list[dict[str, float]]:
         earlier = cluster.submit(args.input, 32, time_limit=TIME_LIMIT_S).finish(folder / "earlier")
         throttle(cluster, args.link * 1e6)
         for run in range(args.runs):
-            figures = {}
-            for way in ("finish", "wait and export"):
-                began, out = time.monotonic(), folder / f"{way} {run}"
-                job = cluster.submit(args.input, warm_start=earlier, time_limit=TIME_LIMIT_S)
-                figures["submit"] = time.monotonic() - began
-                result = job.finish(out) if way == "finish" else job.wait() and job.export(out)
-                seconds = result.summary.seconds
-                figures[way] = time.monotonic() - began - seconds["load"] - seconds["fit"]
-                job.delete()
+            began, out = time.monotonic(), folder / str(run)
+            job = cluster.submit(args.input, warm_start=earlier, time_limit=TIME_LIMIT_S)
+            submit_s, seconds = time.monotonic() - began, job.finish(out).summary.seconds
+            outside_s = time.monotonic() - began - seconds["load"] - seconds["fit"]
             size = sum(path.stat().st_size for path in out.glob("factors/*/*"))
-            runs.append(figures | {"link alone": size / args.link / 1e6})
+            runs.append({"outside": outside_s, "submit": submit_s, "link": size / args.link / 1e6})
+            job.delete()
     finally:
         cluster.down()
     return runs

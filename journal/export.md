@@ -51,3 +51,43 @@ their order now depends on the final zeros, and that order gains more. The clien
 
 The 1.1 GB lay between the two tensors, at 27 bytes a rider. It should become 0.76 to 0.94 GB, which is 5.1 to 6.3 s on that link, with about 2 s of handshakes gone.
 No lossless export through one such link can go below about 4.5 s. Beyond that, nodes must write to storage that they share, or the riders be left out.
+
+## Keeping the link busy
+
+On 512 machines the export took 3.0 to 4.3 s where the link needs 2.6, so we looked for the moments in which the link is idle.
+`benchmarks/client.py INPUT --nodes 24 --link 20` times a warm start of 1,875,000 riders, with the link modelled as a queue of 20 MB/s. The figure is
+the job less its loading and its fit, in milliseconds, on a quiet 32-core machine: the median and range of three alternating runs.
+
+| | Outside the solver | The link | The submission |
+|---|---|---|---|
+| Before | 1,673 (1,601–1,683) | 1,140 | 194 |
+| The first three changes below | 1,389 (1,381–1,397) | 1,140 | 189 |
+| With a head start as well | 1,419 (1,363–1,427) | 1,140 | 189 |
+
+The shares of the single changes were timed on a busy machine, the first two with 256 nodes:
+
+| Change | Gain |
+|---|---|
+| The first try goes to the holders in the manifest. Nodes are asked for their files only if one fails. | 45 to 60 ms |
+| The short modes travel first, and are compared with the earlier result while the riders arrive | 190 to 270 ms |
+| `previous/` is not read with `read_table`, which imports Arrow's datasets | 250 ms, once a process, so not in the table above |
+| The submission reads the earlier result once and on one thread, not twice on all cores | 162 ms became 44; made after the table above |
+
+A waiting client also made three commits for each poll, since etcd's reads go through its log: 30 a second, on machines that train. It now polls
+four times a second and keeps the leader's name for half a second, which makes 6. That is counted, and its effect on a job was not measured.
+
+**A head start** fetched the first 64 MB into memory as soon as the last center was saved, and used them only if the committed manifest named the same rows and
+scales. When it was designed, 180 ms lay between the save and the commit, nearly all of it cross-validation. That then became much cheaper, which left 15 to 25 ms.
+On 512 machines we would guess at a gain of 0.2 s, which is below the spread of their runs. It cost 100 lines and a second poll, and was removed.
+Commit bec15fc has it, and the benchmark there compares the two.
+
+**Fewer bytes still** cost too much. Bytes a rider and a shard's time, on newer fits than above:
+
+| Encoding | Neighbourhoods | Stand-in |
+|---|---|---|
+| As it is: zstd 1 | 10.0, 6 ms | 33.7, 15 ms |
+| zstd 7 | 9.7, 15 ms | 33.2, 53 ms |
+| zstd 19, one page a column | 9.3, 175 ms | 32.3, 2 s |
+| Byte streams, one page a column | 9.5, 9 ms | 39.4, 20 ms |
+
+No entry is a near-zero that could be dropped: none is below a ten-thousandth of its rider's total.

@@ -56,14 +56,14 @@ async def submit(
         world.submitting -= 1
 
 
-async def export(world, job, version=None, **options):
+async def export(world, job, version=None):
     """Exports and has the result judged."""
     files = {}
 
     async def write(path, data):
         files[path] = bytes(data)
 
-    destination = exporting.Destination(write, **options)
+    destination = exporting.Destination(write)
     exported = await exporting.export(world.control, job, version, destination, EXPORT_STALL_S)
     world.checker.exported(job, exported, files)
     world.counts["exports checked"] += 1

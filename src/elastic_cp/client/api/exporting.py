@@ -30,7 +30,6 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
-from elastic_cp.protocol.access.head_start import HeadStart
 from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord, Manifest
 from elastic_cp.version import __version__
 
@@ -44,7 +43,6 @@ async def export_into(
     stall_timeout_s: float,
     began: float | None,
     progress: Callable[[int, int], None],
-    head_start: HeadStart,
 ) -> None:
     """The result is `<staging>/result`. `places` has the staging folder, and where nodes write instead.
 
@@ -79,7 +77,7 @@ async def export_into(
             summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))
 
     try:
-        destination = Destination(write, prepare, for_nodes, omit, progress, describe, head_start)
+        destination = Destination(write, prepare, for_nodes, omit, progress, describe)
         record = (await export(control, job, version, destination, stall_timeout_s)).record
     except ExportStalled as error:
         raise Stalled(str(error)) from None

@@ -21,7 +21,6 @@ from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.protocol.access import tracing
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import keep_connected
-from elastic_cp.protocol.access.head_start import HeadStart
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
 from elastic_cp.protocol.core.tasks import both
@@ -46,7 +45,6 @@ class Job:
         """A Cluster closes its connections when nothing refers to it any more."""
         self._control = control
         self._bridge, self._run = bridge, bridge.run
-        self._head_start = HeadStart()
 
     def __repr__(self) -> str:
         return f"<Job {self.id}>"
@@ -103,17 +101,14 @@ class Job:
         began: float | None = None,
         on_status: OnStatus | None = None,
     ) -> Result:
-        """`wait`, then `export`. On a large cluster this is sooner, since it begins while it waits."""
+        """`wait`, then `export`. On a large cluster this is sooner, since it connects while it waits."""
         check_destination(out, overwrite)
-        # Files for a bucket would cross the client's link twice.
-        early = asyncio.sleep(0) if objects.is_url(out) else self._head_start.run(self._control, self.id)
-        with self._bridge.meanwhile(early):
-            with self._bridge.meanwhile(keep_connected(self._control)):
-                self.wait(stall_timeout=stall_timeout, on_status=on_status)
-            self.has_succeeded = True
-            return self.export(
-                out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
-            )
+        with self._bridge.meanwhile(keep_connected(self._control)):
+            self.wait(stall_timeout=stall_timeout, on_status=on_status)
+        self.has_succeeded = True
+        return self.export(
+            out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
+        )
 
     def export(
         self,
@@ -141,17 +136,7 @@ class Job:
         with objects.patience(stall_timeout), staged(out, overwrite) as staging:
             places = staging, for_nodes(out, staging)
             self._run(
-                export_into(
-                    self._control,
-                    self.id,
-                    version,
-                    omit,
-                    places,
-                    stall_timeout,
-                    began,
-                    progress,
-                    self._head_start,
-                )
+                export_into(self._control, self.id, version, omit, places, stall_timeout, began, progress)
             )
         return Result(out)
 

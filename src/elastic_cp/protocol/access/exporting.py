@@ -5,15 +5,14 @@ import contextlib
 import secrets
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.head_start import HeadStart
-from elastic_cp.protocol.access.parts import Files, Parts
+from elastic_cp.protocol.access.parts import Parts
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import ask
@@ -66,7 +65,6 @@ class Destination:
     progress: Callable[[int, int], None] = lambda done, total: None
     describe: Callable[[Exported], Awaitable[None]] = lambda exported: asyncio.sleep(0)
     """Runs once the short modes are written, while the long one's rows still arrive."""
-    head_start: HeadStart = field(default_factory=HeadStart)
 
 
 async def export(
@@ -185,27 +183,21 @@ class _Rendering:
         given: Counter[Member] = Counter()
         roll_call = RollCall(self._control.alive)
 
-        async def write(shard: int, files: Files | None) -> bool:
-            if files is None:
-                return False
-            for path, data in files.items():
-                await destination.write(path, data.data)
-            self._left.discard(shard)
-            self._written.notify()
-            destination.progress(self._total - len(self._left), self._total)
-            return True
-
         async def render(shard: int) -> None:
-            if await write(shard, await destination.head_start.take(parts, shard)):
-                return
             holders = list(inventory.of(parts.shards.name(shard)))
             while holders:
                 holder = min(holders, key=lambda node: given[node])
                 holders.remove(holder)
                 given[holder] += 1
                 async with turns[parts.is_long(shard)]:
-                    if await write(shard, await parts.fetch(shard, holder, inventory, roll_call)):
-                        return
+                    if (files := await parts.fetch(shard, holder, inventory, roll_call)) is None:
+                        continue
+                    for path, data in files.items():
+                        await destination.write(path, data.data)
+                self._left.discard(shard)
+                self._written.notify()
+                destination.progress(self._total - len(self._left), self._total)
+                return
 
         # The largest first, so that they are spread evenly.
         await every(map(render, sorted(self._left, key=lambda shard: -parts.shards.files[shard].size)))

@@ -45,11 +45,6 @@ class Parts:
     def is_long(self, shard: int) -> bool:
         return self._layout.sharding.modes_of(shard) == (self._layout.grid.slice_mode,)
 
-    def identity(self, shard: int) -> object:
-        """All that a shard's files depend on."""
-        rows, labels = ((folder.name(shard), folder.files[shard].checksum) for folder in self.sources)
-        return rows, labels, self._scales.tobytes(), self.order, tuple(self.folders)
-
     async def as_recorded(self) -> Inventory:
         """The holders that made the files durable. Asking who has them now would wait for every node."""
         alive = {member.id: member for member in await self._control.alive()}

@@ -116,7 +116,7 @@ class Ending(msgspec.Struct, frozen=True):
 
 
 class Progress(msgspec.Struct, frozen=True, kw_only=True):
-    """From the coordinator's memory. No answer depends on it."""
+    """From the coordinator's memory, for display alone."""
 
     epoch: int
     phase: str
@@ -130,7 +130,6 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     failure: str | None = None
     """What holds the job up. The record that the client has read may not show it yet."""
     queue_place: int | None = None
-    ending: Ending | None = None
 
 
 class AwaitChange(Request[bool], frozen=True):

@@ -110,7 +110,7 @@ class Coordinator:
         if self._view is None or self._fit is None:
             failure = self._failure if self._writer.phase == "recover" else None
             return m.Progress(epoch=epoch, phase=self._writer.phase, done=self._writer.done, failure=failure)
-        controller, steps, versions = self._fit
+        controller, steps, _ = self._fit
         return m.Progress(
             epoch=epoch,
             phase=self._writer.phase,
@@ -119,7 +119,6 @@ class Coordinator:
             controller=controller.status(),
             stragglers=tuple(sorted({self._view.blocks[block].id for block in controller.stragglers()})),
             failure=self._holdup(self._view),
-            ending=versions.ending,
         )
 
     async def run(self) -> None:
