@@ -165,3 +165,10 @@ def test_an_overall_pace_that_is_only_heading_for_rest_is_not_yet_rest():
 def test_a_groups_pace_counts_for_less_only_if_it_is_falling(power, verdict):
     growth = np.cumprod(1 + 3e-3 * (np.arange(1, 9) / 7) ** -power)
     assert run(controller_for(), lambda step: report(quiet_group=growth[step]), steps=8)[0] is verdict
+
+
+@pytest.mark.parametrize(("gain", "sealed_at"), [(1e-3, 2.5), (1e-4, 3.5)])
+def test_a_step_that_may_be_the_last_waits_longer(gain, sealed_at):
+    controller = controller_for()
+    run(controller, lambda step: report(1 + gain * step), steps=2)
+    assert controller.seal_at(dict.fromkeys(range(BLOCKS - 1), 2.0), 2.0) == sealed_at

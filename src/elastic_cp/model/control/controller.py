@@ -41,6 +41,8 @@ FORMAT = 2
 REPLICATED_STARTING_STEPS = 8
 """Where blocks share the slice mode's rows, an exchange gives those just one step."""
 GRACE = 0.5
+NEAR_REST = 4.0
+"""The next step may bring a residual below this to rest."""
 PLATEAU = 1e-3
 """A round that gains or loses less of what is explained. That may be the gauge's sample, not the tensor."""
 RISE = {True: 2e-5, False: 0.02}
@@ -119,7 +121,9 @@ class Controller:
         """When to seal a step if no more blocks become ready."""
         if self.plan.barrier:
             return now if len(ready) == self._problem.blocks else math.inf
-        return self._quorum.close_at(ready, now)
+        # A last step that left a block out would cost another step.
+        may_be_last = self._gauges.residual < NEAR_REST
+        return self._quorum.close_at(ready, now, patience=3 if may_be_last else 1)
 
     def step(self, reports: Mapping[int, Report], now: float) -> Decision:
         done, rule = self.plan, self._rule(reports)

@@ -18,8 +18,8 @@ class Quorum:
         self._began_at: float | None = None
         self._reached_at: float | None = None
 
-    def close_at(self, ready: Collection[int], now: float) -> float:
-        """When to end the round if nobody else becomes ready."""
+    def close_at(self, ready: Collection[int], now: float, patience: float = 1.0) -> float:
+        """When to end the round if nobody else becomes ready. `patience` multiplies the grace."""
         members = len(self._work)
         if len(ready) == members:
             return now
@@ -31,7 +31,7 @@ class Quorum:
             self._reached_at = now
         if len(self.behind.union(ready)) == members:
             return now
-        return self._reached_at + self._grace * (self._reached_at - self._began_at)
+        return self._reached_at + patience * self._grace * (self._reached_at - self._began_at)
 
     def begin(self, now: float) -> None:
         self._began_at, self._reached_at = now, None
