@@ -37,7 +37,7 @@ def parse():
     add("--out", type=Path, required=True, help="a new folder for the cluster and the record")
     add("--nodes", type=int, default=16)
     add("--machines", type=int, default=8, help="over which the nodes are spread, three with etcd members")
-    add("--analysts", type=int, default=2, help="each of whom keeps one job submitted")
+    add("--analysts", type=int, default=4, help="each of whom keeps one job submitted")
     add("--blocks", type=int, help="of each job; by default one a node, so that all jobs use all machines")
     add("--local", action="store_true", help="a local cluster with SQLite, in place of etcd and TLS")
     add("--rows", action="store_true", help="relays and heads, however few the nodes")

@@ -158,6 +158,8 @@ class RecordedLedger(Wrapper):
         if written := await self._inner.swap(key, revision, value):
             if commits:
                 await self._tap.pass_point("committed")
+            if key.startswith("inputs/"):
+                self._tap.write("listed", job=key.split("/")[1])
             self._seen(key, Entry(value, written))
         return written
 

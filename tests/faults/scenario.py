@@ -42,6 +42,10 @@ class Scenario:
     def running(self, job, after_epoch=0):
         return self.wait(job, lambda status: status["state"] == "running" and status["epoch"] > after_epoch)
 
+    def waiting(self, job):
+        assert self.wait(job, lambda status: status["queue_place"])["state"] == "queued"
+        return job
+
     def stalled(self, job, text):
         return self.wait(job, lambda status: status["state"] == "stalled" and text in status["reason"])
 

@@ -2,9 +2,11 @@
 
 import pytest
 
+from elastic_cp.protocol.epochs.allocation import MOST_SMALL_JOBS_A_NODE
+from tests.faults.checker import neighbours
 from tests.faults.scenario import scenario
 from tests.faults.tensors import KIND_FOR_LOSS
-from tests.faults.testbed import until
+from tests.faults.testbed import IN_ROWS, until
 
 LOSSES = list(KIND_FOR_LOSS)
 METHODS = ("elastic", "tied", "average", "sync")
@@ -31,17 +33,28 @@ def test_each_loss_and_method_recovers_from_a_lost_owner(tmp_path, jobs):
     assert s.findings.checked["P1 recovery resumes from the latest saved version or a later step"]
 
 
+def assert_start_in_order(s, running, waiting):
+    """As each running job makes room, the next starts and the rest go on waiting."""
+    for n, job in enumerate(waiting):
+        for other in waiting[n:]:
+            s.waiting(other)
+        assert s.clients.cancel(running[n])
+        s.wait(job, lambda status: status["version"])
+        assert all(s.clients.status(other)["state"] == "queued" for other in waiting[n + 1 :])
+
+
 def test_queued_jobs_uploads_and_warm_starts_survive_a_restart_in_order(tmp_path):
     with scenario(tmp_path, 4) as s:
         earlier = s.finish(s.submit())
-        jobs = [s.held_job(seed=1), s.submit(week=1, warm_start=earlier), s.submit(week=1, upload=True)]
-        assert [s.clients.status(job)["state"] for job in jobs[1:]] == ["queued", "queued"]
+        running = [s.held_job(seed=seed) for seed in range(MOST_SMALL_JOBS_A_NODE)]
+        waiting = [s.waiting(s.submit(week=1, warm_start=earlier)), s.waiting(s.submit(week=1, upload=True))]
+        epoch = s.running(running[-1])["epoch"]
         with s.bed.down(s.bed.machines):
-            s.release()
-        for job in jobs:
+            pass
+        s.running(running[-1], epoch)
+        assert_start_in_order(s, running, waiting)
+        for job in (running[-1], *waiting):
             s.finish(job)
-        ends = [s.clients.cluster.job(job).logs()[-1].time for job in jobs]
-    assert ends == sorted(ends)
 
 
 def test_a_deleted_job_goes_from_a_machine_that_returns_later(tmp_path):
@@ -75,24 +88,33 @@ def test_machines_are_drained_and_join_during_a_job(tmp_path):
             assert s.clients.export(done, patience_s=120)
 
 
-def test_failures_under_another_job_cost_a_queued_one_no_place(tmp_path):
-    """Two jobs share the failures, since one that met all ten could rightly rest and let the next pass."""
-    with scenario(tmp_path, 5, nodes=3) as s:
-        running, relief, first = s.held_job(), s.submit(seed=3), s.submit(seed=1)
-        victims = [node["id"] for node in s.clients.nodes() if "coordinator" not in node["roles"]]
+def test_failures_under_other_jobs_cost_a_queued_one_no_place(tmp_path):
+    """Two sets of jobs share the failures, since one that met all ten could rightly let the next pass."""
+    with scenario(tmp_path, 4) as s:
+        running = [s.held_job(seed=seed) for seed in range(MOST_SMALL_JOBS_A_NODE)]
+        *relief, first = (s.waiting(s.submit(seed=seed)) for seed in range(MOST_SMALL_JOBS_A_NODE + 1))
         while (epoch := s.clients.status(first)["epoch"]) < 10:
             if epoch >= 5 and running != relief:
-                assert s.clients.cancel(running)
-                s.wait(running := relief, lambda status: status["version"])
+                assert_start_in_order(s, running, running := relief)
                 continue
-            s.bed.kill_nodes([victims.pop()])
-            s.wait(first, lambda status, epoch=epoch: status["epoch"] > epoch)
-            s.running(running)
-        assert s.clients.status(first)["state"] == "queued"
-        second = s.submit(seed=2)
-        assert s.clients.cancel(running)
-        s.release()
-        s.wait(second, lambda status: status["version"])
-        assert s.clients.cancel(second)
-        s.wait(first, lambda status: status["version"])
-        assert s.clients.cancel(first) and s.clients.export(first, patience_s=120)
+            s.bed.kill_nodes([s.node("coordinator")["id"]])
+            s.wait(first, lambda status, epoch=epoch: status["epoch"] > epoch and status["queue_place"])
+            for job in running:
+                s.running(job)
+        assert_start_in_order(s, running, [first, s.submit(seed=9)])
+        assert all(s.clients.cancel(job) for job in s.clients.live[:])
+        assert s.clients.export(first, patience_s=120)
+
+
+def test_a_failure_disturbs_only_the_job_on_that_machine(tmp_path):
+    with scenario(tmp_path, 9, environment=IN_ROWS) as s:
+        struck, spared = s.held_job(), s.held_job(seed=1)
+        before = s.running(spared)
+        for fault in (s.bed.paused, lambda machine: s.bed.down([machine])):
+            status, leader = s.running(struck), s.node("coordinator")["machine"]
+            with fault(s.bed.machine(min(set(status["machines"]) - {*before["machines"], leader}))):
+                s.running(struck, status["epoch"])
+        assert s.clients.status(spared)["epoch"] == before["epoch"]
+        s.finish(struck)
+        s.finish(spared)
+    assert s.findings.checked[neighbours.RULE] >= 2

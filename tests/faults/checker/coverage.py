@@ -21,7 +21,8 @@ def check(record, ledger, findings):
     for case in (*KIND_FOR_LOSS, *METHODS, "upload", "warm", "ranks"):
         findings.require(case in met, RULE, f"no {case} job was exported after a recovery")
     for case in (
-        "queued",
+        "jobs submitted beside another",
+        "faults under several running jobs",
         "exports during cleanup",
         "jobs last seen converged",
         "epochs resumed from memory",

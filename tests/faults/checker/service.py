@@ -1,6 +1,11 @@
 """What a standing cluster promises its users: the queue's order, and warm starts."""
 
+import math
+
 import numpy as np
+
+TOGETHER_S = 2.0
+"""Jobs that get their nodes in the same moment write so in any order."""
 
 
 def check(record, ledger, findings):
@@ -10,7 +15,8 @@ def check(record, ledger, findings):
 
 
 def _check_queue(record, ledger, submits, findings):
-    """A job may be passed once it has stalled, but never before it has had a turn."""
+    """A job may be passed until it is listed, and once it has had a turn, but never in between."""
+    listed_at = {event["job"]: event["t"] for event in reversed(record["listed"])}
     first_turns = {
         job: next((event["t"] for event in history if event["state"] != "queued"), None)
         for job, history in ledger.histories.items()
@@ -19,12 +25,14 @@ def _check_queue(record, ledger, submits, findings):
     for job, submit in submits.items():
         loaded = next((e for e in ledger.histories.get(job, ()) if e["state"] == "loading"), None)
         for earlier, before in submits.items():
-            if loaded and before["t"] < submit["began"] and earlier in first_turns:
+            if loaded and max(before["t"], listed_at.get(earlier, math.inf)) < submit["began"]:
                 turn = first_turns[earlier]
-                had_turn = earlier in deleted if turn is None else turn <= loaded["t"]
+                had_turn = earlier in deleted if turn is None else turn <= loaded["t"] + TOGETHER_S
                 findings.require(had_turn, "jobs start in order", f"job {job} passed {earlier}")
         if loaded and any(_is_active(ledger.at(other, submit["t"])) for other in submits if other != job):
-            findings.seen["queued"] += 1
+            findings.seen["jobs submitted beside another"] += 1
+    waited = {event["job"] for event in record["status"] if event["reply"] and event["reply"]["queue_place"]}
+    findings.seen["jobs that waited for nodes"] += len(waited)
 
 
 def _is_active(revision):
