@@ -14,6 +14,7 @@ import os
 import random
 import signal
 import traceback
+from collections import defaultdict
 from pathlib import Path
 
 import xxhash
@@ -230,8 +231,8 @@ class RecordedNode(Node):
         self._unread = set()
         self._opened = set()
         self._shardings = {}
-        self._plan = Plan()
-        """The latest that this node has handed out as a coordinator."""
+        self._plans = defaultdict(Plan)
+        """By job, the latest that this node has handed out as a coordinator."""
         host = dataclasses.replace(
             host,
             me=replace(host.me, host=host.me.machine) if os.environ.get("FAULTS_OWN_HOSTS") else host.me,
@@ -263,7 +264,7 @@ class RecordedNode(Node):
         if isinstance(request, m.Read):
             self._record_read(request, reply)
         if isinstance(request, m.Ready):
-            self._plan = reply.plan or Plan()
+            self._plans[request.epoch.job] = reply.plan or Plan()
             self._tap.write("sealed", **_epoch(request.epoch), step=reply.step, plan=reply.plan)
         return reply
 
@@ -273,13 +274,14 @@ class RecordedNode(Node):
 
     async def _hold_back(self, request):
         await asyncio.sleep(self._pace_s * self._random.uniform(0.75, 1.25))
-        if self._plan.momentum and "crawl" in self._tap.switches:
+        plan = self._plans[request.epoch.job]
+        if plan.momentum and "crawl" in self._tap.switches:
             await asyncio.sleep(CRAWL_S)
-        if self._plan.momentum:
+        if plan.momentum:
             await self._wait_while("momentum")
-        if self._plan.final:
+        if plan.final:
             await self._wait_while("final-refit")
-        if max(each.sequence for each in request.exchanges) > BRAKE_AFTER:
+        if plan.final or max(each.sequence for each in request.exchanges) > BRAKE_AFTER:
             await self._wait_while("brake")
 
     async def _wait_while(self, switch):

@@ -3,7 +3,7 @@
 full-MACHINE        writes fail as on a full disk
 cut-MACHINE-HOST    the machine's calls to that host get no answer
 no-ledger-MACHINE   its nodes' calls to the ledger get none
-brake               workers wait after BRAKE_AFTER exchanges, so that the job cannot end
+brake               workers wait after BRAKE_AFTER exchanges or before the last, so that the job cannot end
 crawl               steps with momentum are slow, so that versions are saved among them
 momentum            no step with momentum is sealed
 final-refit         the last step is not sealed
