@@ -39,6 +39,11 @@ class TracedCluster(elastic_cp.Cluster):
 
 
 class TracedLedger(Wrapper):
+    def __init__(self, inner, tap):
+        super().__init__(inner, tap)
+        self._written = {}
+        """A client may swap on what it wrote before the export began, without reading it again."""
+
     async def read(self, key):
         entry = await self._inner.read(key)
         if entry and self._is_traced(key):
@@ -46,8 +51,17 @@ class TracedLedger(Wrapper):
         return entry
 
     async def swap(self, key, revision, value):
-        if not self._is_traced(key):
-            return await self._inner.swap(key, revision, value)
+        if self._is_traced(key):
+            written = await self._traced_swap(key, revision, value)
+        else:
+            written = await self._inner.swap(key, revision, value)
+        if written:
+            self._written[key] = Entry(value, written)
+        return written
+
+    async def _traced_swap(self, key, revision, value):
+        if (last := self._written.get(key)) and last.revision == revision:
+            self._seen(last)
         swaps, holds = self._tap.trace["swaps"], _retention(Entry(value, revision))["holds"]
         swaps.append(swap := {"t": self._tap.now(), "replaces": revision, "holds": holds})
         if not (written := await self._inner.swap(key, revision, value)):
