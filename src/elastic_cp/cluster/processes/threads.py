@@ -9,19 +9,23 @@ from typing import TypeVar
 
 T = TypeVar("T")
 
-COMPUTE_NICENESS = 10
+COMPUTE_NICENESS, SPARE_NICENESS = 10, 19
 
 
 class ThreadPools:
     """A Threads. Threads start only when needed, so an idle node has none."""
 
     def __init__(self) -> None:
-        self._compute = ThreadPoolExecutor(64, "compute", initializer=_lower_priority)
+        self._compute = ThreadPoolExecutor(64, "compute", _lower_priority, (COMPUTE_NICENESS,))
+        self._spare = ThreadPoolExecutor(16, "spare", _lower_priority, (SPARE_NICENESS,))
         self._quick = ThreadPoolExecutor(16, "quick")
-        self._mounted = ThreadPoolExecutor(1024, "mounted", initializer=_lower_priority)
+        self._mounted = ThreadPoolExecutor(1024, "mounted", _lower_priority, (COMPUTE_NICENESS,))
 
     async def compute(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._compute, work)
+
+    async def spare(self, work: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._spare, work)
 
     async def quick(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._quick, work)
@@ -30,6 +34,6 @@ class ThreadPools:
         return await asyncio.get_running_loop().run_in_executor(self._mounted, work)
 
 
-def _lower_priority() -> None:
+def _lower_priority(niceness: int) -> None:
     if sys.platform == "linux":  # Elsewhere niceness belongs to the whole process.
-        os.nice(COMPUTE_NICENESS)
+        os.nice(niceness)

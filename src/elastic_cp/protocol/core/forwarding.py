@@ -1,7 +1,8 @@
 """Calls down the tree. Those that are made together travel together, and so do their replies.
 
 The tree is only a shortcut. Whatever fails to get through on it is sent again directly, which every request
-allows, so a cut is still reported by the caller and a lost node is still the coordinator's to give up.
+allows, so a lost node is still the coordinator's to give up. A link that fails is reported as a cut, and is
+not tried again until a greeting gets through.
 """
 
 import asyncio
@@ -14,7 +15,8 @@ from typing import Any, TypeAlias, TypeVar
 import numpy as np
 
 from elastic_cp.protocol.core import codec, packing
-from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.messages import Greet
+from elastic_cp.protocol.core.peers import CUT_SILENCES, Peers
 from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.tasks import abandon, now
 from elastic_cp.protocol.core.tree import Tree
@@ -59,6 +61,7 @@ class Forwarder:
         self._waiting: dict[int, _Call] = {}
         self._unsent: dict[tuple[str, bool], list[_Call]] = {}
         self._sending: set[asyncio.Task[None]] = set()
+        self._mending: dict[str, asyncio.Task[None]] = {}
 
     async def pass_down(self, path: Path, request: Request[Any], *, singly: bool) -> np.ndarray | None:
         """The encoded reply, or None if it did not get through. `singly`: do not wait for other replies."""
@@ -118,7 +121,22 @@ class Forwarder:
     async def _reach(self, path: Path, request: Request[Any], singly: bool) -> np.ndarray | None:
         if len(path) > 1:
             return await self.pass_down(path, request, singly=singly)
-        return packing.as_array(codec.dumps(await self.peers.call(path[0], request)))
+        return packing.as_array(codec.dumps(await self._hop(path[0], request)))
+
+    async def _hop(self, address: str, request: Request[T]) -> T:
+        if address in self._mending:
+            raise Unreachable(f"{address} did not answer lately")
+        try:
+            return await self.peers.call(address, request)
+        except Unreachable as error:
+            if not error.gone and address not in self._mending:
+                self._mending[address] = asyncio.create_task(self._mend(address))
+            raise
+
+    async def _mend(self, address: str) -> None:
+        with contextlib.suppress(Unreachable, Refused):
+            await self.peers.insist(address, Greet(), CUT_SILENCES * self.peers.silence_s)
+        del self._mending[address]
 
     async def _send(self, hop: str, singly: bool) -> None:
         calls = self._unsent.pop((hop, singly))
@@ -133,7 +151,7 @@ class Forwarder:
                 tuple((call.number, call.path or (hop,), positions[id(call.request)]) for call in calls),
                 (self.me.address, self.me.incarnation) if singly else None,
             )
-            answer = asyncio.ensure_future(self.peers.call(hop, bundle))
+            answer = asyncio.ensure_future(self._hop(hop, bundle))
             wanted = asyncio.ensure_future(asyncio.wait([call.reply for call in calls]))
             await asyncio.wait([answer, wanted], return_when=asyncio.FIRST_COMPLETED)
             if answer.done() and not answer.exception():

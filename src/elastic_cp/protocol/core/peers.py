@@ -16,6 +16,8 @@ T = TypeVar("T")
 
 FIRST_RETRY_S = 0.05
 LONGEST_RETRY_S = 0.5
+CUT_SILENCES = 4
+"""A call that is repeated for so many of the network's silences lets the leader judge the cut."""
 
 log = logging.getLogger(__name__)
 

@@ -35,6 +35,8 @@ class Shuffler:
         self._prepared: tuple[m.Prepare, Post[m.Parcel]] | None = None
         self._building = asyncio.Lock()
         """Work waits here and not in threads, since each thread keeps memory of its own."""
+        self._reading = asyncio.Semaphore(session.host.cores)
+        """Bundles that shared a core would all be read late, and leave the network idle until then."""
 
     @property
     def plan(self) -> m.Prepare:
@@ -78,8 +80,9 @@ class Shuffler:
             return [m.Parcel(block, stretches, chunks.get(block)) for block in blocks]
 
         while not bundle.is_read:
-            with span("read"):
-                parcels = await self._reader.watched("the input", split_next, plan.read_patience_s)
+            async with self._reading:
+                with span("read"):
+                    parcels = await self._reader.watched("the input", split_next, plan.read_patience_s)
             with span("send", bytes=sum(parcel.chunk.nbytes for parcel in parcels if parcel.chunk)):
                 await post.send(parcels)
             del parcels

@@ -112,9 +112,13 @@ def _queues(
 
 
 def _take(queue: deque[Owed], sizes: Sequence[float], rows: float) -> list[Owed]:
-    """At least one, and as many more for the same blocks as fit in `rows`."""
+    """At least one, and as many more for the same blocks as come nearest to `rows`.
+
+    Stopping short would leave every node a last small bundle, to be read and sent after all the rest.
+    """
     taken = [queue.popleft()]
     rows -= sizes[taken[0].piece]
-    while queue and queue[0].blocks == taken[0].blocks and (rows := rows - sizes[queue[0].piece]) >= 0:
+    while queue and queue[0].blocks == taken[0].blocks and rows >= sizes[queue[0].piece] / 2:
         taken.append(queue.popleft())
+        rows -= sizes[taken[-1].piece]
     return taken

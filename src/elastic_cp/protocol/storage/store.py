@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import zlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -18,7 +19,7 @@ from elastic_cp.protocol.core.messages import (
     Retention,
     Scrub,
 )
-from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.peers import CUT_SILENCES, Peers
 from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.core.tasks import Scope, Signal, first_found
@@ -29,8 +30,6 @@ SAVED_AT_COPIES = 2
 MOST_WAITING_BYTES = 1 << 30
 """Spare copies that a slow disk may fall behind by."""
 FETCH_TIMEOUT_S = 120.0
-INSIST_SILENCES = 4
-"""For how many of the network's silences a call is repeated: enough for the leader to judge the cut."""
 
 
 async def replicate(
@@ -83,10 +82,18 @@ class Store:
         """They are not deleted like damaged files, since the error may pass and the copy may be the last."""
 
     async def save(
-        self, name: str, value: object, keepers: Sequence[Keeper], copies: int, scope: Scope
+        self,
+        name: str,
+        value: object,
+        keepers: Sequence[Keeper],
+        copies: int,
+        scope: Scope,
+        *,
+        waited_for: bool = True,
     ) -> Stored:
         """Writes a value here and to other machines. Returns once it is durable on two."""
-        data = await self._host.threads.compute(lambda: packing.pack(value))
+        threads = self._host.threads
+        data = await (threads.compute if waited_for else threads.spare)(lambda: packing.pack(value))
         checksum = await self._checksum(data)
         everyone, silent = [Keeper.of(self._host.me), *keepers], set()
 
@@ -191,7 +198,11 @@ class Store:
             failures[address] = f"the copy from {address} was damaged on its way"
             return None
 
-        for address in sorted(file.addresses, key=lambda address: address != self._host.me.address):
+        # Many nodes may want one file at once, so each has its own order of the holders.
+        me = self._host.me.address
+        for address in sorted(
+            file.addresses, key=lambda each: (each != me, zlib.crc32((each + me).encode()))
+        ):
             if (data := await checked(address, self._peers.call)) is not None:
                 return data
         # On all at once, since the end that is cut off from more machines gets the blame.
@@ -201,7 +212,7 @@ class Store:
 
     async def _insist(self, address: str, request: Request[T]) -> T:
         """The last resort. Unlike a single attempt, it has a peer that stays silent reported as a cut."""
-        return await self._peers.insist(address, request, INSIST_SILENCES * self._peers.silence_s)
+        return await self._peers.insist(address, request, CUT_SILENCES * self._peers.silence_s)
 
     async def _write(self, name: str, data: Array) -> None:
         if self._waiting_bytes > MOST_WAITING_BYTES:
