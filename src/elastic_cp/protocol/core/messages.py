@@ -18,7 +18,7 @@ from elastic_cp.model.search.samples import Cut, Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member, Request
-from elastic_cp.protocol.core.records import Folder, Norms, Source, Stored
+from elastic_cp.protocol.core.records import Norms, Source, Stored
 from elastic_cp.protocol.core.timeline import TimedSpan
 from elastic_cp.tensor.dictionary import Dictionary, Offer
 from elastic_cp.tensor.grid import Grid, Sharding
@@ -106,13 +106,6 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 class ListNodes(Request[list[NodeStatus]], frozen=True):
     pass
-
-
-class Ending(msgspec.Struct, frozen=True):
-    """A final center that is saved, but neither scored nor committed."""
-
-    shards: Folder
-    norms: tuple[Norms, ...]
 
 
 class Progress(msgspec.Struct, frozen=True, kw_only=True):

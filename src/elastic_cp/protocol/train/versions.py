@@ -64,7 +64,6 @@ class Outdone(Exception):
 class Versions:
     def __init__(self, view: View, layout: Layout, steps: Steps, earned: State | None = None) -> None:
         self.saved = Signal()
-        self.ending: m.Ending | None = None
         self._earned = earned
         self._view = view
         self._layout = layout
@@ -143,8 +142,6 @@ class Versions:
             if not np.isfinite(squares).all():
                 raise Diverged
             shards = view.folder(path, [{shard: each.stored for shard, each in saved.items()}])
-            if pin.verdict in FINAL_STATES:
-                self.ending = m.Ending(shards, norms)
             validated = await self._cross_validate(pin, sums)
             score = await scoring
         finally:
