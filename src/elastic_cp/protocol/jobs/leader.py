@@ -115,6 +115,8 @@ class Leader:
                     return await coordinator.ready(request)
                 raise Refused("stale", "the job is not coordinated here")
             case m.Sweep():
+                if not request.catalog.startswith(f"{self._cluster.term}."):
+                    raise Refused("stale", "the asker follows another leader")
                 return {job: self._retentions[job] for job in request.jobs if job in self._retentions}
             case m.Nudge(job=None):
                 return self._members.adopt(await self._cluster.registry.roster())

@@ -1,8 +1,8 @@
 """The coordinator's side of the search: generations of trials, whose best models are stored.
 
-Each generation is written to the ledger while the next runs, and the survivors' trials run on into the next
-epoch. So a failure costs the lost searcher's trial. The winner is stored as a warm start's rows are, and the
-owners start from it in the same way.
+Each generation ends with a write to the ledger, and the survivors' trials run on into the next epoch. So a
+failure costs the lost searcher's trial. The winner is stored as a warm start's rows are, and the owners start
+from it in the same way.
 """
 
 import asyncio
@@ -61,31 +61,25 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
     rank, nodes = layout.problem.settings.rank, [view.blocks[block] for block in searchers]
     quorum, found = Quorum(len(searchers), GRACE), _found(view, rank)
 
-    async def commit(found: Found) -> None:
-        def change(record: JobRecord) -> JobRecord:
-            # After a failure, a generation shows that the job is not what keeps crashing the nodes.
-            waited_in = record.epoch if record.epoch > layout.epoch else record.waited_in
-            return replace(record, searches=record.searches | {rank: found}, waited_in=waited_in)
-
-        await view.confirm({holder for model in found.models for holder in model.files[0].holders})
-        await view.writer.write(change)
-
-    def generation() -> Awaitable[Found]:
-        return _generation(view, layout, searchers, quorum, blocks_back, found)
+    def commit(record: JobRecord) -> JobRecord:
+        # After a failure, a generation shows that the job is not what keeps crashing the nodes.
+        waited_in = record.epoch if record.epoch > layout.epoch else record.waited_in
+        return replace(record, searches=record.searches | {rank: found}, waited_in=waited_in)
 
     if layout.problem.warm and not found.models:
         await blocks_back.wait()
         found = await _continue(view, layout, searchers)
-    if not found.standings.done:
-        found = await generation()
-    while not found.standings.done and _time_left_s(view) != 0:
-        found, _ = await both(generation(), commit(found))
+    while not found.standings.done:
+        found = await _generation(view, layout, searchers, quorum, blocks_back, found)
+        if found.standings.done or _time_left_s(view) == 0:
+            break
+        await view.writer.write(commit)
     with_samples = [*nodes, *(node for node, opened in view.opened.items() if rank in opened.trials)]
     steadiness, _ = await both(
         _stability(view, nodes[0], found), view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank))
     )
     found = Found(replace(found.standings, done=True), found.models[:1], steadiness, found.counts)
-    await commit(found)
+    await view.writer.write(commit)
 
 
 async def _continue(view: View, layout: Layout, searchers: list[int]) -> Found:
@@ -110,6 +104,7 @@ async def _continue(view: View, layout: Layout, searchers: list[int]) -> Found:
     replies = await view.calls(calls)
     stored = replies[0][1]
     assert stored is not None
+    await view.confirm(set(stored.holders))
     terms = [term for term, _ in replies if term]
     counts, has_changed = continuing.judge(problem, earlier, terms) if earlier and terms else ((), True)
     standings = Standings(done=not (has_changed and samples.is_searched(problem)))
@@ -191,6 +186,7 @@ async def _generation(
 
     wanted = sorted(each.searcher for each in winners if each.searcher is not None)
     kept = dict(zip(wanted, await every(map(keep, wanted)), strict=True))
+    await view.confirm({holder for folder in kept.values() for holder in folder.files[0].holders})
     return Found(standings, tuple(map(model, winners)) or found.models, counts=found.counts)
 
 
