@@ -252,6 +252,8 @@ class RecordedNode(Node):
         self._record_request(request)
         if isinstance(request, m.RunTrial):
             await self._wait_while(f"generation-{request.generation}")
+        if isinstance(request, m.Work) and request.plan.final:  # No reply to `Ready` has told of this plan.
+            await self._wait_while("brake")
         if isinstance(request, m.Serve):
             await self._wait_while(f"rank-{request.problem.settings.rank}")
         try:
