@@ -72,11 +72,12 @@ async def test_a_small_job_runs_beside_a_large_one_and_a_large_one_waits(world):
     await cancel_all(world)
 
 
-@shared(20)
-async def test_a_large_job_leaves_room_for_the_small_ones_that_are_there(world):
+@shared(25)
+async def test_a_large_job_leaves_room_for_the_leader_and_the_small_ones_that_are_there(world):
     small = await training(world, exchanges=ENDLESS)
     large = await training(world, **LARGE)
-    assert len(machines(world, large)) == 16 and not machines(world, large) & machines(world, small)
+    assert len(machines(world, large)) == 20 and not machines(world, large) & machines(world, small)
+    assert world.leader.machine not in machines(world, large) | machines(world, small)
     await cancel_all(world)
 
 

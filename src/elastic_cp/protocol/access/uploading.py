@@ -1,7 +1,6 @@
 """A client's side of an upload: input that the nodes cannot see, and a warm start's rows."""
 
 import asyncio
-import itertools
 import zlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
@@ -20,6 +19,8 @@ from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile
 
 PUT_TIMEOUT_S = 600.0
+BYTES_A_TURN = 4 << 20
+"""Small files stay together, since a job depends on every node that reads for it."""
 
 
 class Uploader:
@@ -37,8 +38,8 @@ class Uploader:
         self._network = network
         self._members, self._alive = list(members), alive
         self._keepers = placement.keepers(members)
-        start = zlib.crc32(job.encode()) % len(members)  # Or the first node would read every job's input.
-        self._rota = itertools.islice(itertools.cycle(placement.spread(members)), start, None)
+        self._rota, self._sent_bytes = placement.spread(members), 0
+        self._start = zlib.crc32(job.encode())  # Or the first node would read every job's input.
 
     async def send_input(self, job: str, index: int, file: InputFile) -> Upload:
         name, data = f"{packing.upload_path(job)}/{index}-{Path(file.path).name}", whole_content(file)
@@ -52,7 +53,9 @@ class Uploader:
         return WarmStart(tuple(modes), Folder(path, (stored,)))
 
     async def _send(self, name: str, data: Array) -> Stored:
-        checksum, member, scope = packing.checksum(data), next(self._rota), Scope()
+        member = self._rota[(self._start + self._sent_bytes // BYTES_A_TURN) % len(self._rota)]
+        self._sent_bytes += min(len(data), BYTES_A_TURN)
+        checksum, scope = packing.checksum(data), Scope()
         roll_call = RollCall(self._presumed_alive)
 
         async def give_up_on(keeper: Keeper) -> None:

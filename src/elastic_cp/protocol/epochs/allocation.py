@@ -48,6 +48,8 @@ class Claim:
     wants_all: bool = False
     """The job has stalled on a share."""
     share: Share | None = None
+    waits: bool = False
+    """It has asked for a share in vain. Only then does a small job hold up later ones."""
     memory: Mapping[str, int] = field(default_factory=dict)
     """Bytes by host, that it holds or waits for."""
     used: set[str] = field(default_factory=set)
@@ -77,7 +79,7 @@ class Allocation:
 
     def leave(self, claim: Claim) -> None:
         self._line.pop(claim.record.id, None)
-        claim.share, claim.memory = None, {}
+        claim.share, claim.waits, claim.memory = None, False, {}
         self._freed.notify()
 
     def is_empty(self) -> bool:
@@ -106,9 +108,12 @@ class Allocation:
             (load if other.record.id in large else small_jobs).update(ids)
         had = {node.id for node in claim.share.workers} if claim.share else set(claim.record.workers)
 
-        def busyness(node: Member) -> tuple[bool, int, bool]:
+        holders = {node for each in claim.sources if each.upload for node in each.upload.stored.holders}
+        load[self._leader.id] += 1  # Every job's steps wait for it.
+
+        def busyness(node: Member) -> tuple[bool, int, bool, bool]:
             jobs = LARGE_JOBS_WEIGHT * load[node.id] + small_jobs[node.id]
-            return node.id not in had, jobs, node == self._leader
+            return node.id not in had, jobs, node == self._leader, node.id not in holders
 
         company = [other for other in others if not (is_large and other.record.id in large)]
         count = max(len(had), _wanted(claim, everyone, is_alone=not company))
@@ -116,11 +121,15 @@ class Allocation:
         workers = [node for node in ranked if node.works][:count]
         if claim.share is None:
             peers = [other for other in others if (other.record.id in large) == is_large]
-            if any(other.share is None and other.order < claim.order for other in peers):
+            claim.waits = True
+            if any(
+                (is_large or each.waits) and not each.share and each.order < claim.order for each in peers
+            ):
                 return None
             is_full = any(small_jobs[node.id] >= MOST_SMALL_JOBS_A_NODE for node in workers)
             if (any(other.share for other in peers) if is_large else is_full) or not self._has_room(claim):
                 return None
+            claim.waits = False
             self._freed.notify()  # The next in line may fit too.
         claim.share = everyone if len(workers) == len(everyone.workers) else _around(workers, ranked, claim)
         claim.used.update(node.id for node in claim.share.members)
