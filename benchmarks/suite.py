@@ -73,6 +73,16 @@ def districts(rng, rank, run) -> Drawn:
     return taps(rng, 40 * np.eye(rank).repeat(run, axis=0), [rows / rows.sum(axis=0) for rows in shared])
 
 
+def few_busy(rng) -> Drawn:
+    """Three riders have a pattern and stations of their own, with large counts."""
+    expected = np.vstack([6 * rng.dirichlet(np.full(3, 0.02), 20_000), np.zeros((3, 3))])
+    expected = np.column_stack([expected, np.r_[np.zeros(20_000), np.full(3, 4000)]])
+    stations, hours = columns(rng, (60, 48), 4, 0.3)
+    stations[:, 3] = np.arange(60) < 10
+    stations[:10, :3] = 0
+    return taps(rng, expected, [stations / stations.sum(axis=0), hours])
+
+
 def table(rng, rank, contrast) -> Drawn:
     """Dense, with counts near 100,000. The patterns differ by about `contrast`."""
     truth = [rng.gamma(2, 1, (size, 1)) * rng.lognormal(0, contrast, (size, rank)) for size in (40, 10, 4)]
@@ -117,7 +127,11 @@ CASES = {
     "many taps": Case(partial(riders, count=300, sizes=(60, 48), rank=6, mean=5000, spread=1, mixing=1), 6),
     "one giant": Case(partial(COMMUTERS, heavy=0.7), 8),
     "one giant, rank 1": Case(partial(COMMUTERS, heavy=0.9), 1, most_exchanges=10),
-    "overlap": Case(partial(OVERLAP, count=5000), 8),
+    **{
+        f"few busy, {x}": Case(few_busy, 4, (4, 1, 1), settings={"loss": x})
+        for x in ("poisson", "gaussian", "huber")
+    },
+    "overlap": Case(partial(OVERLAP, count=5000), 8, fast=True),
     "overlap, few riders": Case(partial(OVERLAP, count=600), 8),
     "tiny": Case(partial(riders, count=12, sizes=(5, 4), rank=2, mean=30, spread=0.5), 2, fast=True),
     "table of one pattern": Case(partial(table, rank=1, contrast=0), 3, most_exchanges=100, fast=True),

@@ -1,9 +1,12 @@
 """The fast part of the suite of fits."""
 
+import numpy as np
 import pytest
 
 from benchmarks import suite
 from elastic_cp.model.control import stationarity
+from elastic_cp.model.problem import Settings
+from tests.model.inprocess import Job, Partitioned
 
 
 @pytest.mark.parametrize("name", [name for name, case in suite.CASES.items() if case.fast])
@@ -12,11 +15,14 @@ def test_the_fit_is_right(name):
     assert not figures["faults"], figures
 
 
-def test_weak_overlapping_patterns_pass_the_audit():
-    """Which of their many optima the search finds is not judged here."""
-    assert set(suite.judged("overlap", seed=0)["faults"]) <= {"shortfall"}
+def test_a_few_busy_riders_do_not_throw_huber_off():
+    drawn = suite.few_busy(np.random.default_rng(0))
+    job = Job(Partitioned(drawn.coords, drawn.values, drawn.shape, (4, 1, 1)), Settings(rank=4, loss="huber"))
+    for _ in range(4):
+        job.step()
+        assert job.fit() > 0 and not job.setbacks
 
 
 def test_the_suite_notices_a_fit_that_stops_early(monkeypatch):
     monkeypatch.setattr(stationarity.Stationarity, "_residual", lambda _: 0.0)
-    assert {"shortfall", "gain"} <= set(suite.judged("overlap", seed=0)["faults"])
+    assert {"shortfall", "gain"} <= set(suite.judged("overlap, few riders", seed=0)["faults"])

@@ -202,9 +202,9 @@ class Controller:
         if not done.gauge:
             return
         self._status["probe_loss"] = gauges.rounds[-1].loss
-        # A row that moves by a part x gains about x² a count. That must be small beside what is explained.
+        # EM's rate on a row is about the gain g for each count. So after a step of x, x² / g is left of g.
         gauged = gauged_part(self._problem) * self._problem.totals.nnz
-        memory.tolerance = min(math.sqrt(gauges.explained / gauged), 1.0)
+        memory.tolerance = min(gauges.explained / gauged, 1.0)
         if gauges.gain >= -self._rise:
             self._caution = min(self._caution * CAUTION_RECOVERY, self._most_caution)
         elif self._accelerated > 2:

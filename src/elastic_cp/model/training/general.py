@@ -64,9 +64,11 @@ class GeneralReplica:
         split = [problem.grid[mode] > 1 for mode in self._modes[1:]]
         self._scale_shares = [is_split / (1 + sum(split)) for is_split in split]
         other_rows = sum(other_sizes(block))
-        self._steps_per_pass = min(
-            max(len(block.values) / (ENTRIES_PER_ROW * other_rows + 1), 1), MOST_STEPS_PER_PASS
-        )
+        # A mini-batch cannot stand for a block of which one slice is a large part.
+        weights = margins[block.slice_mode] ** (2 if self._loss.signed else 1)
+        heaviest = weights.max(initial=0) / (weights.sum() + 1e-300)
+        affordable = min(len(block.values) / (ENTRIES_PER_ROW * other_rows + 1), 0.5 / (heaviest + 1e-300))
+        self._steps_per_pass = min(max(affordable, 1), MOST_STEPS_PER_PASS)
 
         steps = self._steps
         self._consensus = Consensus(steps.mean_cells, steps.slice_prior) if steps.mean_cells else None

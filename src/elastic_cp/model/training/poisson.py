@@ -21,7 +21,7 @@ from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
 from elastic_cp.model.training.scoring import poisson_null_losses, poisson_score
 
-INNER = Inner(8, 0.02, floor=0.1)
+INNER = Inner(30, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
 REPLICATED_INNER = Inner(1, floor=1e-3)
 """Solved to its own block's optimum, a row that blocks share would stall the fit."""
