@@ -96,7 +96,9 @@ def search(tensor, problem, earlier=None, searchers=4, run_all=map):
     """The factors that a search finds, by index and with None for the slice mode, and its standings."""
     modes = [mode for mode in range(len(tensor.shape)) if mode != tensor.slice_mode]
     orders = [np.concatenate(tensor.rows[mode]) for mode in modes]
-    alike = samples.are_alike([totals_of(block.values) for block in tensor.blocks], not tensor.ranges)
+    alike = samples.are_alike(
+        [totals_of(block.values) for block in tensor.blocks], not tensor.ranges, problem
+    )
     common = sample(tensor, problem, alike, samples.validation_cuts(problem, alike))
 
     def make(index):

@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from elastic_cp.model.problem import Settings
+from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search import samples, tournament
 from elastic_cp.model.search.agglomeration import merged_down
 from elastic_cp.model.search.samples import Cut
@@ -92,6 +92,15 @@ def test_searchers_share_one_sample_and_have_their_own_to_train_on(monkeypatch):
         assert sum(cut.part for cut in cuts) / 8 == pytest.approx(100 / len(values)) and len(cuts) == 8
 
 
+@pytest.mark.parametrize(("loss", "alike"), [("poisson", True), ("gaussian", False)])
+def test_uneven_squares_make_blocks_unlike_only_for_a_loss_that_goes_by_them(loss, alike):
+    blocks = [Totals(100, 200.0, 200.0, squares, 50.0) for squares in (500.0, 500.0, 3000.0)]
+    problem = Problem(
+        settings=Settings(rank=2, loss=loss), shape=(9, 9, 9), grid=(3, 1, 1), slice_mode=0, totals=blocks[0]
+    )
+    assert samples.are_alike(blocks, True, problem) == alike and not samples.are_alike(blocks, False, problem)
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_merging_joins_the_halves_of_each_pattern_whatever_their_weights(seed):
     random, truth = np.random.default_rng(seed), draw_factors((300, 50, 20), 5, seed)
@@ -114,6 +123,7 @@ def judged(scores, standings=None, earlier=None, parent=None):
 
 def test_trials_that_agree_end_a_search_at_once_and_others_do_not():
     assert judged([1.0, 1.0, 1.0, 1.0, 0.5])[0].done
+    assert judged([1.0] * 16 + [0.9] * 16)[0].done and not judged([1.0] * 6 + [0.9] * 26)[0].done
     standings, winners = judged([0.9, 1.0, np.nan, 0.8, 0.7])
     assert not standings.done and [winner.searcher for winner in winners] == [1, 0, 3, 4]
 

@@ -21,7 +21,6 @@ VALIDATION = (4, 1_000_000, 1_500_000)
 """A sample's nonzeros: for each entry of the shared rows, at least, and at most."""
 COUNTED = 64_000_000
 """The nonzeros, over all searchers, on which an earlier result's patterns are counted."""
-COMMON_SEED = 0
 ALIKE = 1.25
 """Hashed blocks are fair samples, unless one has this many times the mean block's entries or weight."""
 PIECE, HEAVY = 2, 16
@@ -39,6 +38,8 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     seed: int
     whole: bool = False
     """Whether every slice must show all its entries."""
+    for_all: bool = False
+    """Whether every searcher asks for the same, so that it is worth keeping."""
 
 
 class Sample(msgspec.Struct, frozen=True, eq=False):
@@ -72,8 +73,10 @@ def searches_as_poisson(problem: Problem) -> bool:
     return loss.nonnegative and not loss.positive
 
 
-def are_alike(blocks: Sequence[Totals], hashed: bool) -> bool:
-    sizes = np.array([(each.nnz, each.absolute, each.squares) for each in blocks])
+def are_alike(blocks: Sequence[Totals], hashed: bool, problem: Problem | None = None) -> bool:
+    """Squares are far more uneven than counts, so they are judged only for a loss that may go by them."""
+    by_squares = problem is None or not searches_as_poisson(problem)
+    sizes = np.array([(each.nnz, each.absolute, each.squares * by_squares) for each in blocks])
     return hashed and bool((sizes.max(axis=0) <= ALIKE * sizes.mean(axis=0)).all())
 
 
@@ -85,7 +88,7 @@ def training_cuts(problem: Problem, alike: bool, block: int) -> tuple[Cut, ...]:
     count = max(1, round(part * layers)) if alike else layers
     chosen = [(_layer(problem, block, problem.slice_mode) + each) % layers for each in range(count)]
     part *= layers / count
-    return _cuts(problem, chosen, part if part < 0.75 else 1.0, seed=1 + block * alike)
+    return _cuts(problem, chosen, part if part < 0.75 else 1.0, 1 + block * alike, for_all=not alike)
 
 
 def validation_cuts(problem: Problem, alike: bool) -> tuple[Cut, ...]:
@@ -96,7 +99,8 @@ def validation_cuts(problem: Problem, alike: bool) -> tuple[Cut, ...]:
         problem,
         [layers - 1 - each * layers // count for each in range(count)],
         part * layers / count,
-        COMMON_SEED,
+        0,
+        for_all=True,
     )
 
 
@@ -227,13 +231,13 @@ def _layer(problem: Problem, block: int, mode: int) -> int:
 
 
 def _cuts(
-    problem: Problem, layers: Sequence[int], part: float, seed: int, whole: bool = False
+    problem: Problem, layers: Sequence[int], part: float, seed: int, **options: bool
 ) -> tuple[Cut, ...]:
     chosen = set(layers)
     blocks = (
         block for block in range(problem.blocks) if _layer(problem, block, problem.slice_mode) in chosen
     )
-    return tuple(Cut(block, min(1.0, part), seed, whole) for block in blocks)
+    return tuple(Cut(block, min(1.0, part), seed, **options) for block in blocks)
 
 
 def _block(like: Block, sizes: Sequence[int], lengths: Array, indices: Array, values: Array) -> Block:

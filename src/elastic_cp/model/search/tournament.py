@@ -26,8 +26,9 @@ GAIN = 5e-4
 """Of what the best model explains. Models that differ by less are as good as each other."""
 RENAMING_GAIN = 0.01
 """Analysts follow an earlier result's patterns, so only a model that is this much better replaces them."""
-CONFIRMATIONS = 4
-"""The search ends once so many trials from random starts have come to the best score."""
+CONFIRMATIONS, AMONG = 4, 10
+"""The search ends once so many trials from random starts have come to the best score. Among more trials it
+takes as large a part of them, since the few best of many are close on any tensor."""
 IDLE_TRIAL = 1 / 4
 """Or once enough have failed to pass it, in two generations or more. They start near it, so count less."""
 ENOUGH = (3, 20)
@@ -113,7 +114,9 @@ def judge(
     margin = GAIN * abs(best)
 
     if before is None:
-        confirmations = float(sum(score >= best - margin for _, score in scored.values()))
+        confirmations = sum(score >= best - margin for _, score in scored.values()) / max(
+            1, len(trials) / AMONG
+        )
     elif best > before + (margin if standings.kept else RENAMING_GAIN * abs(best)):
         confirmations = 0.0
     elif standings.kept:

@@ -86,7 +86,7 @@ class Searching:
                 lambda: samples.excerpt(problem, held.block, margins, request.cut)
             )
 
-        is_for_all = isinstance(request, m.GetExcerpt) and request.cut.seed == samples.COMMON_SEED
+        is_for_all = isinstance(request, m.GetExcerpt) and request.cut.for_all
         return await (session.scope.once(("plain", request.cut), cut) if is_for_all else cut())
 
     async def packed_excerpt(self, request: m.GetPackedExcerpt) -> Array:
