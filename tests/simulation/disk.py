@@ -170,8 +170,6 @@ class Threads:
     async def compute(self, work):
         return await self._run(work, 0.005)
 
-    spare = compute
-
     async def quick(self, work):
         return await self._run(work, 0.001)
 

@@ -122,14 +122,9 @@ def test_a_relay_that_hands_out_the_rows_of_an_earlier_step(plant):
 
 def test_a_version_saved_on_one_machine(plant):
     @plant(Store, "save")
-    async def here_twice(save, own, name, value, keepers, *rest, **options):
+    async def here_twice(save, own, name, value, keepers, *rest):
         return await save(
-            own,
-            name,
-            value,
-            [store.Keeper.of(own._host.me)] if "version" in name else keepers,
-            *rest,
-            **options,
+            own, name, value, [store.Keeper.of(own._host.me)] if "version" in name else keepers, *rest
         )
 
     assert_caught("P1: version 1 is committed, and was never durable on two machines")

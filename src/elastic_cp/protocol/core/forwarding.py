@@ -23,6 +23,8 @@ from elastic_cp.protocol.core.tree import Tree
 
 T = TypeVar("T")
 Path: TypeAlias = tuple[str, ...]
+Batch: TypeAlias = object | None
+"""Calls with the same one are answered together. With None, a call waits for no other's reply."""
 Replies: TypeAlias = dict[int, np.ndarray]
 """Encoded, by the number of the call."""
 
@@ -59,17 +61,17 @@ class Forwarder:
         self.peers, self.me = peers, me
         self._numbers = itertools.count()
         self._waiting: dict[int, _Call] = {}
-        self._unsent: dict[tuple[str, bool], list[_Call]] = {}
+        self._unsent: dict[tuple[str, Batch], list[_Call]] = {}
         self._sending: set[asyncio.Task[None]] = set()
         self._mending: dict[str, asyncio.Task[None]] = {}
 
-    async def pass_down(self, path: Path, request: Request[Any], *, singly: bool) -> np.ndarray | None:
-        """The encoded reply, or None if it did not get through. `singly`: do not wait for other replies."""
+    async def pass_down(self, path: Path, request: Request[Any], batch: Batch) -> np.ndarray | None:
+        """The encoded reply, or None if it did not get through."""
         call = _Call(next(self._numbers), path[1:], request, asyncio.get_running_loop().create_future())
-        if (path[0], singly) not in self._unsent:
-            self._sending.add(task := asyncio.create_task(self._send(path[0], singly)))
+        if (path[0], batch) not in self._unsent:
+            self._sending.add(task := asyncio.create_task(self._send(path[0], batch)))
             task.add_done_callback(self._sending.discard)
-        self._unsent.setdefault((path[0], singly), []).append(call)
+        self._unsent.setdefault((path[0], batch), []).append(call)
         self._waiting[call.number] = call
         try:
             return await call.reply
@@ -84,14 +86,12 @@ class Forwarder:
         """Ends at the first call that fails, since the others may be waiting for that one's work."""
         requests = [codec.loads(body.data, Request.kinds[kind]) for kind, body in bundle.requests]
         began, replies, left = now(), {}, len(bundle.calls)
-        arrived, ended = asyncio.Event(), asyncio.Event()
+        arrived, ended, batch = asyncio.Event(), asyncio.Event(), None if bundle.sender else object()
 
         async def call(number: int, path: Path, position: int) -> None:
             nonlocal left
             try:
-                if (
-                    reply := await self._reach(path, requests[position], bundle.sender is not None)
-                ) is not None:
+                if (reply := await self._reach(path, requests[position], batch)) is not None:
                     replies[number], left = reply, left - 1
                     arrived.set()
                     if left:
@@ -118,9 +118,9 @@ class Forwarder:
                 abandon(task)
         return replies
 
-    async def _reach(self, path: Path, request: Request[Any], singly: bool) -> np.ndarray | None:
+    async def _reach(self, path: Path, request: Request[Any], batch: Batch) -> np.ndarray | None:
         if len(path) > 1:
-            return await self.pass_down(path, request, singly=singly)
+            return await self.pass_down(path, request, batch)
         return packing.as_array(codec.dumps(await self._hop(path[0], request)))
 
     async def _hop(self, address: str, request: Request[T]) -> T:
@@ -138,8 +138,8 @@ class Forwarder:
             await self.peers.insist(address, Greet(), CUT_SILENCES * self.peers.silence_s)
         del self._mending[address]
 
-    async def _send(self, hop: str, singly: bool) -> None:
-        calls = self._unsent.pop((hop, singly))
+    async def _send(self, hop: str, batch: Batch) -> None:
+        calls = self._unsent.pop((hop, batch))
         distinct = {id(call.request): call.request for call in calls}
         positions = {key: position for position, key in enumerate(distinct)}
         answer: asyncio.Future[Replies] | None = None
@@ -149,7 +149,7 @@ class Forwarder:
                     (type(each).__name__, packing.as_array(codec.dumps(each))) for each in distinct.values()
                 ),
                 tuple((call.number, call.path or (hop,), positions[id(call.request)]) for call in calls),
-                (self.me.address, self.me.incarnation) if singly else None,
+                (self.me.address, self.me.incarnation) if batch is None else None,
             )
             answer = asyncio.ensure_future(self._hop(hop, bundle))
             wanted = asyncio.ensure_future(asyncio.wait([call.reply for call in calls]))
@@ -179,22 +179,21 @@ class Downward:
 
     async def call(self, address: str, request: Request[T]) -> T:
         """One attempt."""
-        return await self._call(address, request, self._forwarder.peers.call, singly=True)
+        return await self._call(address, request, self._forwarder.peers.call, None)
 
-    async def insist(self, address: str, request: Request[T], *, singly: bool = True) -> T:
-        return await self._call(address, request, self._forwarder.peers.insist, singly=singly)
+    async def insist(self, address: str, request: Request[T], batch: Batch = None) -> T:
+        return await self._call(address, request, self._forwarder.peers.insist, batch)
 
     async def _call(
         self,
         address: str,
         request: Request[T],
         directly: Callable[[str, Request[T]], Awaitable[T]],
-        *,
-        singly: bool,
+        batch: Batch,
     ) -> T:
         path = self.tree.path(self._forwarder.me.address, address)
         if path[0] in self._speakers:
-            encoded = await self._forwarder.pass_down(path, request, singly=singly)
+            encoded = await self._forwarder.pass_down(path, request, batch)
             if encoded is not None:
                 reply: T = codec.loads(encoded.data, request.reply_type)
                 return reply

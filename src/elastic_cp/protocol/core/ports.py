@@ -107,9 +107,6 @@ class Threads(Protocol):
     async def compute(self, work: Callable[[], T]) -> T:
         """Runs long work off the event loop, at a priority below the loop's."""
 
-    async def spare(self, work: Callable[[], T]) -> T:
-        """As `compute`, mostly in the time that such work leaves."""
-
     async def quick(self, work: Callable[[], T]) -> T:
         """Runs work that others wait for off the event loop, without queueing behind long work."""
 

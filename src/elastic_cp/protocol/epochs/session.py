@@ -83,6 +83,5 @@ class Session:
         """For arithmetic that others wait for, on so many bytes."""
         return work() if size_bytes <= INLINE_BYTES else await self.threads.quick(work)
 
-    async def save(self, name: str, value: object, *, waited_for: bool = True) -> Stored:
-        keepers, copies = self.opened.keepers, self.opened.copies
-        return await self.store.save(name, value, keepers, copies, self.scope, waited_for=waited_for)
+    async def save(self, name: str, value: object) -> Stored:
+        return await self.store.save(name, value, self.opened.keepers, self.opened.copies, self.scope)

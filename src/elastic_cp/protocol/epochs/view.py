@@ -260,10 +260,9 @@ class View:
 
     async def calls(self, calls: Sequence[tuple[Member, Request[T]]]) -> list[T]:
         """The replies, in order."""
+        batch = object()
         with span(f"call {type(calls[0][1]).__name__}" if calls else "call", calls=len(calls)):
-            return await every(
-                self.down.insist(node.address, request, singly=False) for node, request in calls
-            )
+            return await every(self.down.insist(node.address, request, batch) for node, request in calls)
 
     async def confirm(self, holders: set[str] | None = None) -> None:
         """A restart voids a node's acknowledgements, so this comes between them and their commit."""

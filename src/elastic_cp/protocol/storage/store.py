@@ -82,18 +82,10 @@ class Store:
         """They are not deleted like damaged files, since the error may pass and the copy may be the last."""
 
     async def save(
-        self,
-        name: str,
-        value: object,
-        keepers: Sequence[Keeper],
-        copies: int,
-        scope: Scope,
-        *,
-        waited_for: bool = True,
+        self, name: str, value: object, keepers: Sequence[Keeper], copies: int, scope: Scope
     ) -> Stored:
         """Writes a value here and to other machines. Returns once it is durable on two."""
-        threads = self._host.threads
-        data = await (threads.compute if waited_for else threads.spare)(lambda: packing.pack(value))
+        data = await self._host.threads.compute(lambda: packing.pack(value))
         checksum = await self._checksum(data)
         everyone, silent = [Keeper.of(self._host.me), *keepers], set()
 

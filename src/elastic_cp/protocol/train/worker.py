@@ -36,7 +36,7 @@ class Working:
 
     async def save_block(self, request: m.SaveBlock) -> Stored:
         held = self._session.blocks[request.block]
-        return await self._session.save(f"{request.folder}/{request.block}", held, waited_for=False)
+        return await self._session.save(f"{request.folder}/{request.block}", held)
 
     async def work(self, request: m.Work) -> None:
         session, block = self._session, request.block
