@@ -27,3 +27,9 @@ def test_a_node_that_meets_its_cuts_one_at_a_time_is_blamed_for_the_second():
     members = Membership(0.0)
     assert blamed_for_cut(members, FAULTY, HEALTHY[0]) == [HEALTHY[0]]
     assert blamed_for_cut(members, FAULTY, HEALTHY[1]) == [FAULTY]
+
+
+def test_a_leader_that_meets_its_cuts_one_at_a_time_is_blamed_for_the_third():
+    members = Membership(0.0)
+    blamed = [blamed_for_cut(members, caller, LEADER) for caller in HEALTHY]
+    assert blamed == [[HEALTHY[0]], [HEALTHY[1]], [LEADER]]

@@ -6,7 +6,7 @@ import copy
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.access.parts import Parts
 from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
@@ -261,14 +261,14 @@ def test_a_resumption_from_rows_that_are_older_than_the_latest_version(plant):
 def test_a_mixed_export(plant):
     records = []
 
-    @plant(exporting._Rendering, "_ask")
-    async def one_older_shard(ask, rendering, holder, inventory, shard):
+    @plant(Parts, "fetch")
+    async def one_older_shard(fetch, parts, shard, holder, inventory, calls):
         if shard == 0:
             older = records[0].manifests[0]
             inventory.holders[older.shards.name(0)] = [holder]
-            rendering = copy.copy(rendering)
-            rendering._manifest = older
-        return await ask(rendering, holder, inventory, shard)
+            parts = copy.copy(parts)
+            parts.sources = (older.shards, *parts.sources[1:])
+        return await fetch(parts, shard, holder, inventory, calls)
 
     async def story(world):
         job = await users.submit(world)

@@ -14,7 +14,7 @@ from elastic_cp.tensor import needs
 from elastic_cp.tensor.draft import Draft
 from elastic_cp.tensor.receipts import Receipts
 from tests.simulation import inputs, users
-from tests.simulation.scenarios import finished, followers, play, request, training, written
+from tests.simulation.scenarios import finished, followers, play, reply, request, training, written
 from tests.simulation.test_checkers import assert_caught
 from tests.simulation.world import World
 
@@ -47,9 +47,30 @@ def nth(condition, number):
     return lambda seen: condition(seen) and next(count) == number
 
 
+def stretches_in(flight):
+    parcels = flight.request.parcels if flight.kind == "Deliver" else ()
+    return [stretch for parcel in parcels if parcel.chunk for stretch in parcel.stretches]
+
+
 async def restart_in_the_shuffle(world):
-    world.when(nth(request("Deliver"), 14), lambda seen: restart(seen.place))
-    await finished(world, await users.submit(world, exchanges=2, grid=GRID))
+    """A survivor has the first rows of a piece, and the rest is still on its way when the epoch ends."""
+
+    def is_the_rest(flight):
+        return any(each.start for each in stretches_in(flight)) and flight.request.epoch.number == 1
+
+    def begins_a_piece(seen):
+        at_a_survivor = reply("Deliver")(seen) and seen.place is not victim
+        return at_a_survivor and any(each.dropped is None for each in stretches_in(seen.detail))
+
+    victim = followers(world)[0]
+    world.wires.delays.append(lambda flight: is_the_rest(flight) and 10.0)
+    world.when(begins_a_piece, lambda _: restart(victim))
+    assert (await finished(world, await users.submit(world, exchanges=2, grid=GRID))).layout.epoch > 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_begun_piece_is_completed_in_the_next_epoch(seed):
+    play(restart_in_the_shuffle, World(seed, BLOCKS))
 
 
 @pytest.mark.parametrize("leader", [False, True])

@@ -81,7 +81,12 @@ async def test_repeated_and_late_messages_count_once_in_rows(world):
 @pytest.mark.parametrize("kind", ["Stage", "Announce", "Collect", "Forward", "RelayPinned"])
 def test_a_relay_or_head_dies_with_the_work_of_its_row(kind):
     async def story(world):
-        world.places[-1].slowness = 3
+        def reads_through_a_follower(seen):
+            near = {seen.place.member.address, world.leader.member.address} if request("Work")(seen) else None
+            return near and set(seen.detail.request.relays.values()) - near
+
+        # Only a block that the pinned step leaves out reads its rows from the pin.
+        world.when(reads_through_a_follower, lambda seen: setattr(seen.place, "slowness", 3))
         job = await training(world, grid=(6, 1, 1))
         await world.when(
             lambda seen: request(kind)(seen) and seen.place is not world.leader,
