@@ -15,6 +15,16 @@ def test_the_fit_is_right(name):
     assert not figures["faults"], figures
 
 
+def test_a_layer_that_lacks_a_component_gives_finite_steps():
+    drawn = suite.DISTRICTS(np.random.default_rng(0))
+    tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (2, 8, 1), ranges=True)
+    faint = [rows + least for rows, least in zip(drawn.truth, (0, 1e-25, 1e-3), strict=True)]
+    job = Job(tensor, Settings(rank=16, loss="gaussian"), earlier=faint, searchers=0)
+    for _ in range(12):
+        job.step()
+    assert not job.setbacks and job.fit() > 0.9
+
+
 def test_a_few_busy_riders_do_not_throw_huber_off():
     drawn = suite.few_busy(np.random.default_rng(0))
     job = Job(Partitioned(drawn.coords, drawn.values, drawn.shape, (4, 1, 1)), Settings(rank=4, loss="huber"))

@@ -110,7 +110,8 @@ class NewtonSteps(Steps):
             if self._ridge:
                 penalty = 2 * self._ridge * self._slice_squares * rest_squares[mode]
                 gradient += penalty.astype(np.float32) * other
-            scale_error = column_sums(gradient * other) / (self._squares[mode] + 1e-300)
+            # In a layer that lacks a component, the squares underflow float32.
+            scale_error = column_sums(gradient * other) / (self._squares[mode] + 1e-30)
             gradient -= ((1 - scale_shares[mode]) * scale_error).astype(np.float32) * other
             hessian = Hessian(
                 self._mean_moment * rest_moments[mode],
