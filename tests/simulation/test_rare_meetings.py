@@ -6,13 +6,17 @@ import asyncio
 import math
 
 import pytest
+from msgspec.structs import replace
 
+from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import registry
+from elastic_cp.protocol.core.forwarding import Forwarder
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs.view import JobWriter, View
 from elastic_cp.protocol.jobs import election
 from elastic_cp.protocol.jobs.coordinator import Coordinator
+from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.load import copies
 from elastic_cp.protocol.nodes.membership import Membership
 from tests.simulation import counting, users
@@ -31,19 +35,24 @@ from tests.simulation.scenarios import (
     training,
     written,
 )
-from tests.simulation.world import World
+from tests.simulation.world import World, narrow_tree
 
 
-def guards(owner, name, bug, *, shows_as, machines=4, nodes_a_machine=1):
+def guards(owner, name, bug, *, shows_as, machines=4, nodes_a_machine=1, limits=()):
     """Makes a test of a story, which must fail with the words `shows_as` when `owner.name` is `bug`."""
+
+    def world_of(seed):
+        world = World(seed, machines, nodes_a_machine)
+        world.limits += limits
+        return world
 
     def make_test(story):
         @pytest.mark.parametrize("seed", range(SEEDS))
         def test(seed, monkeypatch):
-            play(story, World(seed, machines, nodes_a_machine))
+            play(story, world_of(seed))
             monkeypatch.setattr(owner, name, bug, raising=name != "_undecided")
             with pytest.raises((AssertionError, Violation), match=shows_as):
-                play(story, World(seed, machines, nodes_a_machine))
+                play(story, world_of(seed))
 
         test.__doc__ = story.__doc__
         return test
@@ -244,3 +253,47 @@ async def test_a_search_takes_in_a_machine_that_returns_to_get_round_a_slow_disk
 
     await within(world, 15, has_searched, "the search waited for the slow disk")
     slow.platter.latency_s = 0.005
+
+
+def below(world, inner):
+    return [place for place in followers(world) if place.node._following.parent == inner.member.address]
+
+
+@guards(
+    Forwarder,
+    "_hop",
+    lambda forwarder, address, request: forwarder.peers.call(address, request),
+    shows_as="every call waits",
+    limits=narrow_tree(2),
+)
+async def test_a_link_that_only_the_tree_uses_is_not_waited_for_again_and_again(world):
+    """The child's heartbeats still get through, and so do the leader's direct calls."""
+    await asyncio.sleep(2)
+    inner = next(place for place in followers(world) if below(world, place))
+    inner.works = False  # So it has nothing of its own to send.
+    restart(inner)
+    await asyncio.sleep(10)
+    job = await training(world, exchanges=30, method="sync", grid=(3, 1, 1), owners=3)
+    mend = world.wires.cut([inner], below(world, inner)[:1], replies_pass=True)
+    await within(world, 30, lambda: world.records[job].ended, "every call waits for the link")
+    mend()
+
+
+async def _answer_any_sweep(leader, request, handle=Leader.handle):
+    if isinstance(request, m.Sweep):
+        request = replace(request, catalog=f"{leader._cluster.term}.")
+    return await handle(leader, request)
+
+
+@guards(Leader, "handle", _answer_any_sweep, shows_as="cleanup: .* still has", limits=narrow_tree(2))
+async def test_a_deposed_leader_does_not_tell_the_nodes_below_it_what_to_keep(world):
+    """Without the ledger it does not learn that it is deposed, and its records grow old."""
+    await asyncio.sleep(2)
+    while not below(world, world.leader):
+        restart(world.leader)
+        await asyncio.sleep(10)
+    job, deposed = await training(world, exchanges=30), world.leader
+    world.ledger.stranded += [deposed, *below(world, deposed)]  # So another node takes over.
+    await finished(world, job)
+    await asyncio.sleep(5)
+    world.ledger.stranded.clear()
