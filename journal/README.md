@@ -107,4 +107,5 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [first-complete](first-complete.md) | The first complete version | History |
 | [full-size](full-size.md) | One machine, from one bottleneck to the next | History |
 | [512-machines](512-machines.md) | The first runs on 512 machines | History; relays and one-tree replaced its standby connections |
+| [twenty-seconds](twenty-seconds.md) | What limits each phase now, and what block copies cost | Stands |
 | [coordinator-load](coordinator-load.md) | The coordinator's core was the limit | The diagnosis stands; one-tree replaced the spared coordinator |
