@@ -1,0 +1,67 @@
+# Jobs side by side
+
+## The problem
+
+One job at a time held the whole cluster. A one-second fit waited 36 s behind a large one, a tensor of 3,000 entries opened an epoch on
+every node, and so any machine's failure ended its epoch. The aim, for ten analysts beside the weekly fit on 64 machines: three times the jobs an
+hour, the slowest 1% of small jobs within twice their time alone, and the weekly fit within 1.3 times.
+
+## What was built
+
+Nodes already kept a session for each job, and each job had a coordinator. So only the choice of an epoch's nodes changed: `allocation.py` replaces
+the turn. [The rules](../docs/promises.md#the-queue-and-retention) have these reasons. Their numbers are reasoned, and none was tuned.
+
+| Choice | Why | What it costs |
+|---|---|---|
+| A lone job gets as many workers as it had blocks before | Nothing that runs alone is slower. A lone large job goes on in its first epoch. | A middling job that starts alone takes every node, and the next ones share with it. |
+| In company, 2 million rows a node, and 8 nodes for the search | With fewer than 8 searchers a search takes more generations, and more of them mostly add work. | Fewer trials than the same job gets alone |
+| Large jobs run one at a time | Two on the same nodes each take twice as long, and hold both tensors in memory. | |
+| A large job leaves a fifth of the nodes to small jobs that are there | Its steps wait for any node that it shares. Four fifths cost at most 1.25 times. | It pays that for its whole run, even if the others end at once. |
+| Only jobs that are there count as company | A memory of recent jobs would take machines from a weekly fit that follows a trial run. | A large job that starts in a lull takes every node, and later small jobs slow it. |
+| Memory is reserved by the check that already refused jobs | Only the survey knows the labels. A bound from the rows alone is about 13 kB a row at rank 32. | A job that must wait has surveyed in vain. If the exact count of labels does not fit beside others, it loses its load. |
+| A job that would stall on its share tries all nodes first | One rule covers memory, full disks, lost mounts and hung reads. | It then keeps all of them. |
+
+Running jobs are never shrunk or moved for a newcomer. That would need an epoch and copies of blocks, which take longer than a small job does.
+
+## Sharing against dividing
+
+The other way is to give a large job every node always (`experiments/large_job_on_every_node.patch`). **The two were not compared.** The only host at hand had
+32 cores and a load of 30 to 200 from other work, and on one host nodes that are divided still share cores. Dividing was chosen for the
+bound of 1.25, since under sharing one busy node halves the pace of every step that waits for all.
+
+## Measurements
+
+`benchmarks/analysts.py` with `--scale 0.1 --inputs 40 --seconds 40 --think 3`, on a local cluster of 8 nodes on 8 cores of that busy host. The weekly input has 44 million
+nonzeros. One run each, with few jobs, so the slowest 1% is the slowest job. Every answer was right.
+
+| | 56597c8 | Side by side |
+|---|---|---|
+| Jobs | 12 | 17 |
+| Jobs an hour | 630 | 900 |
+| The same, while the weekly fit was there | 347 | 1,197 |
+| Small jobs against alone: median, slowest | 5.4, 11.2 | 4.2, 5.4 |
+| The weekly fit against alone | 2.1 | 3.1 |
+
+Ten analysts saturate 8 cores, so this shows only that waiting moves from the small jobs to the weekly fit. It says nothing of the aim on 64 machines.
+
+## What went wrong first
+
+Ten uploaded jobs of 3,000 nonzeros, submitted together to 40 local nodes, showed three mistakes. With all mended the slowest took 2.4 s in place of 3.2 s, in one noisy run each.
+
+- **Strict order cost an epoch.** A job would not pass an earlier one that had not yet asked for nodes, so 7 of 10 opened an epoch on all 40 first.
+  Now only a job that was refused holds up later small ones, and none does.
+- **Four workers meant 6 to 10 machines**, since an upload's five files went to five nodes, which all had to read. Small files now stay together, and
+  their holders are preferred as workers: 4 or 5 machines.
+- **The leader is the busiest node.** It used 1.9 core-seconds and a worker 0.4. It now counts as busy, and used 1.1. About 0.1 core-seconds a job
+  would limit a cluster to roughly ten jobs a second.
+
+Holding each of 40 local nodes to 0.15 of a core by signals was meant to stand in for separate machines. The signals took more processor time than the
+jobs, a tiny job took 9 s alone and 54 s in company, and the run was not repeated after the three fixes.
+
+Each write that changed what a job keeps had every node list the folders of all its stored jobs. That was found by reading; nodes now skip those that are unchanged.
+
+## Checks
+
+The simulator's older tests count every job as large, so they tell the same stories as before. `test_side_by_side.py` has the rules as scenarios, a planted bug that
+only two jobs at once can show, and 120 seeds with three to five jobs under random faults. One of those found a job sized by a record older than its layout.
+Of 1,380 further seeds, one failed: in seed 1000000934 a leader that no node can call keeps its lease, and the one job left, which has all usable nodes, stays stalled.
