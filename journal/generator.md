@@ -41,6 +41,13 @@ pandas, which PyArrow does when it converts a NumPy array; wrapping the buffers 
 threads then took 2.7 s, because small cohorts mean short NumPy calls and a contended interpreter lock. The
 default number of threads now grows with the size of a cohort.
 
+## A second hard kind
+
+`lines` is there to check whatever is tuned on `neighbourhoods`, so it is its opposite: riders mix two lines and use many stations, every station serves three unrelated lines,
+the fare belongs to the tap, and activity has a Pareto tail. It is hard: at 56597c8, 40,000 riders end at 0.485 to 0.487, or at 0.444 to 0.448 with the search cut short.
+It showed that [a search on groups alone](searching-on-groups.md) ends 1.8% short, and that busy riders made blocks seem [unlike](samples-by-weight.md#when-a-block-is-a-fair-sample).
+A 512th of the full size takes 1.7 s. With its heavy tail, a small tensor's size can be 5% off.
+
 ## Encodings
 
 One row group of 985,000 rows of the full tensor, the best of seven, in CPU time:

@@ -2,6 +2,7 @@
 
 Fits are at rank 32, on `neighbourhoods` of 1.25 million riders and 12,000 stations (74 million nonzeros) unless stated. The old optimiser ended between 0.2958
 and 0.3022 on it, after 101 to 175 exchanges; one run here gave 0.2950 in 121. This replaces [matching](matching.md) and [reseeding](reseeding.md).
+The sizes of samples and memories, and the number of generations, were later changed: see [searching on groups](searching-on-groups.md) and [samples by weight](samples-by-weight.md).
 
 ## The problem
 

@@ -124,7 +124,7 @@ def judge(
     else:
         confirmations, field = standings.confirmations + len(trials) * 2 * IDLE_TRIAL, []
     generations, count = standings.generations + 1, standings.trials + len(trials)
-    cost = max(1.0, rank / USUAL_RANK) ** 2 * min(threads, MOST_COSTLY_THREADS)
+    cost = max(1.0, rank / USUAL_RANK) * min(threads, MOST_COSTLY_THREADS)
     work = count * cost * min(max(rank / USUAL_RANK, LEAST_COST), 1)
     spent = generations * cost >= (ENOUGH[0] if work >= ENOUGH[1] else MOST_GENERATIONS)
     done = spent or confirmations >= CONFIRMATIONS
