@@ -235,9 +235,10 @@ def _serve(rig: Rig, notes: Path) -> None:
         if rig.same_start and mode != problem.slice_mode:
             start_of(problem).mkdir(exist_ok=True)
             found = start_of(problem) / f"{mode}-{hashlib.sha256(hashes.tobytes()).hexdigest()}.npy"
-            if earlier is not None:
+            if earlier is None:
+                earlier = np.load(found)
+            else:  # Not read back: shards with no rows of the mode share a file, and write it at once.
                 np.save(found, earlier)
-            earlier = np.load(found)
         return GENERALIZED_CP.initial_rows(problem, mode, margins, hashes, earlier)
 
     is_due = searching.is_due
