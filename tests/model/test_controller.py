@@ -39,10 +39,12 @@ def run(controller, report_at, steps=300, blocks=lambda step: range(BLOCKS)):
     return Verdict.CONTINUE, steps
 
 
-def test_a_fit_that_is_out_of_time_before_it_trains_refits_its_private_rows_once():
+def test_a_fit_that_is_out_of_time_before_it_trains_still_ends_on_the_final_refit():
     controller = controller_for(loss="gaussian")
     controller.stop()
     assert controller.plan.refit
+    assert run(controller, lambda _: report(), steps=1)[0] is Verdict.CONTINUE
+    assert controller.plan.refit and controller.plan.final
     assert run(controller, lambda _: report()) == (Verdict.STOPPED, 1)
 
 

@@ -151,3 +151,9 @@ def test_the_pull_acts_only_between_the_local_steps_of_a_period(batch, acts):
         return job._train(0)[2][1].rows
 
     assert np.allclose(proposed(0.0), proposed(2.0), rtol=1e-3, atol=1e-4) is not acts
+
+
+def test_a_fit_that_is_out_of_time_before_it_trains_visits_its_entries_once():
+    job = Job(partitioned(among_strays(), (3, 1, 1)), Settings(rank=4, loss="gaussian")).run(most_exchanges=0)
+    assert (job.verdict, job.exchanges, job.passes) == (Verdict.STOPPED, 2, 1)
+    assert job.fit() == pytest.approx(job.fit(refit=True), rel=1e-4)

@@ -131,8 +131,7 @@ class Controller:
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
         self._stopping |= self._is_out_of_time(reports, now)
-        # Out of time in START, whose refit of private rows is the one that FINISH would make.
-        if done.final or (self._stopping and done.refit and self._problem.has_private_slices):
+        if done.final:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
             return Decision(rule=rule, plan=done, verdict=verdict)
         self._quorum.close({block: report.entries for block, report in reports.items()}, now)

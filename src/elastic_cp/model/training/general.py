@@ -76,6 +76,7 @@ class GeneralReplica:
         self._tied: list[Array] = []
         self._momentum = Momentum()
         self._last_step = self._last_caution = 1.0
+        self._just_refitted = False
         self._visited_all = False
         """Whether the latest period did. A row must not be carried on and on without a visit."""
 
@@ -190,6 +191,8 @@ class GeneralReplica:
     ) -> list[Array]:
         """Moves the slice mode's rows alone."""
         rows, steps = center[0].copy(), self._steps
+        if plan.final and self._just_refitted:  # Out of time before any training: no shared row has moved.
+            return [rows]
         steps.begin(center[1:])
         for effort in budget.rounds(steps.refit_efforts(plan.final) if self._private else [1]):
             refit = functools.partial(steps.refit_alone, effort=effort) if self._private else steps.refit
@@ -199,6 +202,7 @@ class GeneralReplica:
                 rows[run] = refit(chunk, rows[run], self._last_step)
                 self._keep_weights(run)
         budget.spend(len(self._block.values))
+        self._just_refitted = self._private
         return [rows]
 
     def _keep_weights(self, run: slice) -> None:
@@ -229,7 +233,7 @@ class GeneralReplica:
             ]
             if not budget.more():
                 break
-        self._visited_all = budget.passes >= 1
+        self._visited_all, self._just_refitted = budget.passes >= 1, False
 
         pairs = list(zip(others, seen, strict=True))
         if method == "tied":
