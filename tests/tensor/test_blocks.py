@@ -154,7 +154,7 @@ def random_case(seed):
     for mode in rng.integers(len(kinds), size=rng.integers(4)):
         wanted[mode] *= int(rng.integers(2, 4))
     surveyed = merge_surveys([survey(batches[0], schema) for batches in calls])
-    grid = choose_grid(surveyed, 5000, schema, 1, 8, tuple(wanted), rng.choice(["hash", "ranges"]))
+    grid = choose_grid(surveyed, 5000, schema, 1, tuple(wanted), rng.choice(["hash", "ranges"]))
     grid = msgspec.structs.replace(grid, slice_mode=int(rng.integers(len(kinds))))
     sharding = plan_shards(grid, rng.choice([1, 10**5], len(kinds)).tolist(), 32, int(rng.integers(1, 6)))
     return calls, schema, grid, sharding, bool(rng.random() < 0.2)

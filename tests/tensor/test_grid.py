@@ -54,7 +54,7 @@ def test_a_survey_of_everything_counts_small_modes_exactly():
 @pytest.mark.parametrize("blocks", [1, 7, 512, 1000])
 def test_the_long_mode_is_private_wherever_it_is(position, blocks):
     surveyed, schema = survey_of(shuffled(np.roll(WEEKLY, position), 2, 50_000))
-    grid = choose_grid(surveyed, WEEKLY_ROWS, schema, blocks, 32, None, "hash")
+    grid = choose_grid(surveyed, WEEKLY_ROWS, schema, blocks, None, "hash")
     assert grid == Grid(tuple(blocks if mode == position else 1 for mode in range(4)), position)
 
 
@@ -63,8 +63,8 @@ def test_a_heavy_label_is_split_only_where_it_overloads_a_block():
     for piece in pieces:
         piece[0][::10] = 5
     surveyed, schema = survey_of(pieces)
-    assert choose_grid(surveyed, WEEKLY_ROWS, schema, 8, 32, None, "hash").counts == (8, 1, 1, 1)
-    grid = choose_grid(surveyed, WEEKLY_ROWS, schema, 512, 32, None, "hash")
+    assert choose_grid(surveyed, WEEKLY_ROWS, schema, 8, None, "hash").counts == (8, 1, 1, 1)
+    grid = choose_grid(surveyed, WEEKLY_ROWS, schema, 512, None, "hash")
     parts = [grid.parts(mode, Labels(column)) for mode, column in enumerate(pieces[0])]
     assert grid.blocks == 512
     assert np.bincount(np.ravel_multi_index(parts, grid.counts)).max() < 4 * 50_000 / 512
@@ -72,21 +72,21 @@ def test_a_heavy_label_is_split_only_where_it_overloads_a_block():
 
 def test_three_large_modes_on_many_blocks_make_a_cube():
     surveyed, schema = survey_of(shuffled([100_000] * 3, 4))
-    assert choose_grid(surveyed, 10**9, schema, 512, 32, None, "hash").counts == (8, 8, 8)
+    assert choose_grid(surveyed, 10**9, schema, 512, None, "hash").counts == (8, 8, 8)
 
 
 @pytest.mark.parametrize("wanted", [(4, 4), (4, 0, 1), (-2, -2, 1), (2049, 1, 1), (10**6, 1, 1)])
 def test_a_grid_that_does_not_fit_is_refused(wanted):
     surveyed, schema = survey_of(shuffled([5, 5, 5], 1, 10))
     with pytest.raises(InputError, match="--grid"):
-        choose_grid(surveyed, 10, schema, 4, 32, wanted, "hash")
+        choose_grid(surveyed, 10, schema, 4, wanted, "hash")
 
 
 @pytest.mark.parametrize(("kind", "gap"), [("integer", 1), ("integer", 10**12), ("text", 1)])
 def test_ranges_are_ordered_and_about_equal(kind, gap):
     labels = np.arange(20_000) * gap
     surveyed, schema = survey_of([[labels, labels % 3]], kind)
-    grid = choose_grid(surveyed, 20_000, schema, 1, 32, (4, 1), "ranges")
+    grid = choose_grid(surveyed, 20_000, schema, 1, (4, 1), "ranges")
     parts = grid.parts(0, Labels(labels).as_text() if kind == "text" else Labels(labels)).astype(int)
     assert (np.diff(parts) >= 0).all()
     np.testing.assert_allclose(np.bincount(parts), [5000] * 4, rtol=0.2)

@@ -158,15 +158,11 @@ def choose_grid(
     total_rows: int,
     schema: Schema,
     blocks: int,
-    rank: int,
     wanted: tuple[int, ...] | None,
     partition: Literal["hash", "ranges"],
     threads: int = 1,
 ) -> Grid:
-    """The wanted grid, or the one with `blocks` blocks that exchanges the fewest rows and overloads none.
-
-    The rank scales every grid's cost alike, so it does not sway the choice.
-    """
+    """The wanted grid, or the one with `blocks` blocks that exchanges the fewest rows and overloads none."""
     sizes = estimate_sizes(survey, total_rows)
     slice_mode = sizes.index(max(sizes))
     if wanted is None:

@@ -165,9 +165,7 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     if spec.grid is None and spec.assigns is None:
         threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
     blocks = placement.block_count(sum(nodes // threads for nodes in by_host), rows)
-    grid = choose_grid(
-        merged, rows, inputs.schema, blocks, spec.settings.rank, spec.grid, spec.partition, threads
-    )
+    grid = choose_grid(merged, rows, inputs.schema, blocks, spec.grid, spec.partition, threads)
     if spec.assigns is not None:
         is_assigned = [mode.name == spec.assigns for mode in inputs.schema.modes]
         grid = Grid(tuple(blocks if each else 1 for each in is_assigned), is_assigned.index(True))
