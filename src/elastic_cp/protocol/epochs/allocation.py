@@ -49,7 +49,7 @@ class Claim:
     """The job has stalled on a share."""
     share: Share | None = None
     waits: bool = False
-    """It has asked for a share in vain. Only then does a small job hold up later ones."""
+    """It has asked for a share in vain, or an earlier leader had it. Only then does it hold up small jobs."""
     memory: Mapping[str, int] = field(default_factory=dict)
     """Bytes by host, that it holds or waits for."""
     used: set[str] = field(default_factory=set)
@@ -122,9 +122,9 @@ class Allocation:
         if claim.share is None:
             peers = [other for other in others if (other.record.id in large) == is_large]
             claim.waits = True
-            if any(
-                (is_large or each.waits) and not each.share and each.order < claim.order for each in peers
-            ):
+            ahead = [each for each in peers if is_large or each.waits]
+            ahead += [each for each in others if each.waits and each.rows == math.inf]
+            if any(not each.share and each.order < claim.order for each in ahead):
                 return None
             is_full = any(small_jobs[node.id] >= MOST_SMALL_JOBS_A_NODE for node in workers)
             if (any(other.share for other in peers) if is_large else is_full) or not self._has_room(claim):

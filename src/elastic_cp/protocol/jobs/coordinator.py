@@ -59,7 +59,8 @@ class Coordinator:
     def __init__(self, cluster: Cluster, record: JobRecord) -> None:
         self._cluster = cluster
         self._writer = JobWriter(cluster, record)
-        self._claim = Claim(record, [Source(upload.file, upload=upload) for upload in record.uploads])
+        uploads = [Source(upload.file, upload=upload) for upload in record.uploads]
+        self._claim = Claim(record, uploads, waits=record.epoch > 0)
         self._ready = False
         """Whether the last epoch found that the job lacks nothing but its share."""
         self._newest = record

@@ -94,7 +94,9 @@ class Leader:
     def defends_lease(self) -> bool:
         """If not, the lease is open to the nodes that cannot reach this one: they may be better placed."""
         members, me = self._members, self._cluster.host.me
-        return members.hears_most() and not members.is_aside(me) and not self._all_stalled()
+        return members.hears_most() and not (
+            members.is_aside(me) or self._all_stalled() or members.cannot_mend(me)
+        )
 
     async def run(self, silent_predecessor: Member | None) -> None:
         try:

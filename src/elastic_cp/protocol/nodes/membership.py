@@ -305,6 +305,11 @@ class Membership:
                 return
             self._blame(worst)
 
+    def cannot_mend(self, leader: Member) -> bool:
+        """Whether the leader is cut off from a node that it has set aside, and cannot do without."""
+        needed = set(filter(self.is_aside_for_cut, self.usable()))
+        return bool(needed) and any(leader in cut and needed.intersection(cut) for cut in self.cuts(0.0))
+
     def _gather_opinions(self) -> None:
         """A neighbour on the same host shares the load that may be the cause."""
         hosts = {each.member.address: each.member.host for each in self.nodes.values()}
