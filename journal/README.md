@@ -7,7 +7,9 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
-| [search](search.md) | Annealed trials on samples find the components before training | Stands |
+| [search](search.md) | Annealed trials on samples find the components before training | Stands; the next two replaced its samples and its budget |
+| [searching-on-groups](searching-on-groups.md) | A search in a fifth of the time | Stands |
+| [samples-by-weight](samples-by-weight.md) | Samples that miss no heavy slice | Stands |
 | [training](training.md) | Local steps, steps without a barrier, and one stopping measure | Stands |
 | [poisson-kernel](poisson-kernel.md) | Counts in a second array, and what each trick gave | Stands |
 | [large-modes](large-modes.md) | Threads on one replica, where several modes are large | Stands |
@@ -17,7 +19,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [stopping](stopping.md) | Three stopping rules that were wrong, and saddles | Superseded by training |
 | [reseeding](reseeding.md) | Merging and splitting components while training | Superseded by search |
 | [matching](matching.md) | Matching the blocks' components at the first exchange | Superseded by search |
-| [heavy-slices](heavy-slices.md) | One label with a tenth of the entries | Its cure is superseded by search |
+| [heavy-slices](heavy-slices.md) | One label with a tenth of the entries | Its cure is superseded by samples-by-weight |
 | [skewed-blocks](skewed-blocks.md) | Unequal blocks and slow workers | Its cures are superseded by search and training |
 
 ## Losses other than Poisson
@@ -62,8 +64,10 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [one-tree](one-tree.md) | One tree for calls, heartbeats and announcements | Stands |
 | [relays](relays.md) | Exchanges added up in rows | Relays stand; one-tree replaced heads and the owners' places |
 | [suspicion](suspicion.md) | Telling a failure from load | The second opinion stands; one-tree replaced observers |
+| [jobs-side-by-side](jobs-side-by-side.md) | Which nodes each job gets, and who waits | Stands |
 | [resuming-from-memory](resuming-from-memory.md) | Recovery from the workers' rows | Stands |
-| [repeated-kills](repeated-kills.md) | Not waiting for a dead process; trials that outlive an epoch | Stands |
+| [repeated-kills](repeated-kills.md) | Not waiting for a dead process; trials that outlive an epoch | Stands; continued by gaps-between-failures |
+| [gaps-between-failures](gaps-between-failures.md) | What must fit between two failures | Stands |
 | [cost-of-a-failure](cost-of-a-failure.md) | How often to save | Superseded by resuming-from-memory |
 | [slow-disk](slow-disk.md) | A slow disk deposed the leader | Stands |
 
@@ -84,7 +88,9 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [predictive-fit](predictive-fit.md) | A fit that says when there is no pattern | Stands from "Why it was wrong" |
-| [several-ranks](several-ranks.md) | Several ranks in one job, and stability | Ranks stand; stability now [compares lineages](../docs/results.md#ranks-and-stability) |
+| [several-ranks](several-ranks.md) | Several ranks in one job, and stability | Ranks stand; stability replaced its last section |
+| [stability](stability.md) | A figure that says what another seed would find | Stands |
+| [changes-between-weeks](changes-between-weeks.md) | Counting both weeks in the earlier patterns; when a warm start searches | Stands |
 | [anomalies](anomalies.md) | Telling an outage from a holiday or a wrong model | Stands |
 | [what-a-report-may-say](what-a-report-may-say.md) | Counting cards, no all-clear without a comparison, no paths | Stands |
 | [the-client](the-client.md) | Start-up, warm starts, hidden modes and killed clients | Stands |

@@ -29,8 +29,6 @@ On the large tensor that should be about 20 s of 93, and 5 s were measured: fitt
 
 Superseded by [stability](stability.md), which compares lineages at the end of the search.
 
-Superseded: the figure now compares [lineages](../docs/results.md#ranks-and-stability), which have had time to find small components.
-
 The first generation's trials are independent fits that are already paid for. Their rows lie in the searchers' memory, which a failure clears, so up to eight are stored until the search ends.
 Matching eight models of 12,000 × 168 × 9 at rank 32 takes 35 ms on one core. The winner descends from one of the trials, so the closest is left out.
 
