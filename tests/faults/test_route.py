@@ -61,7 +61,7 @@ def test_a_searcher_the_coordinator_and_then_all_are_killed_in_the_search(tmp_pa
         ("poisson", "elastic", (4, 1, 1, 1)),
         ("poisson", "elastic", (2, 2, 1, 1)),
         ("poisson", "average", (4, 1, 1, 1)),
-        ("gaussian", "elastic", (4, 1, 1, 1)),
+        ("gaussian", "elastic", (2, 2, 1, 1)),
     ],
     ids=["poisson", "poisson on a replicating grid", "poisson by a baseline", "gaussian"],
 )
