@@ -12,15 +12,22 @@ from tests.faults.testbed import until
 VICTIMS = (("owner", ["coordinator"]), ("coordinator", []))
 
 
+def is_held(s, switch, since):
+    return any(event["by"] == switch and event["t"] > since for event in Record(s.bed.record)["held"])
+
+
 def await_hold(s, switch, since=0.0):
-    def is_held():
-        return any(event["by"] == switch and event["t"] > since for event in Record(s.bed.record)["held"])
-
-    assert until(is_held), f"the job never came to {switch}"
+    assert until(lambda: is_held(s, switch, since)), f"the job never came to {switch}"
 
 
-def hold_with_momentum(s, job):
-    """Returns once the job is held, with a version of a step that had momentum."""
+def held_with_momentum(s, **options):
+    """A job that is held, with a version of a step that had momentum. None if it came to rest first."""
+    s.bed.switches.off("momentum")
+    s.bed.switches.on("crawl")
+    job, since = s.submit(**options), s.bed.recorder.now()
+
+    def has_ended():
+        return (s.clients.status(job) or {}).get("ended")
 
     def is_saved():
         record = Record(s.bed.record)
@@ -31,9 +38,11 @@ def hold_with_momentum(s, job):
             if event["plan"] and event["plan"]["momentum"]
         )
 
-    assert until(is_saved), s.clients.status(job)
+    assert until(lambda: is_saved() or has_ended()), s.clients.status(job)
     s.bed.switches.on("momentum")
     s.bed.switches.off("crawl")
+    assert until(lambda: is_held(s, "momentum", since) or has_ended()), s.clients.status(job)
+    return None if has_ended() else job
 
 
 def test_a_searcher_the_coordinator_and_then_all_are_killed_in_the_search(tmp_path):
@@ -61,24 +70,23 @@ def test_a_searcher_the_coordinator_and_then_all_are_killed_in_the_search(tmp_pa
         ("poisson", "elastic", (4, 1, 1, 1)),
         ("poisson", "elastic", (2, 2, 1, 1)),
         ("poisson", "average", (4, 1, 1, 1)),
-        ("gaussian", "elastic", (2, 2, 1, 1)),
+        ("gaussian", "elastic", (4, 1, 1, 1)),
     ],
     ids=["poisson", "poisson on a replicating grid", "poisson by a baseline", "gaussian"],
 )
 def test_an_owner_and_the_coordinator_are_killed_in_training_with_momentum(tmp_path, loss, method, grid):
     """A job for each, since a fit may come to rest before it has momentum again."""
     with scenario(tmp_path, 4) as s:
-        for seed, (role, but) in enumerate(VICTIMS):
-            s.bed.switches.on("crawl")
-            job = s.submit(loss=loss, method=method, grid=grid, seed=seed)
-            hold_with_momentum(s, job)
+        jobs = (held_with_momentum(s, loss=loss, method=method, grid=grid, seed=seed) for seed in range(6))
+        for role, but in VICTIMS:
+            job = next(filter(None, jobs))
             epoch = s.running(job)["epoch"]
             s.bed.kill_nodes([s.node(role, but)["id"]])
             s.running(job, epoch)
             s.bed.switches.off("momentum")
             s.finish(job)
     assert s.findings.seen["fits resumed from a step with momentum"] >= 2
-    assert s.findings.checked["a fit converges only at rest"] == 2
+    assert s.findings.checked["a fit converges only at rest"] == len(s.clients.submitted)
 
 
 def test_an_owner_and_then_the_coordinator_are_killed_in_the_final_refit(tmp_path):
