@@ -19,7 +19,7 @@ Under the losses for counts, a slice of over 16 times the mean comes up to 64 ti
 | A piece was | Worst error of a total |
 |---|---|
 | Every so many entries, with a stride for each block | 25%, and a mean that was 4% off where a slice spans blocks |
-| The same with one stride for the slice, and whole rounds | 22 to 78%: one cell can hold a fifth of all counts, and a stride misses it or multiplies it |
+| The same with one stride for the slice, and whole rounds | 22 to 78%: probably because a stride misses a very large value, or multiplies it |
 | Events at even gaps along the slice's summed values, 16 mean slices to a piece | 23 to 26%: a piece is a large lump |
 | **The same, with two mean slices to a piece** | Under 20% |
 

@@ -33,7 +33,7 @@ every fourth entry, and spreads each group by its stations' shares. It is scored
 | For comparison, 56597c8 | 0.3146 | 0.3926 |
 
 So few groups suit one kind and harm the other, and a late generation on the real stations does not make up for them. We had expected it to. But lines needs no groups: each rider uses many stations,
-so a short memory is enough. **The tournament therefore decides.** Half of the first trials are on groups, and three quarters of the later ones do as the best did. The loser is one setting away: `GROUPS` above the number of rows.
+so a short memory is enough. **The tournament therefore decides.** Half of the first trials are on groups, and three quarters of the later ones do as the best did.
 
 | The search as it is, and one change at a time | Neighbourhoods | Seconds | Lines | Seconds |
 |---|---|---|---|---|
@@ -52,6 +52,6 @@ between −0.1% and +0.2% on four tensors, so they start from 0.15 to 0.5. Half 
 - **A better hand-over to training.** With no step on the shared sample, with one on the own, and with heats of 0.01 or 0.3, training took 13 or 14 exchanges on neighbourhoods and 9 to 11 on lines, as before.
 - **Writing a generation to the ledger while the next runs** (67cd28b, reverted). It gained 0.02 s a generation on 512 machines, and a failure could cost two generations.
 - **Ending once four trials agree.** Among 32 trials on groups, the best four can be within 0.05% by chance. One of two runs on 512 machines ended so, 0.2% below the other. It now takes 40% of the trials.
-- **A lone searcher that begins on groups** never left them: 0.1882 on `wide-two`, where 56597c8 has 0.1890 to 0.1895. It now tries the real rows first, and then groups.
+- **A lone searcher that began on groups** ended at 0.1882 on `wide-two`, where 56597c8 has 0.1890 to 0.1895. It now tries the real rows first, and then groups.
 
 The search does not run beside the loading, and at most 32 nodes take part. Neither was tried.
