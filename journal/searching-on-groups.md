@@ -46,6 +46,28 @@ so a short memory is enough. **The tournament therefore decides.** Half of the f
 On 40,000 riders and 1,200 stations, a second round in each later trial on groups gave 0.4096 in place of 0.4089, and a third nothing. Heats from 0.2 to 0.5 in place of 0.1 to 0.42 gave
 between −0.1% and +0.2% on four tensors, so they start from 0.15 to 0.5. Half the slices in the least memory cost up to 0.1%, and saved 12 to 37% of the time.
 
+## Whole commands, on tensors that nothing was tuned on
+
+`benchmarks/search.py` on a quiet machine, 56597c8 against 879c447 in turns. Medians of five seeds. The whole command also gains from changes outside the search.
+
+| Case | Cores | Search, s | Whole, s | Fit | Worst of ten more runs, below the best of all |
+|---|---|---|---|---|---|
+| `easy` | 8 | 3.3 → 1.3 | 4.5 → 2.4 | −0.11% | |
+| `easy-30m` | 8 | 3.2 → 1.4 | 5.6 → 3.7 | 0.00% | |
+| `neighbourhoods` | 8 | 4.0 → 1.2 | 5.4 → 2.3 | −0.23% | 0.46% |
+| `lines` | 8 | 3.3 → 1.5 | 4.4 → 2.7 | −0.13% | **0.65%** |
+| `neighbourhoods-gaussian` | 8 | 3.3 → 1.9 | 11.7 → 8.6 | **−0.55%** (means: −0.22%) | |
+| `neighbourhoods-large` | 32 | 11.5 → 2.4 | 15.8 → 6.2 | +0.40% | 0.39% |
+| `lines-large` | 32 | 21.3 → 5.6 | 25.5 → 9.5 | −0.08% | 0.36% |
+
+The last column's runs had 8 busy cores. Both `lines` rows still gathered [from every block](samples-by-weight.md#when-a-block-is-a-fair-sample). In two seeds each, `three-large` ends 0.37% below 56597c8 and `wide-two` 0.26%.
+
+## Faint patterns
+
+Where patterns differ by a fifth, heat melts them into equal components, and training stops at that saddle. A trial now moves such twins apart. In 16 seeds of the suite's faint table, the worst shortfall
+was 100%, and six were over 1%. Moving entries by up to 10% gave 1.8% and eight, but a table with no pattern could then end below the null model. **Up to 4% gives 10.9% and four**, so this is not yet cured.
+A heat that can fall to zero would probably be the cure.
+
 ## What else failed
 
 - **Thinning every trial's sample.** It helped lines by 0.2%, but a weak pattern on few riders was then missed in 8 of 8 seeds. It shows only in all of a rider's entries.

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.search import grouping, samples
+from elastic_cp.model.search import grouping, samples, tournament
 from elastic_cp.tensor.neighbourhoods import Neighbourhoods
 from elastic_cp.tensor.weeks import COLUMNS
 from tests.model.counts import cosines
@@ -71,6 +71,16 @@ def test_every_pattern_is_found_from_samples(case, loss, sampled, seed, monkeypa
     job = Job(tensor, Settings(rank=columns[0].shape[1], loss=loss, seed=seed), entry_s=1e-6, searchers=8)
     for truth, found in zip(columns, job.run().factors()[1:], strict=True):
         assert np.abs(cosines(truth, found)).max(axis=1).min() > 0.9
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_faint_patterns_that_the_heat_melts_together_are_still_found(seed, monkeypatch):
+    monkeypatch.setattr(tournament, "HEAT", (0.8, 0.5))  # No trial is cooler than half of the first.
+    random, shape = np.random.default_rng(seed), (40, 10, 4)
+    truth = [random.gamma(2, 1, (size, 1)) * random.lognormal(0, 0.2, (size, 3)) for size in shape]
+    counts = random.poisson(1e4 * np.einsum("ir,jr,kr->ijk", *truth))
+    tensor = Partitioned(np.argwhere(counts), counts[counts > 0].astype(float), shape, (4, 1, 1))
+    assert Job(tensor, Settings(rank=3, seed=seed), entry_s=1e-5).run().fit() > 0.9
 
 
 def test_rows_that_the_same_slices_use_are_tied_and_their_counts_are_kept():

@@ -16,7 +16,7 @@ import numpy as np
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.search.agglomeration import merged_down
+from elastic_cp.model.search.agglomeration import COMPARED_ROWS, merged_down
 from elastic_cp.model.search.grouping import Grouping
 from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.tournament import Trial
@@ -35,6 +35,8 @@ COOL = 0.15
 MOST_SPLITS = 64
 CUT = (0.15, 0.85)
 """The range of the part of an entry that a split gives to the new component."""
+PARTING = 0.04
+"""Components that have melted together are moved apart by up to this part of each entry."""
 COMPARED_SLICES = 3000
 MISFITS = 0.005
 """The part of the slices from which a trial starts one new component."""
@@ -87,7 +89,9 @@ class AnnealingSearcher:
             for size in dict.fromkeys((rank + splits // 2, rank)):
                 counts = merged_down(oven.slice_rows(counts), counts, size)
                 counts = oven.train(counts, MERGED, trial.heat, stopped)
-        return self._score(oven.rows.spread(oven.train(counts, COOLING, min(trial.heat, COOL), stopped)))
+        counts = oven.train(counts, COOLING, min(trial.heat, COOL), stopped)
+        score, rows = self._score(oven.rows.spread(counts))
+        return score, _without_twins(rows, random)
 
     def _score(self, counts: list[Array]) -> tuple[float, list[Array]]:
         """After one step on the common sample, so that what is compared is not the noise of the others."""
@@ -173,6 +177,18 @@ class _Oven:
         mode, margins = sample.slice_mode, self.rows.margins
         all_margins = [*margins[:mode], own := slice_totals(sample), *margins[mode:]]
         return poisson_null_losses(sample, all_margins, len(own), margins[0].sum(), 1.0)
+
+
+def _without_twins(factors: list[Array], random: np.random.Generator) -> list[Array]:
+    """Heat melts faint patterns into equal components: a saddle, at which training would stop at once."""
+    roots = [np.sqrt(rows[:COMPARED_ROWS], dtype=np.float64) for rows in factors]
+    roots = [each / np.linalg.norm(each, axis=0) for each in roots]
+    overlaps = np.prod([each.T @ each for each in roots], axis=0)
+    twins = (overlaps > 1 - (PARTING / 4) ** 2).sum(axis=0) > 1
+    for rows in factors:
+        rows[:, twins] *= random.uniform(1 - PARTING, 1 + PARTING, (len(rows), twins.sum()))
+        rows[:, twins] /= rows[:, twins].sum(axis=0, dtype=np.float64)
+    return factors
 
 
 def _split(counts: list[Array], splits: int, random: np.random.Generator) -> list[Array]:
