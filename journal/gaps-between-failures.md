@@ -5,7 +5,16 @@ and whether a job keeps the promise of `loaded`.
 
 ## The benchmark had spared the load
 
-Its first kill came after 3 to 5 s, and the load now ends after 2. The first kill now comes within a second of the submission. docs/performance.md has the result at 300 million nonzeros.
+Its first kill came after 3 to 5 s, and the load now ends after 2. The first kill now comes within a second of the submission.
+
+About 300 million nonzeros (4,050,000 riders) and 32 nodes on a quiet machine of 32 cores. Five seeds, the two commits in turn, every answer verified; medians and ranges:
+
+| Commit | Clean | With kills | Kills | Ratio |
+|---|---|---|---|---|
+| 56597c8 | 18.6 s (18.1–20.6) | 22.4 s (20.8–22.9) | 5 or 6 | 1.20 (1.01–1.27) |
+| 738f06b | 8.6 s (8.3–8.9) | 11.1 s (8.4–12.4) | 2 or 3 | 1.28 (1.02–1.38) |
+
+Both are well within twice. The gain is the clean job's: a kill costs about what it did, under a second on average, and so weighs more in a shorter job.
 
 To find where it breaks, we took cores away from 8 nodes with 74 million nonzeros. Single runs on a busy machine, not verified:
 
@@ -29,7 +38,7 @@ Small planted tensors in one process, with a new controller and new replicas aft
 | Huber | 12 | – | – | – | 15 | 13 |
 | Bernoulli odds | 42 | – | – | – | 40 | 37 |
 
-Each that converged has the clean fit to four digits. Below those lengths only the limit of 3,000 passes ends the training.
+Each that converged is within 0.00002 of the clean fit. Below those lengths only the limit of 3,000 passes ends the training.
 
 We set out to carry the last rounds in the controller's memory, and did not. Half of a round's groups are ordered by the likeness of a replica's first rows, so they mean something else in the
 next epoch. And a lost block's refit moves the loss by an amount that could cancel a round's gain. Both could give a wrong `converged`, which is worse than a late one. The last refit and
@@ -66,4 +75,4 @@ and the simulator checks that in every run.
 ## Killed clients
 
 `fit` and `demo` were killed alone, with their process group, and with all their descendants. `fit` left nothing, or in the last case a folder that the next command in that place removed. `demo` left its
-generated input every time, and now uses the same kind of folder.
+generated input every time, and now uses the same kind of folder. A client that was killed while it uploaded to a standing cluster left its files there for 10 minutes, as promised, and then neither files nor a job.
