@@ -1,6 +1,6 @@
 # Training, and when it ends
 
-This replaces [stopping](stopping.md), [Gaussian settling](gaussian-settling.md) and most of [drift](drift.md). Fits are at rank 32 on `neighbourhoods` of 74 million nonzeros in 14
+[Fewer passes](fewer-passes.md) has since changed the momentum, the least pull and the rule for groups. This replaces [stopping](stopping.md), [Gaussian settling](gaussian-settling.md) and most of [drift](drift.md). Fits are at rank 32 on `neighbourhoods` of 74 million nonzeros in 14
 blocks, from one searched model, whose optimum is 0.3015.
 
 ## What local steps are worth after a search
