@@ -73,9 +73,9 @@ def searches_as_poisson(problem: Problem) -> bool:
     return loss.nonnegative and not loss.positive
 
 
-def are_alike(blocks: Sequence[Totals], hashed: bool, problem: Problem | None = None) -> bool:
+def are_alike(blocks: Sequence[Totals], hashed: bool, problem: Problem) -> bool:
     """Squares are far more uneven than counts, so they are judged only for a loss that may go by them."""
-    by_squares = problem is None or not searches_as_poisson(problem)
+    by_squares = not searches_as_poisson(problem)
     sizes = np.array([(each.nnz, each.absolute, each.squares * by_squares) for each in blocks])
     return hashed and bool((sizes.max(axis=0) <= ALIKE * sizes.mean(axis=0)).all())
 

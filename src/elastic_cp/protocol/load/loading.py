@@ -93,7 +93,7 @@ async def load(view: View, inputs: Inputs) -> None:
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),
-        alike=are_alike([block.totals for block in built], grid.bounds is None),
+        alike=are_alike([block.totals for block in built], grid.bounds is None, problem),
         loaded=placement.share_a_host(view.members),
         memory=memory,
     )
