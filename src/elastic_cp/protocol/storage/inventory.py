@@ -99,7 +99,7 @@ async def repair(
         return {}, False
     inventory = await Inventory.for_files(caller, alive, files, timeout_s)
     keepers, copies = placement.keepers(usable, known), placement.copy_count(usable)
-    complete = True
+    complete, copied = True, dict[str, int]()
 
     async def mend(turn: int, name: str) -> Stored:
         nonlocal complete
@@ -115,6 +115,7 @@ async def repair(
             if target.machine not in machines and await _copy(caller, target, source):
                 kept.append(target)
                 found.append(target)
+                copied[name] = len(found)
         holders = [member.id for member in found]
         if len({member.machine for member in kept}) < copies:
             complete = False
@@ -122,6 +123,9 @@ async def repair(
         return replace(file, holders=tuple(dict.fromkeys(holders)))
 
     mended = await every(itertools.starmap(mend, enumerate(files)))
+    if copied and complete:  # Reading a file to copy it may have shown that a listed copy was damaged.
+        after = await Inventory.for_files(caller, alive, copied, timeout_s)
+        complete = all(len(after.of(name)) >= count for name, count in copied.items())
     return dict(zip(files, mended, strict=True)), complete
 
 
