@@ -59,13 +59,18 @@ class Tap:
         for action, number in (("kill", signal.SIGKILL), ("pause", signal.SIGSTOP)):
             if not self._is_trapped and self.switches.claim(f"trap-{point}-{action}", self.me.id):
                 self._is_trapped = True
-                if linger_s:
-                    await asyncio.sleep(linger_s)
-                began = self.now()
-                self.write("fault", what=f"{action} at {point}", silent=[self.me.id], t=began)
-                signal.raise_signal(number)
-                self.write("woke", began=began)
-                self._is_trapped = False
+                springing = self._spring(f"{action} at {point}", number, linger_s)
+                # The request may be cancelled meanwhile, as when another trap kills its sender.
+                await (asyncio.shield(springing) if linger_s else springing)
+
+    async def _spring(self, what, number, linger_s):
+        if linger_s:
+            await asyncio.sleep(linger_s)
+        began = self.now()
+        self.write("fault", what=what, silent=[self.me.id], t=began)
+        signal.raise_signal(number)
+        self.write("woke", began=began)
+        self._is_trapped = False
 
 
 class Wrapper:
@@ -253,6 +258,7 @@ class RecordedNode(Node):
         if isinstance(request, m.RunTrial):
             await self._wait_while(f"generation-{request.generation}")
         if isinstance(request, m.Work) and request.plan.final:  # No reply to `Ready` has told of this plan.
+            self._plans[request.epoch.job] = request.plan
             await self._wait_while("brake")
         if isinstance(request, m.Serve):
             await self._wait_while(f"rank-{request.problem.settings.rank}")
