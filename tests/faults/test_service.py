@@ -1,12 +1,15 @@
 """A standing cluster's jobs, losses and methods, each with a failure on the way."""
 
+import itertools
+
 import pytest
 
 from elastic_cp.protocol.epochs.allocation import MOST_SMALL_JOBS_A_NODE
 from tests.faults.checker import neighbours
+from tests.faults.record import Record
 from tests.faults.scenario import scenario
 from tests.faults.tensors import KIND_FOR_LOSS
-from tests.faults.testbed import IN_ROWS, until
+from tests.faults.testbed import IN_ROWS, LEDGER_HOSTS, until
 
 LOSSES = list(KIND_FOR_LOSS)
 METHODS = ("elastic", "tied", "average", "sync")
@@ -104,6 +107,27 @@ def test_failures_under_other_jobs_cost_a_queued_one_no_place(tmp_path):
         assert_start_in_order(s, running, [first, s.submit(seed=9)])
         assert all(s.clients.cancel(job) for job in s.clients.live[:])
         assert s.clients.export(first, patience_s=120)
+
+
+def test_a_paused_machine_stalls_a_job_that_does_not_use_the_node_that_speaks_for_it(tmp_path):
+    """Above 32 nodes a machine's first node speaks for the rest, which are given up last."""
+    with scenario(tmp_path, 8, nodes=5) as s:
+        jobs = [s.held_job(seed=seed, grid=(12, 1, 1, 1)) for seed in range(2)]
+        leader, owners = s.node("coordinator")["machine"], Record(s.bed.record)["start"]
+        for job in jobs:
+            s.running(job)
+        users = {job: {event["node"] for event in owners if event["job"] == job} for job in jobs}
+        job, machine = next(
+            (job, machine)
+            for job, machine in itertools.product(jobs, s.bed.machines[LEDGER_HOSTS:])
+            if machine.name != leader
+            and f"{machine.name}-0" not in users[job]
+            and any(member.id in users[job] for member in machine.members())
+        )
+        with s.bed.paused(machine):
+            s.stalled(job, f"no answer from {machine.name}")
+        for job in jobs:
+            s.finish(job)
 
 
 def test_a_failure_disturbs_only_the_job_on_that_machine(tmp_path):
