@@ -16,8 +16,9 @@ import sys
 import time
 from pathlib import Path
 
+from elastic_cp.protocol.epochs.allocation import MOST_SMALL_JOBS_A_NODE
 from tests.faults.chaos import Chaos
-from tests.faults.checker import check
+from tests.faults.checker import check, coverage
 from tests.faults.clients import Clients
 from tests.faults.local_testbed import LocalTestbed
 from tests.faults.record import Record, Recorder
@@ -106,6 +107,8 @@ def main():
     findings = check(
         Record(record), clock_error_s=options.clock_error, stall_limit_s=options.stall_limit, is_long=True
     )
+    if not (options.check or options.blocks) and options.analysts > MOST_SMALL_JOBS_A_NODE:
+        findings.require(findings.seen["jobs that waited for nodes"], coverage.RULE, "no job was queued")
     print(findings)
     return 1 if findings.broken or not findings.checked else 0
 
