@@ -45,7 +45,7 @@ It costs a hop on every call, a linger of 20 ms on early replies, and about 22 h
 
 ## What went wrong
 
-All but the fourth were found in the simulator, the last three by the independent check on fresh seeds.
+All but the fourth were found in the simulator, the last three on fresh seeds.
 
 | Fault | Cause | Cure |
 |---|---|---|
