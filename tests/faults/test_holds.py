@@ -8,19 +8,19 @@ from tests.faults.testbed import until
 
 
 def test_an_export_gets_round_a_paused_coordinator_and_lets_go_before_it_returns(tmp_path):
-    """With three machines each holds every shard, so the export asks the coordinator's for some."""
+    """Only two machines can store the version, so the export asks the coordinator's for some shards."""
     with scenario(tmp_path, 3, exporters=0) as s, ThreadPoolExecutor(1) as thread:
-        job, switches = s.held_job(), s.bed.switches
+        leader, switches = s.node("coordinator"), s.bed.switches
+        third = next(machine.name for machine in s.bed.machines if machine.name != leader["machine"])
+        switches.on(f"full-{third}")
+        job = s.held_job()
+        switches.off(f"full-{third}")
 
         def events(kind):
             return Record(s.bed.record)[kind]
 
-        def is_everywhere(name):
-            return all(name in files for files in s.bed.files().values())
-
         latest = until(lambda: [event["latest"] for event in events("ledger") if event["latest"]])[-1]
-        assert until(lambda: all(map(is_everywhere, latest["files"])))
-        folder, leader = next(iter(latest["files"])).rpartition("/")[0], s.node("coordinator")
+        folder = next(iter(latest["files"])).rpartition("/")[0]
         switches.on(f"withhold-{leader['id']}")
         switches.on("linger")
         try:
