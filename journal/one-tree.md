@@ -54,4 +54,5 @@ All but the fourth were found in the simulator, the last three on fresh seeds.
 | A leader that nobody could call had every healthy node set aside before itself | Heartbeats are also roused from above, so its cuts showed one at a time, and ties went against the other end | The leader is let off one machine, not all |
 | On 512 machines, block copies began only when a warm start's counting had ended | Two batches that began in the same moment shared one message, which is answered when all its calls are | Only calls of one batch are answered together |
 | One bad link made every call to a node wait 3 s, for ever, with the job `running` | "Only a shortcut" was too simple: the direct repeat worked, so nobody reported the cut | A failed link is greeted until it works, which reports it, and is skipped meanwhile |
+| P4 broke: jobs on a paused machine said `running` for 8 s | While the machine's speaker was a suspect, those below it were not. With one job on all nodes that was enough; a job on a share may not use the speaker. | Every node that is silent for 4.25 s is a suspect |
 | A node kept a dead epoch's files | Its parent was a deposed leader that did not know it, and answered from old records | A leader answers only sweeps of its own term |

@@ -203,7 +203,7 @@ class Membership:
             for each in late
             if self.nodes[each.id].voucher in ("", each.address) or each.address in self._missed
         ]
-        return direct or self.silent_for(UNCONFIRMED_AFTER_S)
+        return list(dict.fromkeys([*direct, *self.silent_for(UNCONFIRMED_AFTER_S)]))
 
     def may_be_down(self) -> bool:
         """Whether a node has missed a heartbeat."""
