@@ -25,13 +25,27 @@ Running jobs are never shrunk or moved for a newcomer. That would need an epoch 
 
 ## Sharing against dividing
 
-The other way is to give a large job every node always (`experiments/large_job_on_every_node.patch`). **The two were not compared.** The only host at hand had
-32 cores and a load of 30 to 200 from other work, and on one host nodes that are divided still share cores. Dividing was chosen for the
-bound of 1.25, since under sharing one busy node halves the pace of every step that waits for all.
+The other way is to give a large job every node always (`experiments/large_job_on_every_node.patch`). On 64 machines it served the small jobs no better, and the weekly
+fit took 29.0 s in place of 18.8: one busy node halves the pace of every step that waits for all. So we divide.
 
 ## Measurements
 
-`benchmarks/analysts.py` with `--scale 0.1 --inputs 40 --seconds 40 --think 3`, on a local cluster of 8 nodes on 8 cores of that busy host. The weekly input has 44 million
+`benchmarks/analysts.py --seconds 45` at dbd24c6, on 64 one-core machines with an 8-core client. The weekly input has 5 million riders. One run each, on the same machines,
+and every answer was right. The kill is of one node's process while the weekly fit is there, for 10 s.
+
+| | 56597c8 | With a kill | Dividing | With a kill | Sharing |
+|---|---|---|---|---|---|
+| Jobs | 16 | 20 | 80 | 71 | 83 |
+| Jobs an hour | 480 | 800 | 6,080 | 5,280 | 6,160 |
+| Small jobs against alone: median | 18.6 | 17.6 | 1.19 | 1.69 | 1.15 |
+| The slowest 1% of them | 28.0 | 26.0 | 4.5 | 4.2 | 3.9 |
+| The weekly fit's seconds alone | 21.5 | 20.6 | 11.7 | 11.7 | 10.9 |
+| The same, in company | 54.0 | 58.6 | 18.8 | 27.3 | 29.0 |
+
+The jobs an hour meet the aim; now the analysts' own pace limits them. The slowest 1%, which among 70 jobs is nearly the slowest job, and the weekly fit (1.6 times) miss it.
+We did not trace why. We expected 1.25 from the fifth of the nodes; the input lies on all 64 disks, so every node still reads for the weekly fit, which may be the rest.
+
+Before that, we ran it with `--scale 0.1 --inputs 40 --seconds 40 --think 3`, on a local cluster of 8 nodes on 8 cores of a busy host. The weekly input has 44 million
 nonzeros. One run each, with few jobs, so the slowest 1% is the slowest job. Every answer was right.
 
 | | 56597c8 | Side by side |
@@ -42,7 +56,7 @@ nonzeros. One run each, with few jobs, so the slowest 1% is the slowest job. Eve
 | Small jobs against alone: median, slowest | 5.4, 11.2 | 4.2, 5.4 |
 | The weekly fit against alone | 2.1 | 3.1 |
 
-Ten analysts saturate 8 cores, so this shows only that waiting moves from the small jobs to the weekly fit. It says nothing of the aim on 64 machines.
+Ten analysts saturate 8 cores, so this shows only that waiting moves from the small jobs to the weekly fit.
 
 ## What went wrong first
 
@@ -64,4 +78,4 @@ Each write that changed what a job keeps had every node list the folders of all 
 
 The simulator's older tests count every job as large, so they tell the same stories as before. `test_side_by_side.py` has the rules as scenarios, a planted bug that
 only two jobs at once can show, and 120 seeds with three to five jobs under random faults. One of those found a job sized by a record older than its layout.
-Of 1,380 further seeds, one failed: in seed 1000000934 a leader that no node can call keeps its lease, and the one job left, which has all usable nodes, stays stalled.
+Of 1,380 further seeds, one failed: in seed 1000000934 a leader that no node can call keeps its lease, and the one job left, which has all usable nodes, stayed stalled. Such a leader now lets its lease go.

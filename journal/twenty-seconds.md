@@ -16,6 +16,9 @@ quicker than those of [the first runs](512-machines.md): 56597c8 took 32 and 33 
 | Export | 2.8 | 1.8 and 2.6 | 367 MB into one client |
 | The client's start | 1.1 and 1.3 | 1.0 | Imports and submitting |
 
+Later runs on the same machines were slower in every phase: 26.8, 24.5, 25.1, 23.4, 21.0 and 22.2 s at 8ebe846. So was 56597c8 right after them, at 50.4 s. Most of that
+is therefore the machines, but the search had also grown by the lineages that stability needs, and we did not tell the two apart.
+
 ## A step waits for the slowest machine
 
 One step of 0.53 s, from its seal: the rows are read by 0.10 s. A pass takes 0.11 s at the median, 0.18 at the 90th percentile, 0.25 at the 99th and 0.33 at most, on
