@@ -45,7 +45,7 @@ It costs a hop on every call, a linger of 20 ms on early replies, and about 22 h
 
 ## What went wrong
 
-All but the fourth were found in the simulator, the last three on fresh seeds.
+The fourth showed on real machines, and the sixth in the independent check on real processes. The simulator found the rest.
 
 | Fault | Cause | Cure |
 |---|---|---|
