@@ -498,3 +498,34 @@ The 10 separate machines of the run on `8fe5d30` met these faults in 570 s. An e
 | Network | One machine cut off, and three; a one-way cut in each direction; a cut between two machines alone |
 | Clocks | A day ahead, and an hour behind |
 | Disks | Slow, full (one, and nine), old, wiped and corrupt; all but the last under etcd too |
+
+## The tree, and jobs side by side
+
+The long form now kills, pauses and cuts off inner nodes, partitions the cluster, and runs several jobs at once. With fresh simulator seeds it found these.
+
+| Found by | What | Outcome |
+|---|---|---|
+| Seed 710209 | A leader that nobody could reach had its callers set aside one by one | Mended |
+| Seed 712104 | A broken link of the tree cost every call a timeout, and was never reported | Mended |
+| Seed 714630 | A deposed leader's answer to a sweep was kept for ever | Mended |
+| Seed 731108 | A repair counted the damaged copy that it had just caused to be deleted | Mended |
+| The long form | A generation began before the last was in the ledger; a job out of time skipped its final refit | Both undone |
+| A queue scenario | After a takeover, waiting jobs took the places of running ones | Mended |
+| The long form on 40 nodes | With a whole machine paused, only its speaker was suspected. Jobs on its other nodes said `running` for all 8 s. | Mended. `--rows` had not shown it in any run. |
+
+The last pass, on 5f02128, is in [testing](../docs/testing.md#fault-tests). Three of its nine long runs failed, and one of 2,000 simulator seeds. These are open.
+
+| Run | Failure | Cause |
+|---|---|---|
+| `--nodes 40 --blocks 12 --analysts 3 --seed 7402 --share 0 2` | Two stalls showed after 5.6 and 5.7 s | The leader's machine was paused with its etcd member. The ledger said `stalled` after 4.1 s, but the clients' calls were still waiting. |
+| The same with `--seed 7607 --share 1 2` | A job in its search said `running` for 5.3 s, and `stalled` at 5.5 s | The leader suspected the node after 4 s. Probably the job's write waited on the paused etcd member. |
+| `--nodes 16 --blocks 4 --seed 7605 --share 1 2` | A job stalled within 5 s of another job's fault | The checker's error: the job's own machine was killed, which was noted 0.03 s after the stall. |
+| Simulator seed 1000760421 | A job had not ended 180 s after the faults | Reads had hung on all machines, so it was tried only once a minute. It resumed 17 s before the limit, and sent a read to the one machine whose mount still hung. |
+
+Earlier long runs, before the tree:
+
+| Cluster | Faults | Losses recomputed | Slowest stall to show |
+|---|---|---|---|
+| 16 nodes on 12 vCPUs, `--rows --seed 2`. One fit of 28 converged before it was at rest. | 34 | 146 | 4.0 s |
+| 8 local nodes on 8 vCPUs, `--local --seed 2` | 38 | 132 | 4.1 s |
+| 256 nodes on 6 vCPUs, `--seed 3301`, ended after 8 minutes with no audit | 16 of 24 kinds | 8 | 4.1 s |
