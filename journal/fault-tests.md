@@ -518,7 +518,7 @@ The last pass, on 5f02128, is in [testing](../docs/testing.md#fault-tests). Thre
 | Run | Failure | Cause |
 |---|---|---|
 | `--nodes 40 --blocks 12 --analysts 3 --seed 7402 --share 0 2` | Two stalls showed after 5.6 and 5.7 s | The leader's machine was paused with its etcd member. The ledger said `stalled` after 4.1 s, but the clients' calls were still waiting. |
-| The same with `--seed 7607 --share 1 2` | A job in its search said `running` for 5.3 s, and `stalled` at 5.5 s | The leader suspected the node after 4 s. Probably the job's write waited on the paused etcd member. |
+| The same with `--seed 7607 --share 1 2` | A job in its search said `running` for 5.5 s | The leader suspected the node after 4 s. Probably the job's write waited on the paused etcd member. |
 | `--nodes 16 --blocks 4 --seed 7605 --share 1 2` | A job stalled within 5 s of another job's fault | The checker's error: the job's own machine was killed, which was noted 0.03 s after the stall. |
 | Simulator seed 1000760421 | A job had not ended 180 s after the faults | Reads had hung on all machines, so it was tried only once a minute. It resumed 17 s before the limit, and sent a read to the one machine whose mount still hung. |
 
