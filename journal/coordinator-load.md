@@ -24,7 +24,7 @@ spans can be compared, and totals only under one coordinator.
 
 ## What we changed
 
-| Change | Runs of docs/performance.md | Its own gain |
+| Change | Runs of docs/performance.md at 56597c8 | Its own gain |
 |---|---|---|
 | None | A | |
 | No save begins just before the last step | B, and the first and last runs with failures | In the first run such a save held the last step up by 2 s, and was then replaced. Training and saving took 10.7, 6.9 and 11.3 s before, and 6.4 to 7.6 s after, but under another coordinator. |

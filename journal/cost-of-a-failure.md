@@ -33,7 +33,7 @@ We had expected moving blocks and shards to dominate. It took under a second. Tw
 
 ## Result
 
-1.38 and 1.33 times the clean time, in two pairs of runs on one machine (docs/performance.md). Of the first pair's extra 41 s, recovery was 2.7 s; most of the rest
+1.38 and 1.33 times the clean time, in two pairs of runs on one machine (docs/performance.md at 56597c8). Of the first pair's extra 41 s, recovery was 2.7 s; most of the rest
 was training that was repeated or slowed by the more frequent saves. The two changes were not measured apart, nor again on separate machines.
 
 The full tensor on one machine is the bad case, and is not measured: it saves two or three versions in all, and a lost block is rebuilt

@@ -67,7 +67,7 @@ rest is sockets and page faults. The story goes on in [slow-disk.md](slow-disk.m
 ## After the search replaced exploring and settling
 
 The aim was half the time of `55dcf9d` on the hard tensor. Commit `deffa8f` takes 0.72 of it cold and 0.75 warm, at a fit that is 4% higher, in 40 GB for 57.
-[docs/performance.md](../docs/performance.md#full-size) has the phases. Those gains come from the new loader, search and training together, whose own entries have their shares.
+docs/performance.md at 56597c8 has the phases. Those gains come from the new loader, search and training together, whose own entries have their shares.
 
 One full-size block a core was profiled with `perf` and `benchmarks/spans.py`: 276 million nonzeros on 3 cores (Zen 5). The kernel's visits were 49% of all
 processor time, sorting the blocks 5%, the gauges 4%, clearing fresh pages 4% and copies 2%. So the guess that page faults, copies and waits held the missing half

@@ -28,7 +28,7 @@ warm, and heads relay no rows. The spare owners that every node stayed connected
 
 ## Measured
 
-docs/performance.md has the table for 256 packed nodes: an owner's requests fall tenfold and its processor time sixfold. Separate machines are not measured
+docs/performance.md at 56597c8 has the table for 256 packed nodes: an owner's requests fall tenfold and its processor time sixfold. Separate machines are not measured
 here. The price is that every node moves twice the bytes, and that a slow or paused node holds up its row's exchanges, where before only an owner could.
 
 Calls through heads are a shortcut and nothing more. A head tries once, and the coordinator repeats directly whatever did not get through. Letting heads insist

@@ -43,4 +43,4 @@ For two minutes after a slow answer, a leader that answers calls but has lost th
 ## What is left
 
 The slow disk adds 42 s to the job: 19 s to the last save, 16 s to reading and 5 s to the export. Reading is within 12% of the disk's limit.
-The disk is busy for 70 of the 108 s, by its byte counts, so further gains there need fewer bytes. docs/performance.md has each phase.
+The disk is busy for 70 of the 108 s, by its byte counts, so further gains there need fewer bytes. docs/performance.md at 56597c8 has each phase.

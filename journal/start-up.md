@@ -53,7 +53,7 @@ submit, 35 to export, 50 to stop the nodes and 40 to exit. The nodes listen befo
 
 ## What the timings showed instead
 
-docs/performance.md has the figures.
+docs/performance.md at 56597c8 has the figures.
 
 - **Training sets a small fit's time,** and it varies with the seed: 0.8 to 1.4 s on 3 million nonzeros, in 27 to 41 exchanges.
 - **The check is slower than the job.** A full-size fit with `verify` ran past a 7-minute limit twice, and looked like a missed target.
