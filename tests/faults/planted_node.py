@@ -7,9 +7,11 @@ import os
 from msgspec.structs import replace
 
 from elastic_cp.cluster.processes import parent
-from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.access.rendering import Render
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.storage.messages import Located, Put
+from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import versions
 from tests.faults.recorded_node import RecordedNode
 
@@ -89,7 +91,7 @@ class OneCopy(Node):
     async def handle(self, request):
         if isinstance(request, m.Serve):
             self._owned = request.shards
-        if isinstance(request, m.Put) and "-version/" in request.name:
+        if isinstance(request, Put) and "-version/" in request.name:
             is_own = int(request.name.rpartition("/")[2]) in self._owned
             return await super().handle(request) if is_own else None
         return await super().handle(request)
@@ -101,11 +103,11 @@ class MixedExport(Node):
     _first = None
 
     async def handle(self, request):
-        if isinstance(request, m.Put) and request.name.endswith("-version/0"):
+        if isinstance(request, Put) and request.name.endswith("-version/0"):
             self._first = self._first or request
-        if isinstance(request, m.Render) and request.rows.name.endswith("/0") and self._first:
+        if isinstance(request, Render) and request.rows.name.endswith("/0") and self._first:
             await super().handle(old := replace(self._first, name="old/0"))
-            request = replace(request, rows=m.Located(old.name, old.checksum, (self._host.me.address,)))
+            request = replace(request, rows=Located(old.name, old.checksum, (self._host.me.address,)))
         return await super().handle(request)
 
 

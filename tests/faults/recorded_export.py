@@ -5,10 +5,11 @@ import contextlib
 
 import elastic_cp
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.access.rendering import Render
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.storage.messages import ListFolders
 from tests.faults.recorded_node import Wrapper, retention_of
 from tests.faults.switches import Switches
 
@@ -97,9 +98,9 @@ def _retention(entry):
 
 
 def _folders_in(request):
-    if isinstance(request, m.Render):
+    if isinstance(request, Render):
         return [request.rows.name.rpartition("/")[0]]
-    return request.paths if isinstance(request, m.ListFolders) else ()
+    return request.paths if isinstance(request, ListFolders) else ()
 
 
 def _is_version(folder):

@@ -24,13 +24,16 @@ from elastic_cp.cluster.ledger.etcd_ledger import ATTEMPT_S
 from elastic_cp.cluster.processes import parent
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.exchange import Plan
+from elastic_cp.protocol.access.rendering import Render
 from elastic_cp.protocol.core import mesh, packing, tree
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.epochs.messages import Open
 from elastic_cp.protocol.jobs import leader
 from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.search.messages import RunTrial
+from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.owner import Shard
 from tests.faults.record import Recorder, sketch
 from tests.faults.switches import BRAKE_AFTER, Switches
@@ -252,10 +255,10 @@ class RecordedNode(Node):
             await self._tap.pass_point(type(request).__name__, OTHER_PARTS_S)
         if isinstance(request, m.Ready):
             await self._hold_back(request)
-        if isinstance(request, m.Render):
+        if isinstance(request, Render):
             await self._delay_some(request)
         self._record_request(request)
-        if isinstance(request, m.RunTrial):
+        if isinstance(request, RunTrial):
             await self._wait_while(f"generation-{request.generation}")
         if isinstance(request, m.Work) and request.plan.final:  # No reply to `Ready` has told of this plan.
             self._plans[request.epoch.job] = request.plan
@@ -332,10 +335,10 @@ class RecordedNode(Node):
                 )
             case m.Refitted(epoch=epoch, shard=shard, rows=rows):
                 write("refitted", **_epoch(epoch), shard=shard, rows=rows)
-            case m.Open(epoch=epoch):
+            case Open(epoch=epoch):
                 self._opened.add(epoch)
                 write("opened", **_epoch(epoch))
-            case m.RunTrial(epoch=epoch, generation=generation):
+            case RunTrial(epoch=epoch, generation=generation):
                 write("trial", **_epoch(epoch), rank=request.rank, generation=generation)
             case m.Ready(epoch=epoch, exchanges=exchanges):
                 for each in exchanges:

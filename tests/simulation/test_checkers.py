@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.access.parts import Parts
 from elastic_cp.protocol.core import codec
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import store
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import resuming
 from elastic_cp.protocol.train.owner import Owner, by_mode
 from elastic_cp.protocol.train.relay import Relay

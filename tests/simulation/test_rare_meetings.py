@@ -8,7 +8,6 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import registry
 from elastic_cp.protocol.core.forwarding import Forwarder
 from elastic_cp.protocol.core.ports import Entry
@@ -19,6 +18,7 @@ from elastic_cp.protocol.jobs.coordinator import Coordinator
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.load import copies
 from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.storage.messages import Sweep
 from tests.simulation import counting, users
 from tests.simulation.checkers import Violation
 from tests.simulation.faults import Faults
@@ -280,7 +280,7 @@ async def test_a_link_that_only_the_tree_uses_is_not_waited_for_again_and_again(
 
 
 async def _answer_any_sweep(leader, request, handle=Leader.handle):
-    if isinstance(request, m.Sweep):
+    if isinstance(request, Sweep):
         request = replace(request, catalog=f"{leader._cluster.term}.")
     return await handle(leader, request)
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.access import exporting
 from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import packing, records
-from elastic_cp.protocol.core.messages import Epoch
+from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.epochs.allocation import Allocation
 from elastic_cp.protocol.jobs import coordinator, leader
 from tests.simulation import users

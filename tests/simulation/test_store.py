@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.core.messages import Keeper
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.tasks import Scope
+from elastic_cp.protocol.storage.messages import Keeper
 from elastic_cp.protocol.storage.store import replicate
 
 KEEPERS = [

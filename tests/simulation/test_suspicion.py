@@ -6,8 +6,8 @@ from collections import defaultdict
 import pytest
 
 from elastic_cp.client.api.job import status_of
-from elastic_cp.protocol.core.messages import Scrub
 from elastic_cp.protocol.nodes import membership
+from elastic_cp.protocol.storage.messages import Scrub
 from tests.simulation import users
 from tests.simulation.scenarios import followers, play, scenario, training, written
 from tests.simulation.world import World

@@ -7,21 +7,22 @@ import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
-from elastic_cp.protocol.access.rendering import Renderer
-from elastic_cp.protocol.access.summing import Summer
-from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.access.rendering import Render, Renderer
+from elastic_cp.protocol.access.summing import SumBy, Summer
 from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
-from elastic_cp.protocol.core.peers import Peers, ask
-from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
+from elastic_cp.protocol.core.peers import Greet, GreetUrgently, Peers, ask
+from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import every, now
-from elastic_cp.protocol.core.timeline import Timelines, span
+from elastic_cp.protocol.core.timeline import GetTimeline, NodeTimeline, Timelines, span
 from elastic_cp.protocol.core.watched_disk import WatchedDisk
+from elastic_cp.protocol.epochs.messages import Confirm, Open, Opened
 from elastic_cp.protocol.epochs.session import HeldBlock, KeptRows, Session
 from elastic_cp.protocol.jobs.election import Election
 from elastic_cp.protocol.jobs.leader import Leader
+from elastic_cp.protocol.load import messages as load
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.labeller import Labeller
 from elastic_cp.protocol.load.reader import Reader
@@ -29,9 +30,12 @@ from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.following import Following
 from elastic_cp.protocol.nodes.greeting import keep_greeting
 from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse
+from elastic_cp.protocol.search import messages as search
 from elastic_cp.protocol.search.searcher import Searches, Searching
+from elastic_cp.protocol.storage import messages as storage
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.storage.sweeping import Retentions
+from elastic_cp.protocol.train import messages as train
 from elastic_cp.protocol.train.announcing import Announcing
 from elastic_cp.protocol.train.owner import Rows
 from elastic_cp.protocol.train.serving import Serving
@@ -61,50 +65,50 @@ class Roles:
         serving, working = Serving(session), Working(session)
         searching = Searching(session, searches)
         self._repeatable: dict[type, Handler] = {
-            m.GetExcerpt: searching.excerpt,
-            m.CompareTrials: searching.compare_trials,
-            m.GetPackedExcerpt: searching.packed_excerpt,
-            m.EndSearch: searching.end,
-            m.Confirm: _acknowledge,
-            m.SurveyPiece: shuffler.survey_piece,
-            m.Deliver: shuffler.deliver,
-            m.Offers: labeller.take_offers,
-            m.GetDictionaries: labeller.get_dictionaries,
+            search.GetExcerpt: searching.excerpt,
+            search.CompareTrials: searching.compare_trials,
+            search.GetPackedExcerpt: searching.packed_excerpt,
+            search.EndSearch: searching.end,
+            Confirm: _acknowledge,
+            load.SurveyPiece: shuffler.survey_piece,
+            load.Deliver: shuffler.deliver,
+            load.Offers: labeller.take_offers,
+            load.GetDictionaries: labeller.get_dictionaries,
         }
         # The most frequent, which end with the epoch by themselves and so need no task of its scope.
         self._direct: dict[type, Handler] = {
-            m.Stage: serving.stage,
-            m.Read: serving.read,
-            m.ReadPinned: serving.read_pinned,
-            m.Apply: serving.apply,
-            m.Recall: working.recall,
-            m.RecallSnapshot: working.recall_snapshot,
-            m.Refitted: serving.refitted,
-            m.Collect: serving.collect,
-            m.RelayFirst: serving.relay_read,
-            m.RelayPinned: serving.relay_read,
-            m.Announce: Announcing(session).announce,
+            train.Stage: serving.stage,
+            train.Read: serving.read,
+            train.ReadPinned: serving.read_pinned,
+            train.Apply: serving.apply,
+            train.Recall: working.recall,
+            train.RecallSnapshot: working.recall_snapshot,
+            train.Refitted: serving.refitted,
+            train.Collect: serving.collect,
+            train.RelayFirst: serving.relay_read,
+            train.RelayPinned: serving.relay_read,
+            train.Announce: Announcing(session).announce,
         }
         # Each runs once for each value of the named fields.
         self._once: dict[type, tuple[Handler, tuple[str, ...]]] = {
-            m.Prepare: (shuffler.prepare, ()),
-            m.Shuffle: (shuffler.shuffle, ("bundle",)),
-            m.CountLabels: (shuffler.count_labels, ()),
-            m.SaveDictionaries: (labeller.save_dictionaries, ()),
-            m.Build: (labeller.build, ()),
-            m.Rebuild: (labeller.rebuild, ()),
-            m.EndLoading: (labeller.end_loading, ()),
-            m.MeasureBaseline: (labeller.measure_baseline, ()),
-            m.FetchBlocks: (working.fetch_blocks, ()),
-            m.SaveBlock: (working.save_block, ("block", "attempt")),
-            m.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
-            m.Continue: (searching.continue_from, ()),
-            m.KeepTrial: (searching.keep_trial, ("file",)),
-            m.Serve: (serving.serve, ()),
-            m.Work: (working.work, ("block",)),
-            m.SaveShards: (serving.save, ("step", "attempt")),
-            m.ScoreBlock: (working.score, ("step", "block")),
-            m.CrossValidate: (working.cross_validate, ("step", "block")),
+            load.Prepare: (shuffler.prepare, ()),
+            load.Shuffle: (shuffler.shuffle, ("bundle",)),
+            load.CountLabels: (shuffler.count_labels, ()),
+            load.SaveDictionaries: (labeller.save_dictionaries, ()),
+            load.Build: (labeller.build, ()),
+            load.Rebuild: (labeller.rebuild, ()),
+            load.EndLoading: (labeller.end_loading, ()),
+            load.MeasureBaseline: (labeller.measure_baseline, ()),
+            load.FetchBlocks: (working.fetch_blocks, ()),
+            load.SaveBlock: (working.save_block, ("block", "attempt")),
+            search.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
+            search.Continue: (searching.continue_from, ()),
+            search.KeepTrial: (searching.keep_trial, ("file",)),
+            train.Serve: (serving.serve, ()),
+            train.Work: (working.work, ("block",)),
+            train.SaveShards: (serving.save, ("step", "attempt")),
+            train.ScoreBlock: (working.score, ("step", "block")),
+            train.CrossValidate: (working.cross_validate, ("step", "block")),
         }
 
     async def handle(self, request: Request[Any]) -> Any:
@@ -139,7 +143,7 @@ class Node:
         self._election = Election(host.me, self._registry, self._following, self._make_leader)
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
-        self._swept: dict[str, m.Retention] = {}
+        self._swept: dict[str, storage.Retention] = {}
         """By job. One job's writes must not make a node list the folders of all the others."""
         self._has_freed_blocks = False
         self._handlers: dict[type, Handler] = {
@@ -148,23 +152,23 @@ class Node:
             Rouse: self._following.roused,
             Forward: self._forwarder.forward,
             Replied: self._forwarder.replied,
-            m.Sweep: self._pass_sweep_on,
-            m.Greet: _acknowledge,
-            m.GreetUrgently: _acknowledge,
-            m.Open: self._open,
-            m.StageAndRead: self._stage_and_read,
-            m.Put: self._store.put,
-            m.Get: self._store.get,
-            m.Copy: self._store.copy,
-            m.AwaitCopies: self._store.await_copies,
-            m.Scrub: self._store.scrub,
-            m.ListFolders: self._store.list_folders,
-            m.ListInputs: self._reader.list_inputs,
-            m.Describe: self._reader.describe,
-            m.SumBy: Summer(host, self._peers, self._reader).sum_by,
-            m.HashInput: self._reader.hash_input,
-            m.Render: self._render,
-            m.GetTimeline: self._timeline,
+            storage.Sweep: self._pass_sweep_on,
+            Greet: _acknowledge,
+            GreetUrgently: _acknowledge,
+            Open: self._open,
+            train.StageAndRead: self._stage_and_read,
+            storage.Put: self._store.put,
+            storage.Get: self._store.get,
+            storage.Copy: self._store.copy,
+            storage.AwaitCopies: self._store.await_copies,
+            storage.Scrub: self._store.scrub,
+            storage.ListFolders: self._store.list_folders,
+            load.ListInputs: self._reader.list_inputs,
+            load.Describe: self._reader.describe,
+            SumBy: Summer(host, self._peers, self._reader).sum_by,
+            load.HashInput: self._reader.hash_input,
+            Render: self._render,
+            GetTimeline: self._timeline,
         }
         self._renderer = Renderer(host, self._store)
 
@@ -191,7 +195,7 @@ class Node:
             return self._election.leader.handle
         if handler := self._handlers.get(type(request)):
             return handler
-        epoch: m.Epoch = request.epoch  # type: ignore[attr-defined]
+        epoch: Epoch = request.epoch  # type: ignore[attr-defined]
         roles = self._roles.get(epoch.job)
         if roles is None or roles.session.epoch != epoch or roles.session.scope.closed:
             raise Refused("stale", f"{self._host.me.id} is not in epoch {epoch.number}")
@@ -202,29 +206,29 @@ class Node:
             self._host, self._registry, self._forwarder, self._numerics, lease.term, self._timelines
         )
 
-    async def _render(self, request: m.Render) -> object:
+    async def _render(self, request: Render) -> object:
         job, _, name = request.rows.name.partition("/")
         with self._timelines.recording(job), span("Render", file=name):
             return await self._renderer.render(request)
 
-    async def _timeline(self, request: m.GetTimeline) -> m.NodeTimeline:
-        return m.NodeTimeline(self._host.wall_clock(), self._timelines.spans(request.job))
+    async def _timeline(self, request: GetTimeline) -> NodeTimeline:
+        return NodeTimeline(self._host.wall_clock(), self._timelines.spans(request.job))
 
     async def _probe(self, _: Probe) -> Member:
         return self._host.me
 
-    async def _pass_sweep_on(self, request: m.Sweep) -> dict[str, m.Retention]:
+    async def _pass_sweep_on(self, request: storage.Sweep) -> dict[str, storage.Retention]:
         try:
             return await self._retentions.of(request)
         except (Unreachable, TimeoutError) as error:
             raise Refused("missing", str(error)) from None
 
-    async def _stage_and_read(self, request: m.StageAndRead) -> Rows:
+    async def _stage_and_read(self, request: train.StageAndRead) -> Rows:
         stage = request.stage
         await self.handle(stage)
-        return await self.handle(m.Read(stage.epoch, stage.shard, stage.block, stage.sequence))
+        return await self.handle(train.Read(stage.epoch, stage.shard, stage.block, stage.sequence))
 
-    async def _open(self, request: m.Open) -> m.Opened:
+    async def _open(self, request: Open) -> Opened:
         job, number = request.epoch.job, request.epoch.number
         if request.incarnation != self._host.me.incarnation or number < self._open_from.get(job, 0):
             raise Refused("stale", f"{self._host.me.id} cannot open epoch {number}")
@@ -249,7 +253,7 @@ class Node:
         files = await ask(self._peers, self._host.me.address, request.listing, request.listing_timeout_s)
         held, reader = tuple(roles.session.blocks), self._reader
         positions = {block: rows.position for block, rows in roles.session.kept.items()}
-        return m.Opened(
+        return Opened(
             held,
             self._store.free_bytes(),
             reader.hung(),
@@ -295,7 +299,7 @@ class Node:
         jobs = tuple(sorted({*self._roles, *stored}))
         if not jobs:
             return
-        retentions = await self._retentions.of(m.Sweep(jobs, self._following.pulse.catalog))
+        retentions = await self._retentions.of(storage.Sweep(jobs, self._following.pulse.catalog))
         for job, retention in retentions.items():
             self._open_from[job] = max(self._open_from.get(job, 0), retention.open_from)
             roles = self._roles.get(job)

@@ -19,9 +19,9 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.search.continuing import Earlier
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core.messages import Get
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.records import Spec, WarmStart
+from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor import factor_files
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.labels import Labels

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access.uploading import Uploader
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Ledger, LedgerUnavailable, Member, Network, Request
@@ -27,6 +26,8 @@ from elastic_cp.protocol.core.records import (
 )
 from elastic_cp.protocol.core.registry import Explain, Registry
 from elastic_cp.protocol.core.tasks import every, first, now
+from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
+from elastic_cp.protocol.load.messages import ListInputs
 from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
@@ -87,7 +88,7 @@ class Control:
             except (ElasticError, OSError, asyncio.CancelledError):
                 await self.delete(job)
                 raise
-        await self._ask_leader(m.Nudge(job))
+        await self._ask_leader(Nudge(job))
         return job
 
     async def job(self, job: str) -> JobRecord:
@@ -136,22 +137,22 @@ class Control:
 
     async def update(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
         record = await self.registry.update_job(job, lambda record: change(_existing(job, record)))
-        await self._ask_leader(m.Nudge(job))
+        await self._ask_leader(Nudge(job))
         return record
 
-    async def progress(self, job: str) -> m.Progress | None:
-        return await self._ask_leader(m.GetProgress(job), PROGRESS_TIMEOUT_S)
+    async def progress(self, job: str) -> Progress | None:
+        return await self._ask_leader(GetProgress(job), PROGRESS_TIMEOUT_S)
 
     async def await_change(self, record: JobRecord, at_most_s: float) -> None:
         """A pause that ends early when the job's record is written again."""
         with contextlib.suppress(TimeoutError, LedgerUnavailable):
             async with asyncio.timeout(at_most_s):
-                if not await self._ask_leader(m.AwaitChange(record.id, record.serial, at_most_s)):
+                if not await self._ask_leader(AwaitChange(record.id, record.serial, at_most_s)):
                     await asyncio.sleep(at_most_s)
 
-    async def nodes(self) -> list[m.NodeStatus]:
+    async def nodes(self) -> list[NodeStatus]:
         """As the leader sees them. While there is none, each node of the roster is asked itself."""
-        if (listed := await self._ask_leader(m.ListNodes())) is not None:
+        if (listed := await self._ask_leader(ListNodes())) is not None:
             return listed
         roster = await self.registry.roster()
         members = [roster.members[node] for node in sorted(roster.members)]
@@ -163,7 +164,7 @@ class Control:
 
         answers = await every(map(probe, members))
         return [
-            m.NodeStatus(member, answer == member, drained=roster.is_drained(member))
+            NodeStatus(member, answer == member, drained=roster.is_drained(member))
             for member, answer in zip(members, answers, strict=True)
         ]
 
@@ -175,7 +176,7 @@ class Control:
         deadline = now() + ASSEMBLY_PATIENCE_S
         while True:
             try:
-                nodes = await self._ask_leader(m.ListNodes()) or ()
+                nodes = await self._ask_leader(ListNodes()) or ()
             except LedgerUnavailable:
                 if now() > deadline:
                     raise
@@ -188,14 +189,14 @@ class Control:
     async def wait_for_nodes(self, count: int, timeout_s: float) -> None:
         """Until the leader has heard from this many."""
         deadline = now() + timeout_s
-        while (heard := sum(node.alive for node in await self._ask_leader(m.ListNodes()) or ())) < count:
+        while (heard := sum(node.alive for node in await self._ask_leader(ListNodes()) or ())) < count:
             if now() > deadline:
                 raise ElasticError(f"only {heard} of {count} nodes joined within {timeout_s:.0f} s")
             await asyncio.sleep(0.01 + count / 4000)
 
     async def sees(self, patterns: Sequence[str]) -> bool | None:
         """Whether any node may read, and finds, a file for these patterns. None if a silent one might."""
-        request = m.ListInputs(tuple(patterns))
+        request = ListInputs(tuple(patterns))
 
         async def finds(member: Member) -> bool | None:
             try:
@@ -219,7 +220,7 @@ class Control:
             return replace(roster, drained=others if undo else (*others, name))
 
         await self.registry.update_roster(change)
-        await self._ask_leader(m.Nudge(None))
+        await self._ask_leader(Nudge(None))
 
     async def forget(self, name: str) -> None:
         """Removes a node or a machine that will not come back, so that nothing waits for it."""
@@ -233,7 +234,7 @@ class Control:
             return replace(roster, members=members, drained=drained)
 
         await self.registry.update_roster(change)
-        await self._ask_leader(m.Nudge(None))
+        await self._ask_leader(Nudge(None))
 
     async def _send_files(
         self,

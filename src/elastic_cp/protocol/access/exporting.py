@@ -13,9 +13,8 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.parts import Parts
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.peers import Greet, ask
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import (
     RENEW_HOLD_S,
@@ -125,7 +124,7 @@ async def keep_connected(control: Control) -> None:
 
     async def greet(member: Member) -> None:
         async with turns:
-            await ask(control.network, member.address, m.Greet(), INVENTORY_TIMEOUT_S)
+            await ask(control.network, member.address, Greet(), INVENTORY_TIMEOUT_S)
 
     while True:
         with contextlib.suppress(LedgerUnavailable):

@@ -8,7 +8,7 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.access.rendering import Column, Render
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Folder, Layout, Norms
 from elastic_cp.protocol.core.tasks import first
@@ -60,7 +60,7 @@ class Parts:
         """Those that the holder did not write itself. None if another holder must be tried."""
         layout = self._layout
         modes = {
-            mode: m.Column(
+            mode: Column(
                 f"{self.folders[mode]}/part-{shard:06d}.parquet",
                 layout.schema.modes[mode].label_type,
                 self._scales[mode],
@@ -74,7 +74,7 @@ class Parts:
         # After a warm start the client compares the short modes with their earlier selves, so it needs them.
         staging = None if layout.problem.warm and not self.is_long(shard) else self._staging
         call = self._control.network.call(
-            holder.address, m.Render(rows, dictionary, modes, self.order, staging)
+            holder.address, Render(rows, dictionary, modes, self.order, staging)
         )
         try:
             return await first(call, calls.until_lost(holder.incarnation))

@@ -5,13 +5,16 @@ import secrets
 from functools import partial
 from pathlib import Path
 
+import msgspec
+import numpy as np
+
 from elastic_cp import objects
 from elastic_cp.errors import InputError, Stalled
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core.messages import Render
 from elastic_cp.protocol.core.packing import as_array
-from elastic_cp.protocol.core.ports import Host
+from elastic_cp.protocol.core.ports import Host, Request
 from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, Overdue, Watchdog
+from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.tensor import factor_files
@@ -22,6 +25,28 @@ UNFINISHED = "unfinished"
 RESULT = "result"
 FIRST_PATIENCE_S = 30.0
 """For the client's folder, which may be on a dead mount. Then files go to the client instead."""
+
+
+class Column(msgspec.Struct, frozen=True):
+    """How one mode of a shard is exported."""
+
+    path: str
+    """Relative to the result folder."""
+    label_type: str
+    scales: np.ndarray
+    """By component, in the center's order."""
+    regroup: bool = False
+    """Whether the rows may leave the shard's order."""
+
+
+class Render(Request[dict[str, np.ndarray]], frozen=True):
+    """Asks for a shard's Parquet files by path. Those that the node wrote under `staging` are left out."""
+
+    rows: Located
+    dictionary: Located
+    modes: dict[int, Column]
+    order: tuple[int, ...]
+    staging: str | None
 
 
 class Renderer:

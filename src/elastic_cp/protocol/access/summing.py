@@ -9,18 +9,19 @@ import itertools
 from collections import defaultdict
 from collections.abc import Sequence
 
+import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Host, Member, Refused, Unreachable
+from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.load import listing
+from elastic_cp.protocol.load.messages import Describe, HashInput, ListInputs
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.tensor import margins
@@ -31,6 +32,23 @@ from elastic_cp.tensor.source import InputOptions, Schema
 BRANCHES = 8
 TRIES = 4
 PAUSE_S = 3.0
+
+
+class Share(msgspec.Struct, frozen=True, array_like=True):
+    """The pieces that one node is to read."""
+
+    address: str
+    pieces: tuple[tuple[Source, int], ...]
+
+
+class SumBy(Request[Margin], frozen=True):
+    """The first share is the callee's. It passes the others on, and adds up all that comes back."""
+
+    shares: tuple[Share, ...]
+    schema: Schema
+    options: InputOptions
+    modes: int
+    """How many of the schema's first modes the margin has."""
 
 
 async def sum_on_nodes(
@@ -46,11 +64,11 @@ async def sum_on_nodes(
     async def attempt(alive: list[Member], known: list[Member]) -> Margin:
         shares = _shares(sources := await _sources(control, patterns, alive, known), alive)
         readers = {source.name: share.address for share in shares for source, _ in share.pieces}
-        await listing.refuse_twins(sources, lambda s: control.network.call(readers[s.name], m.HashInput(s)))
+        await listing.refuse_twins(sources, lambda s: control.network.call(readers[s.name], HashInput(s)))
 
-        async def describe(share: m.Share) -> list[tuple[Source, Schema | None]]:
+        async def describe(share: Share) -> list[tuple[Source, Schema | None]]:
             sources = tuple(source for source, piece in share.pieces if piece == 0)
-            schemas = await control.network.call(share.address, m.Describe(sources, options))
+            schemas = await control.network.call(share.address, Describe(sources, options))
             return list(zip(sources, schemas, strict=True))
 
         described = itertools.chain(*await every(map(describe, shares)))
@@ -58,7 +76,7 @@ async def sum_on_nodes(
             ((source.file, own) for source, own in described if own), key=lambda pair: pair[0].path
         )
         schema = margins.schema_for(by, merge_schemas(found, options, modes), options)
-        return await control.network.call(shares[0].address, m.SumBy(shares, schema, options, len(by)))
+        return await control.network.call(shares[0].address, SumBy(shares, schema, options, len(by)))
 
     for _ in range(TRIES):
         nodes = await control.nodes()
@@ -79,7 +97,7 @@ async def _sources(
     if not alive:
         raise Unreachable("no node of the cluster is running")
     asked = [nodes[0] for nodes in placement.by_machine(alive)]
-    lists = await every(control.network.call(node.address, m.ListInputs(tuple(patterns))) for node in asked)
+    lists = await every(control.network.call(node.address, ListInputs(tuple(patterns))) for node in asked)
     sources, unmatched, absent = listing.compare(patterns, dict(zip(asked, lists, strict=True)), known)
     if absent and not placement.share_a_host(known):  # Their files would pass for an outage.
         raise Unreachable(f"{absent[0]} is down, and may hold input files")
@@ -88,7 +106,7 @@ async def _sources(
     return sources
 
 
-def _shares(sources: Sequence[Source], alive: Sequence[Member]) -> tuple[m.Share, ...]:
+def _shares(sources: Sequence[Source], alive: Sequence[Member]) -> tuple[Share, ...]:
     by_machine = {nodes[0].machine: nodes for nodes in placement.by_machine(alive)}
     pieces: dict[str, list[tuple[Source, int]]] = defaultdict(list)
     for source in sources:
@@ -103,7 +121,7 @@ def _shares(sources: Sequence[Source], alive: Sequence[Member]) -> tuple[m.Share
             )
     if not pieces:
         raise InputError("the input has no entries")
-    return tuple(m.Share(address, tuple(own)) for address, own in pieces.items())
+    return tuple(Share(address, tuple(own)) for address, own in pieces.items())
 
 
 class Summer:
@@ -112,7 +130,7 @@ class Summer:
     def __init__(self, host: Host, peers: Peers, reader: Reader) -> None:
         self._host, self._peers, self._reader = host, peers, reader
 
-    async def sum_by(self, request: m.SumBy) -> Margin:
+    async def sum_by(self, request: SumBy) -> Margin:
         own, *others = request.shares
         groups = filter(None, (tuple(others[branch::BRANCHES]) for branch in range(BRANCHES)))
 
@@ -125,7 +143,7 @@ class Summer:
                     on_step(source.name)
             return margin
 
-        async def delegate(group: tuple[m.Share, ...]) -> Margin:
+        async def delegate(group: tuple[Share, ...]) -> Margin:
             try:
                 return await self._peers.call(group[0].address, replace(request, shares=group))
             except Unreachable as error:

@@ -9,12 +9,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access.control import PROBES_AT_ONCE, Control
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Phase
 from elastic_cp.protocol.core.tasks import every
-from elastic_cp.protocol.core.timeline import TimedSpan
+from elastic_cp.protocol.core.timeline import GetTimeline, TimedSpan
 
 ASK_TIMEOUT_S = 10.0
 
@@ -27,7 +26,7 @@ async def trace(control: Control, job: str) -> dict[str, Any]:
     async def spans_of(member: Member) -> list[TimedSpan] | None:
         async with turns:
             asked_at = control.wall_clock()
-            reply = await ask(control.network, member.address, m.GetTimeline(job), ASK_TIMEOUT_S)
+            reply = await ask(control.network, member.address, GetTimeline(job), ASK_TIMEOUT_S)
         if reply is None:
             return None
         # A node's clock is corrected only as far as the call proves it wrong.

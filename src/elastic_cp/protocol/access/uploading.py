@@ -8,11 +8,11 @@ from pathlib import Path
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import packing, placement
-from elastic_cp.protocol.core.messages import Keeper, Put
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Network, Refused
 from elastic_cp.protocol.core.records import Folder, Stored, Upload, WarmStart
 from elastic_cp.protocol.core.tasks import Scope, first
 from elastic_cp.protocol.nodes.roll_call import RollCall
+from elastic_cp.protocol.storage.messages import Keeper, Put
 from elastic_cp.protocol.storage.store import SAVED_AT_COPIES, replicate
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input.files import whole_content

@@ -15,8 +15,7 @@ from typing import Any, TypeAlias, TypeVar
 import numpy as np
 
 from elastic_cp.protocol.core import codec, packing
-from elastic_cp.protocol.core.messages import Greet
-from elastic_cp.protocol.core.peers import CUT_SILENCES, Peers
+from elastic_cp.protocol.core.peers import CUT_SILENCES, Greet, Peers
 from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.tasks import abandon, now
 from elastic_cp.protocol.core.tree import Tree

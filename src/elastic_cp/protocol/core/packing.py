@@ -10,7 +10,7 @@ import xxhash
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import codec
-from elastic_cp.protocol.core.messages import Epoch
+from elastic_cp.protocol.core.ports import Epoch
 
 T = TypeVar("T")
 

@@ -8,7 +8,6 @@ from collections.abc import Awaitable, Callable
 from typing import Any, Protocol, TypeVar
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.messages import Greet, GreetUrgently
 from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
 from elastic_cp.protocol.core.tasks import abandon, now
 
@@ -20,6 +19,16 @@ CUT_SILENCES = 4
 """A call that is repeated for so many of the network's silences lets the leader judge the cut."""
 
 log = logging.getLogger(__name__)
+
+
+class Greet(Request[None], frozen=True):
+    """Opens a connection, or keeps it from falling idle."""
+
+
+class GreetUrgently(Request[None], frozen=True):
+    """The same for the connection of urgent requests."""
+
+    urgent = True
 
 
 class Caller(Protocol):

@@ -16,6 +16,11 @@ from elastic_cp.errors import ElasticError
 T = TypeVar("T")
 
 
+class Epoch(msgspec.Struct, frozen=True, array_like=True):
+    job: str
+    number: int
+
+
 class Request(msgspec.Struct, Generic[T], frozen=True, eq=False):
     """A message whose reply has type T. Handling one twice must equal handling it once."""
 

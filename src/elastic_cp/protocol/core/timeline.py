@@ -16,6 +16,8 @@ from typing import TypeAlias
 
 import msgspec
 
+from elastic_cp.protocol.core.ports import Request
+
 KEPT_JOBS = 4
 KEPT_SPANS = 1000
 """The latest of each name, so that thousands of exchanges do not push the loading out."""
@@ -31,6 +33,16 @@ class TimedSpan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cpu_s: float
     """Of the whole process meanwhile, which tells waiting from being busy."""
     details: Details
+
+
+class NodeTimeline(msgspec.Struct, frozen=True):
+    now: float
+    """By the node's wall clock."""
+    spans: list[TimedSpan]
+
+
+class GetTimeline(Request[NodeTimeline], frozen=True):
+    job: str
 
 
 class Timeline:

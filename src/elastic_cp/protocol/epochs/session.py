@@ -8,12 +8,12 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.protocol.core.messages import AsOf, Epoch, Open
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Host, Threads
+from elastic_cp.protocol.core.ports import Epoch, Host, Threads
 from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.core.tasks import Scope
+from elastic_cp.protocol.epochs.messages import AsOf, Open
 from elastic_cp.protocol.storage.store import Store
 
 T = TypeVar("T")

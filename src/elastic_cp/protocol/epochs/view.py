@@ -10,20 +10,21 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement, tree
 from elastic_cp.protocol.core.forwarding import Downward, Forwarder
 from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers, ask
-from elastic_cp.protocol.core.ports import Host, Member, Request
+from elastic_cp.protocol.core.ports import Epoch, Host, Member, Request
 from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Phase, Spec, State, Stored
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Signal, both, every, now
 from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.epochs import messages as m
 from elastic_cp.protocol.epochs.allocation import Allocation, Share
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
+from elastic_cp.protocol.storage.messages import Keeper, ListFolders
 from elastic_cp.tensor.grid import Sharding
 
 T = TypeVar("T")
@@ -171,7 +172,7 @@ class View:
         self.cluster = cluster
         self.writer = writer
         self.spec: Spec = writer.record.spec
-        self.epoch = m.Epoch(writer.record.id, writer.record.epoch)
+        self.epoch = Epoch(writer.record.id, writer.record.epoch)
         self.generation = cluster.members.generation
         self.usable = cluster.members.usable()
         self.members, self.workers = share.members, share.workers
@@ -205,14 +206,14 @@ class View:
         layout_epoch = record.layout.epoch if record.layout else self.epoch.number
 
         files, timeout_s = record.files(), 2 * self.cluster.members.patience_s
-        listing = m.ListFolders(tuple(folders_of(files)), readable_only=True)
+        listing = ListFolders(tuple(folders_of(files)), readable_only=True)
         elsewhere = {holder for file in files.values() for holder in file.holders}.difference(self.by_id)
         others = [member for member in self.cluster.members.alive() if member.id in elsewhere]
         ended = {rank for rank, found in record.searches.items() if found.standings.done}
         searches = tuple(rank for rank in record.ranks if rank not in ended)
 
         def request(member: Member) -> m.Open:
-            its_keepers = tuple(map(m.Keeper.of, keepers[member.id]))
+            its_keepers = tuple(map(Keeper.of, keepers[member.id]))
             return m.Open(
                 self.epoch,
                 member.incarnation,

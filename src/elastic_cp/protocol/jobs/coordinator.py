@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.control.controller import Controller
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import UNSAVED, JobRecord, Layout, Source, State
@@ -33,11 +32,13 @@ from elastic_cp.protocol.epochs.view import (
     View,
     some,
 )
+from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.jobs.upgrading import upgraded
 from elastic_cp.protocol.load import copies, listing, loading
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
 from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import ranks, restoring, resuming
+from elastic_cp.protocol.train.messages import Ready, Sealed
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.steps import Diverged, Steps
 from elastic_cp.protocol.train.versions import Outdone, Versions
@@ -88,7 +89,7 @@ class Coordinator:
         self._newest = record
         self._learned.notify()
 
-    async def ready(self, request: m.Ready) -> m.Sealed:
+    async def ready(self, request: Ready) -> Sealed:
         if self._view is None or self._fit is None or request.epoch != self._view.epoch:
             raise Refused("stale", f"epoch {request.epoch.number} has ended")
         return await self._fit[1].ready(request)

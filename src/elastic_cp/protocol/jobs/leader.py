@@ -9,11 +9,10 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement, tree
 from elastic_cp.protocol.core.forwarding import Downward, Forwarder
 from elastic_cp.protocol.core.numerics import Numerics
-from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
+from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Scope, Signal, every, first, now
@@ -21,10 +20,13 @@ from elastic_cp.protocol.core.timeline import Timelines
 from elastic_cp.protocol.epochs.allocation import Allocation
 from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.jobs import memory
+from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.jobs.coordinator import Coordinator
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, TICK_S, Heard, Heartbeat, Places, Pulse, Rouse
 from elastic_cp.protocol.nodes.membership import ROUND_S, Membership
 from elastic_cp.protocol.storage import inventory
+from elastic_cp.protocol.storage.messages import Retention, Sweep
+from elastic_cp.protocol.train.messages import Ready
 
 RESCAN_EVERY_S = 5.0
 """Clients nudge the leader after they write, so this only covers a lost nudge."""
@@ -37,14 +39,14 @@ SCRUB_EVERY_S = 12 * 3600.0
 log = logging.getLogger(__name__)
 
 
-def retention(record: JobRecord) -> m.Retention:
+def retention(record: JobRecord) -> Retention:
     if record.state in SUCCEEDED:
         before = f"{record.id}/~"  # Above every name: a finished job needs none of its uploads.
     elif record.ended or record.latest is None:
-        before = packing.folder_path(m.Epoch(record.id, record.epoch + record.ended), 0, "")
+        before = packing.folder_path(Epoch(record.id, record.epoch + record.ended), 0, "")
     else:
         before = record.latest.shards.path
-    return m.Retention(
+    return Retention(
         open_from=record.epoch + record.ended,
         idle=record.state not in ACTIVE,
         before=before,
@@ -54,7 +56,7 @@ def retention(record: JobRecord) -> m.Retention:
 
 
 class Leader:
-    REQUESTS = (m.Nudge, m.ListNodes, m.GetProgress, m.AwaitChange, m.Ready)
+    REQUESTS = (m.Nudge, m.ListNodes, m.GetProgress, m.AwaitChange, Ready)
 
     def __init__(
         self,
@@ -76,7 +78,7 @@ class Leader:
         self._scope = Scope()
         self._records: dict[str, JobRecord] = {}
         self._written_at: dict[str, float] = {}
-        self._retentions: dict[str, m.Retention] = {}
+        self._retentions: dict[str, Retention] = {}
         self._holds_seen: dict[str, dict[tuple[str, Hold], float]] = {}
         """For each job, since when its holds have been as they are."""
         self._catalog = 0
@@ -112,11 +114,11 @@ class Leader:
         match request:
             case Heartbeat():
                 return self._hear(request)
-            case m.Ready():
+            case Ready():
                 if coordinator := self._coordinators.get(request.epoch.job):
                     return await coordinator.ready(request)
                 raise Refused("stale", "the job is not coordinated here")
-            case m.Sweep():
+            case Sweep():
                 if not request.catalog.startswith(f"{self._cluster.term}."):
                     raise Refused("stale", "the asker follows another leader")
                 return {job: self._retentions[job] for job in request.jobs if job in self._retentions}

@@ -8,7 +8,6 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
@@ -16,8 +15,10 @@ from elastic_cp.protocol.core.records import UNSAVED, Folder, JobRecord, Layout,
 from elastic_cp.protocol.core.tasks import Signal, every, first
 from elastic_cp.protocol.epochs.view import Stall, View, by_node
 from elastic_cp.protocol.load import loading, room, shuffling
+from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.listing import fixed_inputs, is_at_hand
 from elastic_cp.protocol.storage import inventory
+from elastic_cp.protocol.storage.messages import AwaitCopies, Located
 
 COPY_AFTER_S = 3.0
 """The first exchanges gain most, so they get the links to themselves if the input outlives any machine."""
@@ -44,7 +45,7 @@ def place_blocks(view: View, layout: Layout) -> None:
 
 async def bring_back(view: View, layout: Layout) -> None:
     """Has each placed block in its node's memory: from a copy, or else from the input."""
-    wanted: dict[Member, dict[int, m.Located | None]] = {node: {} for node in view.members}
+    wanted: dict[Member, dict[int, Located | None]] = {node: {} for node in view.members}
     lost, on_disk = [], _holders(view)
     if (folder := layout.blocks) and view.inventory.unreadable:
         sources = (await fixed_inputs(view)).sources
@@ -154,7 +155,7 @@ async def _say_loaded(view: View) -> None:
     """Waits for the third copies too. With two, losing 5 machines of 512 would take both in 4% of cases."""
     layout, peers, members = _layout(view), view.down, view.cluster.members
     assert layout.blocks is not None
-    waiting = m.AwaitCopies((layout.dictionaries.path, layout.blocks.path))
+    waiting = AwaitCopies((layout.dictionaries.path, layout.blocks.path))
     await every(ask(peers, node.address, waiting, SPARE_COPIES_S) for node in view.members)
     warm = view.writer.record.warm_start
     files = layout.dictionaries.saved() | layout.blocks.saved() | (warm.rows.saved() if warm else {})

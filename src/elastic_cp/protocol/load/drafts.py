@@ -4,7 +4,8 @@ A block's entries depend on the job's list of files and the grid alone, and its 
 """
 
 from elastic_cp.model.losses import loss_named
-from elastic_cp.protocol.core import messages as m
+from elastic_cp.protocol.epochs.messages import Drafted
+from elastic_cp.protocol.load import messages as m
 from elastic_cp.tensor.builder import BlockBuilder
 from elastic_cp.tensor.draft import Draft
 
@@ -14,11 +15,11 @@ class Drafts:
         self.by_block: dict[int, Draft] = {}
         self._plan: m.Prepare | None = None
 
-    def report(self) -> m.Drafted | None:
+    def report(self) -> Drafted | None:
         if self._plan is None or not (sound := self._sound()):
             return None
         receipts = {block: draft.receipts.copy() for block, draft in sound.items()}
-        return m.Drafted(self._plan.run, self._plan.grid, receipts)
+        return Drafted(self._plan.run, self._plan.grid, receipts)
 
     def prepare(self, plan: m.Prepare, address: str) -> None:
         """Keeps those that the plan gives to this node again, and begins its others."""

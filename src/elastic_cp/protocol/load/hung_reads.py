@@ -7,12 +7,12 @@ whenever an epoch opens, so nothing has to be remembered from one to the next.
 import contextlib
 from collections.abc import Sequence
 
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, View, some
+from elastic_cp.protocol.load import messages as m
 from elastic_cp.tensor.input import search
 from elastic_cp.tensor.source import InputFile
 

@@ -14,11 +14,11 @@ import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
+from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.post import Post, grouped
 from elastic_cp.protocol.load.shuffler import Shuffler

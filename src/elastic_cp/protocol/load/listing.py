@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from elastic_cp import objects
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
@@ -15,6 +14,7 @@ from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, Stall, View, some
 from elastic_cp.protocol.load import hung_reads
+from elastic_cp.protocol.load import messages as m
 from elastic_cp.tensor.input import files, reading, search
 from elastic_cp.tensor.source import InputFile, Schema
 

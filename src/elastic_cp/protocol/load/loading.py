@@ -11,12 +11,12 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search.samples import are_alike
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout, Source
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.view import View, by_node, some
+from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import room, shuffling
 from elastic_cp.protocol.load.admission import admitted
 from elastic_cp.protocol.load.listing import check_readers, readers

@@ -10,11 +10,12 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Host, Refused
 from elastic_cp.protocol.core.records import Source, Stored
 from elastic_cp.protocol.core.watchdog import OnStep, Overdue, Watchdog
+from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor.input import files, reading, search, small_files
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
@@ -96,7 +97,7 @@ class Reader:
     async def check_upload(self, source: Source) -> None:
         """The readers go to the disk directly, so a damaged upload has to be caught first."""
         if source.upload:
-            await self._store.get(m.Get(source.upload.name, source.upload.stored.checksum))
+            await self._store.get(Get(source.upload.name, source.upload.stored.checksum))
 
     def batches(
         self, source: Source, piece: int, schema: Schema, options: InputOptions, loss: str

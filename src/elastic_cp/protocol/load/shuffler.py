@@ -3,13 +3,13 @@
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
 
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.post import Post
 from elastic_cp.protocol.load.reader import Reader, joinable

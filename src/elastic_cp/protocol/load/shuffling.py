@@ -5,11 +5,11 @@ import itertools
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
 
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.listing import readers
 from elastic_cp.protocol.load.room import host_memory
 from elastic_cp.tensor.grid import Grid

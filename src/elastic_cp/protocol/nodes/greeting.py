@@ -6,8 +6,7 @@ Each costs milliseconds of TLS. Only speed depends on this.
 import asyncio
 import zlib
 
-from elastic_cp.protocol.core import messages as m
-from elastic_cp.protocol.core.peers import Peers, ask
+from elastic_cp.protocol.core.peers import Greet, Peers, ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.nodes.following import Following
@@ -27,5 +26,5 @@ async def keep_greeting(me: Member, peers: Peers, following: Following) -> None:
                 *places.mesh.peers(me.address),
                 *places.tree.children(None if following.leads else me.address),
             ]
-            await every(ask(peers, other, m.Greet(), patience_s) for other in dict.fromkeys(others))
+            await every(ask(peers, other, Greet(), patience_s) for other in dict.fromkeys(others))
         await asyncio.sleep((1 - turn) * GREET_EVERY * patience_s)

@@ -11,13 +11,14 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.search import continuing, samples, stability
 from elastic_cp.model.search.searcher import Searcher
 from elastic_cp.model.search.tournament import Trial
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Threads
 from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.core.tasks import Scope, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.search import messages as m
+from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.dictionary import Dictionary, joined
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows, matched, require_a_match
 from elastic_cp.tensor.labels import Labels
@@ -169,10 +170,10 @@ class Searching:
     async def compare_trials(self, request: m.CompareTrials) -> tuple[float, ...]:
         session = self._session
 
-        async def load(file: m.Located) -> list[Array]:
+        async def load(file: Located) -> list[Array]:
             return [each.rows for each in (await session.store.load(file, dict[str, EarlierRows])).values()]
 
-        async def likeness(file: m.Located) -> Array:
+        async def likeness(file: Located) -> Array:
             other = await load(file)
             return (await session.threads.compute(lambda: stability.matched(model, other)))[1]
 

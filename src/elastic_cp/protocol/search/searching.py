@@ -15,12 +15,12 @@ from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.search import continuing, samples, tournament
 from elastic_cp.model.search.tournament import Standings, Trial, Winner
 from elastic_cp.model.training.budget import REFIT_SHARE
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Folder, Found, JobRecord, Layout
 from elastic_cp.protocol.core.tasks import abandon, both, every, now
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.search import messages as m
 from elastic_cp.protocol.search import teams
 
 GRACE = 0.1

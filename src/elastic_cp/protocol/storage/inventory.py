@@ -13,11 +13,11 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.messages import Copy, ListFolders, Located, Scrub
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Folder, JobRecord, Stored
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.storage.messages import Copy, ListFolders, Located, Scrub
 
 COPY_TIMEOUT_S = 300.0
 

@@ -8,7 +8,11 @@ from typing import TypeVar
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core.messages import (
+from elastic_cp.protocol.core.peers import CUT_SILENCES, Peers
+from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
+from elastic_cp.protocol.core.records import Stored
+from elastic_cp.protocol.core.tasks import Scope, Signal, first_found
+from elastic_cp.protocol.storage.messages import (
     AwaitCopies,
     Copy,
     Get,
@@ -19,10 +23,6 @@ from elastic_cp.protocol.core.messages import (
     Retention,
     Scrub,
 )
-from elastic_cp.protocol.core.peers import CUT_SILENCES, Peers
-from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
-from elastic_cp.protocol.core.records import Stored
-from elastic_cp.protocol.core.tasks import Scope, Signal, first_found
 
 T = TypeVar("T")
 

@@ -2,10 +2,10 @@
 
 import asyncio
 
-from elastic_cp.protocol.core.messages import Retention, Sweep
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.nodes.following import Following
+from elastic_cp.protocol.storage.messages import Retention, Sweep
 
 TIMEOUT_S = 10.0
 

@@ -6,9 +6,9 @@ batch, however often it is made: in a later one it could wait for a step that ne
 
 import asyncio
 
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.train import messages as m
 
 GATHER_S = 0.01
 """The longest that an exchange waits for the rest of its group."""

@@ -11,11 +11,12 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Plan, Proposal, Report
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.epochs.session import KeptRows, Session
+from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.announcing import announce
 from elastic_cp.protocol.train.owner import Part, Rows
 
@@ -91,7 +92,7 @@ class Link:
     def _take(self, factors: list[Array], step: int, snapshot: bytes | None) -> None:
         self._factors, self._step = factors, step
         if snapshot is not None:
-            position = m.AsOf(self._session.epoch.number, step, self._sequence)
+            position = AsOf(self._session.epoch.number, step, self._sequence)
             self._session.kept[self.work.block] = KeptRows(position, snapshot, self._spans, factors)
         self._exchanged.notify()
 

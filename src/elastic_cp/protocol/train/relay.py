@@ -11,10 +11,10 @@ import asyncio
 from collections.abc import Hashable
 from typing import NamedTuple
 
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused, Request
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.owner import Part, Proposals, Rows, by_mode, size_of
 
 

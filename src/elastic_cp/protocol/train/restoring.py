@@ -1,10 +1,10 @@
 """Begins an epoch: every block on a node, and every shard as of the latest saved version or a newer step."""
 
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Folder, Layout
 from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
 from elastic_cp.protocol.search import searching
+from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.routes import Routes
 

@@ -15,16 +15,17 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from elastic_cp.protocol.core import codec
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Layout
+from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.train import messages as m
 
 
 class Holder(NamedTuple):
     node: Member
     block: int
-    position: m.AsOf
+    position: AsOf
 
 
 @dataclass(frozen=True)
@@ -84,7 +85,7 @@ async def newest(view: View, layout: Layout) -> Start:
     return from_the_ledger(record, layout)
 
 
-def is_newer(position: m.AsOf, record: JobRecord) -> bool:
+def is_newer(position: AsOf, record: JobRecord) -> bool:
     """An epoch starts from the latest version or a descendant, so its later steps descend from it too."""
     latest = record.latest
     return latest is None or (position.epoch >= latest.epoch and position.step > latest.step)

@@ -12,12 +12,12 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Rule
 from elastic_cp.model.problem import Problem
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Norms
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.owner import Owner, Proposals, Rows, Shard, by_mode, size_of
 from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.tensor.dictionary import Dictionary

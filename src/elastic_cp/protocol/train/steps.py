@@ -19,12 +19,12 @@ from typing import TypeAlias
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.exchange import Decision, Report, Verdict
 from elastic_cp.protocol.core import codec
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import Signal, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.routes import Routes
 

@@ -20,12 +20,12 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Score, Verdict
 from elastic_cp.model.prediction import held_out
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 

@@ -8,11 +8,13 @@ from elastic_cp.model.prediction.held_out import HeldOut, validated_blocks
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search import samples
 from elastic_cp.model.training.replica import Replica
-from elastic_cp.protocol.core import messages as m
 from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import HeldBlock, Session
+from elastic_cp.protocol.load.messages import FetchBlocks, SaveBlock
+from elastic_cp.protocol.search.messages import GetExcerpt
+from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.link import Link
 from elastic_cp.protocol.train.owner import Rows
 
@@ -26,7 +28,7 @@ class Working:
         self._links: dict[int, Link] = {}
         self._started = session.scope.signal()
 
-    async def fetch_blocks(self, request: m.FetchBlocks) -> None:
+    async def fetch_blocks(self, request: FetchBlocks) -> None:
         blocks = self._session.blocks
         for index in blocks.keys() - request.blocks.keys():
             del blocks[index]
@@ -34,7 +36,7 @@ class Working:
             if file is not None:
                 blocks[index] = await self._session.store.load(file, HeldBlock)
 
-    async def save_block(self, request: m.SaveBlock) -> Stored:
+    async def save_block(self, request: SaveBlock) -> Stored:
         held = self._session.blocks[request.block]
         return await self._session.save(f"{request.folder}/{request.block}", held)
 
@@ -98,7 +100,7 @@ class Working:
 
         async def fetch(block: int, address: str) -> tuple[samples.Cut, samples.Sample]:
             cut = samples.Cut(block, 1.0, 0, whole=True)
-            return cut, await session.peers.insist(address, m.GetExcerpt(session.epoch, problem, cut))
+            return cut, await session.peers.insist(address, GetExcerpt(session.epoch, problem, cut))
 
         async def afresh() -> HeldOut:
             parts = await every(starmap(fetch, enumerate(request.addresses)))

@@ -1,0 +1,66 @@
+"""How a coordinator begins an epoch on a node, and what the node has kept from earlier ones."""
+
+import msgspec
+
+from elastic_cp.model.search.tournament import Trial
+from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.storage.messages import Keeper, ListFolders
+from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.receipts import Receipts
+
+
+class Drafted(msgspec.Struct, frozen=True):
+    """The blocks that a node was loading when an epoch ended."""
+
+    run: int
+    grid: Grid
+    receipts: dict[int, Receipts]
+
+
+class AsOf(msgspec.Struct, frozen=True, array_like=True):
+    """Which rows a worker keeps: those as of a step of an epoch, and so of its exchange `sequence`."""
+
+    epoch: int
+    step: int
+    sequence: int
+
+
+class Opened(msgspec.Struct, frozen=True):
+    blocks: tuple[int, ...]
+    """Held in memory, under the layout that was asked about."""
+    free_bytes: int
+    hung_reads: tuple[str, ...]
+    """Input files and patterns, of any job."""
+    read_patience_s: float
+    drafts: Drafted | None
+    positions: dict[int, AsOf]
+    """By block, of the rows that its worker has kept."""
+    files: dict[str, list[str]]
+    """The answer to the listing, or nothing if the disk gave none."""
+    cores: int
+    """Of the node's host."""
+    trials: dict[int, Trial]
+    """By rank: the latest that the node has begun. It has kept its samples, and the trial runs on."""
+
+
+class Open(Request[Opened], frozen=True):
+    """Begins an epoch on a node, and ends those before it."""
+
+    epoch: Epoch
+    incarnation: str
+    coordinator: str
+    layout_epoch: int
+    keepers: tuple[Keeper, ...]
+    """Who keeps copies of this node's files, each on another machine: first choices, then stand-ins."""
+    copies: int
+    listing: ListFolders
+    """Answered with it, which spares a recovery a call to every node."""
+    listing_timeout_s: float
+    searches: tuple[int, ...]
+    """The ranks whose search has not ended."""
+
+
+class Confirm(Request[None], frozen=True):
+    """Answered only by the incarnation that opened the epoch, so its acknowledgements still stand."""
+
+    epoch: Epoch

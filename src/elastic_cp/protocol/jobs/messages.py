@@ -1,0 +1,55 @@
+"""What clients ask of the leader."""
+
+import msgspec
+
+from elastic_cp.protocol.core.ports import Member, Request
+
+
+class Nudge(Request[None], frozen=True):
+    """A client has written to the ledger: to a job's record, or else to the roster."""
+
+    job: str | None
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    member: Member
+    alive: bool
+    roles: tuple[str, ...] = ()
+    drained: bool = False
+    released: bool = False
+    """Drained, without a role, and with its files copied elsewhere: safe to stop."""
+    expected: bool = False
+    """In the roster, and neither heard from nor given up since this leader began."""
+
+
+class ListNodes(Request[list[NodeStatus]], frozen=True):
+    pass
+
+
+class Progress(msgspec.Struct, frozen=True, kw_only=True):
+    """From the coordinator's memory, for display alone."""
+
+    epoch: int
+    phase: str
+    done: float | None = None
+    """The finished part of the phase, where that is known."""
+    exchanges: float = 0.0
+    bytes_exchanged: int = 0
+    controller: dict[str, float] = {}
+    stragglers: tuple[str, ...] = ()
+    """Node ids."""
+    failure: str | None = None
+    """What holds the job up. The record that the client has read may not show it yet."""
+    queue_place: int | None = None
+
+
+class AwaitChange(Request[bool], frozen=True):
+    """Answered as soon as the leader knows of a later write to the job's record. False if none came."""
+
+    job: str
+    serial: int
+    at_most_s: float
+
+
+class GetProgress(Request[Progress | None], frozen=True):
+    job: str

@@ -1,0 +1,188 @@
+"""The requests that turn input files into blocks."""
+
+import msgspec
+
+from elastic_cp.model.exchange import Baseline
+from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.protocol.core.mesh import Mesh
+from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.core.records import Source, Stored
+from elastic_cp.protocol.storage.messages import Located
+from elastic_cp.tensor.dictionary import Dictionary, Offer
+from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.needs import Extent
+from elastic_cp.tensor.receipts import Stretch
+from elastic_cp.tensor.shuffle import Chunk
+from elastic_cp.tensor.source import InputFile, InputOptions, Schema, Seen
+from elastic_cp.tensor.survey import Survey
+
+
+class ListInputs(Request[list[InputFile]], frozen=True):
+    patterns: tuple[str, ...]
+
+
+class Describe(Request[list[Schema | None]], frozen=True):
+    sources: tuple[Source, ...]
+    options: InputOptions
+
+
+class HashInput(Request[str], frozen=True):
+    source: Source
+
+
+class SurveyPiece(Request[Survey | None], frozen=True):
+    epoch: Epoch
+    source: Source
+    piece: int
+    schema: Schema
+    options: InputOptions
+    loss: str
+
+
+class Prepare(Request[None], frozen=True):
+    """Readies a node to read pieces and to collect its blocks."""
+
+    epoch: Epoch
+    run: int
+    schema: Schema
+    options: InputOptions
+    loss: str
+    grid: Grid
+    pieces: int
+    destinations: dict[int, str]
+    """The address for each block that is to be built. Other blocks' entries are passed over."""
+    mesh: Mesh
+    read_patience_s: float
+    """The longest of any node's, so that a slow server does not cost a load for each node that uses it."""
+
+
+class ReadOrder(msgspec.Struct, frozen=True, array_like=True):
+    source: Source
+    piece: int
+    """Within the file."""
+    number: int
+    """Within the job."""
+    start: int
+    """The rows before this are passed over."""
+
+
+class Shuffle(Request[int], frozen=True):
+    """Answered with the number of rows, once each has reached its block."""
+
+    epoch: Epoch
+    bundle: int
+    orders: tuple[ReadOrder, ...]
+    blocks: tuple[int, ...] | None
+    """Those that lack these rows. None: all that are to be built."""
+
+
+class CountLabels(Request[tuple[int, ...]], frozen=True):
+    """The most labels that any of the node's blocks has, by mode. Sorts those that are not yet sorted."""
+
+    epoch: Epoch
+
+
+class SavedDictionary(msgspec.Struct, frozen=True):
+    stored: Stored
+    rows: dict[int, int]
+    integers: dict[int, bool]
+    """By mode: whether every label is a plain integer."""
+
+
+class SaveDictionaries(Request[dict[int, SavedDictionary]], frozen=True):
+    """Waits for the shards' offers."""
+
+    epoch: Epoch
+    sharding: Sharding
+    shards: tuple[int, ...]
+    folder: str
+
+
+class BuiltBlock(msgspec.Struct, frozen=True):
+    block: int
+    content_hash: int
+    totals: Totals
+    repeats: int
+    dropped: int
+    """From the whole input."""
+    extent: Extent
+    seen: Seen
+    """Likewise."""
+
+
+class Build(Request[list[BuiltBlock]], frozen=True):
+    """Has a node offer its blocks' labels, and number them by the dictionaries that come of it."""
+
+    epoch: Epoch
+    sharding: Sharding
+    owners: dict[int, str]
+
+
+class Rebuild(Request[list[BuiltBlock]], frozen=True):
+    """The same for lost blocks, whose dictionaries are stored."""
+
+    epoch: Epoch
+    sharding: Sharding
+    dictionaries: dict[int, Located]
+    expected: dict[int, int]
+    """Each block's content hash."""
+
+
+class EndLoading(Request[None], frozen=True):
+    """The layout is committed, so what was kept to repeat a step of loading can go."""
+
+    epoch: Epoch
+
+
+class MeasureBaseline(Request[list[Baseline]], frozen=True):
+    epoch: Epoch
+    problem: Problem
+
+
+class FetchBlocks(Request[None], frozen=True):
+    """Leaves the node with exactly these blocks in memory. None stands for one that it has."""
+
+    epoch: Epoch
+    blocks: dict[int, Located | None]
+
+
+class SaveBlock(Request[Stored], frozen=True):
+    epoch: Epoch
+    folder: str
+    block: int
+    attempt: int
+
+
+class Parcel(msgspec.Struct, frozen=True, array_like=True):
+    block: int
+    stretches: tuple[Stretch, ...]
+    chunk: Chunk | None
+    """The block's share of those rows of the input, if it has any."""
+
+
+class Deliver(Request[None], frozen=True):
+    """Entries for blocks. The receiver passes on those that are not its own."""
+
+    epoch: Epoch
+    parcels: tuple[Parcel, ...]
+
+
+class Offered(msgspec.Struct, frozen=True, array_like=True):
+    owner: str
+    shard: int
+    block: int
+    offer: Offer
+
+
+class Offers(Request[None], frozen=True):
+    """The receiver passes on those that are not its own."""
+
+    epoch: Epoch
+    offers: tuple[Offered, ...]
+
+
+class GetDictionaries(Request[dict[int, Dictionary]], frozen=True):
+    """Waits until they are merged. The receiver fetches those that it does not own."""
+
+    epoch: Epoch
+    owners: dict[int, str]

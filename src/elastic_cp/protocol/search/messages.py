@@ -1,0 +1,95 @@
+"""The requests of the search for components."""
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.search.continuing import Counted, Earlier
+from elastic_cp.model.search.samples import Cut, Sample
+from elastic_cp.model.search.tournament import Trial
+from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.core.records import Stored
+from elastic_cp.protocol.storage.messages import Located
+from elastic_cp.tensor.source import Schema
+
+
+class SearchSetting(msgspec.Struct, frozen=True, kw_only=True):
+    """Where a searcher finds its samples and their labels."""
+
+    problem: Problem
+    schema: Schema
+    layer_sizes: tuple[tuple[int, ...], ...]
+    dictionaries: tuple[Located, ...]
+    """Of the shards of every mode but the slice mode, in order."""
+    alike: bool
+    """Whether each block is a fair sample."""
+    training: tuple[Cut, ...]
+    validation: tuple[Cut, ...]
+    addresses: dict[int, str]
+    """By block."""
+    distant: frozenset[int]
+    """The blocks on other hosts."""
+
+
+class RunTrial(Request[float], frozen=True):
+    """Answered with the score. The rows stay on the node until the next generation."""
+
+    epoch: Epoch
+    generation: int
+    trial: Trial
+    parent: Located | None
+    setting: SearchSetting
+    time_left_s: float | None
+    """After which the trial is cut short, and scored as it stands."""
+
+    @property
+    def seed(self) -> int:
+        return self.trial.seed
+
+    @property
+    def rank(self) -> int:
+        return self.setting.problem.settings.rank
+
+
+class Continue(Request[tuple[Counted | None, Stored | None]], frozen=True):
+    """Matches a warm start's labels to the tensor's, and counts its patterns on the training sample."""
+
+    epoch: Epoch
+    setting: SearchSetting
+    rows: Located
+    earlier: Earlier | None
+    file: str | None
+    """Where one searcher saves the rows under the tensor's labels."""
+
+
+class KeepTrial(Request[Stored], frozen=True):
+    epoch: Epoch
+    rank: int
+    file: str
+
+
+class CompareTrials(Request[tuple[float, ...]], frozen=True):
+    """Answered with the stability of each of the model's components."""
+
+    epoch: Epoch
+    model: Located
+    independent: tuple[Located, ...]
+
+
+class EndSearch(Request[None], frozen=True):
+    epoch: Epoch
+    rank: int
+
+
+class GetExcerpt(Request[Sample], frozen=True):
+    epoch: Epoch
+    problem: Problem
+    cut: Cut
+
+
+class GetPackedExcerpt(Request[np.ndarray], frozen=True):
+    """The same, compressed. That costs less than it saves in encryption, and is done once for a cut."""
+
+    epoch: Epoch
+    problem: Problem
+    cut: Cut

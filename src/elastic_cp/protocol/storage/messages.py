@@ -1,0 +1,84 @@
+"""What a node is asked about the files that it keeps."""
+
+import msgspec
+import numpy as np
+
+from elastic_cp.protocol.core.ports import Member, Request
+
+
+class Located(msgspec.Struct, frozen=True, array_like=True):
+    """A stored file, with addresses to ask for it."""
+
+    name: str
+    checksum: int
+    addresses: tuple[str, ...]
+
+
+class Keeper(msgspec.Struct, frozen=True, array_like=True):
+    """A node that is asked to keep a copy."""
+
+    id: str
+    incarnation: str
+    address: str
+
+    @classmethod
+    def of(cls, member: Member) -> "Keeper":
+        return cls(member.id, member.incarnation, member.address)
+
+
+class Retention(msgspec.Struct, frozen=True):
+    """What a node may let go of. Acting on an old one is safe: it only lets go of less."""
+
+    open_from: int
+    """Epochs below this have ended."""
+    idle: bool
+    """Nothing needs to stay in memory."""
+    before: str
+    """Folders whose path sorts below this may be deleted, unless they are kept."""
+    keep: tuple[str, ...]
+    deleted: bool
+
+
+class Sweep(Request[dict[str, Retention]], frozen=True):
+    jobs: tuple[str, ...]
+    catalog: str
+    to_leader: bool = False
+
+
+class Put(Request[None], frozen=True):
+    """Answered once the file is durable."""
+
+    incarnation: str
+    name: str
+    checksum: int
+    data: np.ndarray
+
+
+class Get(Request[np.ndarray], frozen=True):
+    name: str
+    checksum: int
+
+
+class Copy(Request[None], frozen=True):
+    """Asks a node to fetch a file and keep it."""
+
+    file: Located
+
+
+class Scrub(Request[None], frozen=True):
+    """Asks a node to delete those of its copies that no longer match their checksums."""
+
+    checksums: dict[str, int]
+    """By file name."""
+
+
+class AwaitCopies(Request[None], frozen=True):
+    """Answered once the node has no copy of a file in these folders on its way to another."""
+
+    paths: tuple[str, ...]
+
+
+class ListFolders(Request[dict[str, list[str]]], frozen=True):
+    paths: tuple[str, ...]
+    readable_only: bool = False
+    """Leaves out the files whose last reading failed."""

@@ -1,0 +1,245 @@
+"""The requests of training: to workers, to owners and their relays, and up to the coordinator."""
+
+from collections.abc import Iterable
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.exchange import Plan, Proposal, Report, Rule, Score
+from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut
+from elastic_cp.model.problem import Problem
+from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.core.records import Norms, Stored
+from elastic_cp.protocol.storage.messages import Located
+from elastic_cp.tensor.grid import Sharding
+from elastic_cp.tensor.source import Schema
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    """The coordinator's part of the center, as of one step. Workers keep it unopened, beside their rows."""
+
+    step: int
+    sequences: tuple[int, ...]
+    """Each block's last applied exchange."""
+    controller: bytes | None
+    bytes_exchanged: int
+    unsaved_s: float = 0.0
+    """Of training since the latest version."""
+    sealed_in: int = 0
+    """The epoch of the step, if it is newer than the latest version."""
+
+
+class RecallSnapshot(Request[bytes], frozen=True):
+    """The encoded snapshot that a block's worker kept from an earlier epoch."""
+
+    epoch: Epoch
+    block: int
+
+
+class Recall(Request[dict[int, np.ndarray]], frozen=True):
+    """A shard's rows by mode, as a block's worker kept them from an earlier epoch."""
+
+    epoch: Epoch
+    block: int
+    shard: int
+
+
+class Refitted(Request[None], frozen=True):
+    """From a worker to its own node, before its first exchange: its private rows by mode."""
+
+    epoch: Epoch
+    shard: int
+    rows: dict[int, np.ndarray]
+
+
+class ShardOrder(msgspec.Struct, frozen=True):
+    dictionary: Located
+    rows: Located | None
+    """None before the first version."""
+    relays: dict[str, list[int]] = {}
+    """By address, the blocks that stage their parts there."""
+    sequences: tuple[int, ...] = ()
+    """The last applied exchange of each block that touches the shard."""
+    kept_by: tuple[str, int] | None = None
+    """The address and the block of a worker that has newer rows than `rows`."""
+
+
+class Serve(Request[None], frozen=True):
+    """Makes a node the owner of shards."""
+
+    epoch: Epoch
+    problem: Problem
+    schema: Schema
+    sharding: Sharding
+    shards: dict[int, ShardOrder]
+    warm_start: Located | None
+
+
+class Head(msgspec.Struct, frozen=True, array_like=True):
+    """A node that announces the exchanges of so many blocks."""
+
+    address: str
+    blocks: int
+
+
+class Work(Request[None], frozen=True):
+    """Starts a block's worker. Answered when it has finished."""
+
+    epoch: Epoch
+    problem: Problem
+    block: int
+    sequence: int
+    owners: dict[int, str]
+    plan: Plan
+    relays: dict[int, str]
+    """By shard, where the block does not go to the owner itself."""
+    heads: tuple[Head, ...]
+    """On the way up the tree."""
+    step: int
+    snapshot: bytes | None
+    """As of that step, from which the epoch starts."""
+    refit: bool
+    """The block's private rows are not as of that step."""
+
+
+class Apply(Request[None], frozen=True):
+    """A sealed step, as far as it concerns one node."""
+
+    epoch: Epoch
+    step: int
+    after: int
+    """The epoch's previous step for this node, or 0. This one waits until that one has been applied."""
+    rule: Rule
+    exchanges: tuple[tuple[int, int], ...]
+    """(block, sequence number), in order."""
+    pin: bool
+    """Keep the rows as of this step, to be saved and scored."""
+    unpin: bool = False
+    """No save is under way, so rows that were pinned can go."""
+
+
+class SavedShard(msgspec.Struct, frozen=True):
+    stored: Stored
+    norms: dict[int, Norms]
+
+
+class SaveShards(Request[dict[int, SavedShard]], frozen=True):
+    epoch: Epoch
+    step: int
+    folder: str
+    attempt: int
+
+
+class ScoreBlock(Request[Score], frozen=True):
+    epoch: Epoch
+    step: int
+    block: int
+    named: bool
+    """Whether the step names an exchange of the block."""
+
+
+class CrossValidate(Request[HeldOut], frozen=True):
+    epoch: Epoch
+    step: int
+    block: int
+    whole: HoldingOut
+    layer_sizes: tuple[tuple[int, ...], ...]
+    addresses: tuple[str, ...]
+    """Of every block, if the whole tensor is to be gathered."""
+
+
+class Stage(Request[None], frozen=True):
+    epoch: Epoch
+    shard: int
+    block: int
+    sequence: int
+    part: dict[int, Proposal]
+    """By mode."""
+
+
+class Collect(Request[dict[int, list[Proposal]]], frozen=True):
+    """From an owner to a relay. By mode, the parts of these exchanges, added up as far as they can be."""
+
+    epoch: Epoch
+    shard: int
+    owner: str
+    problem: Problem
+    rule: Rule
+    exchanges: tuple[tuple[int, int], ...]
+    """(block, sequence number)."""
+
+
+class Sealed(msgspec.Struct, frozen=True):
+    step: int
+    plan: Plan | None
+    """For the next period. None ends the worker."""
+    carried: dict[int, Apply]
+    """By block, for the worker to hand to its own node, which spares the coordinator a call."""
+    snapshot: bytes | None
+    """None if the fit cannot be resumed from this step."""
+
+    def for_blocks(self, blocks: Iterable[int]) -> "Sealed":
+        carried = {block: self.carried[block] for block in blocks if block in self.carried}
+        return msgspec.structs.replace(self, carried=carried)
+
+
+class Announcement(msgspec.Struct, frozen=True, array_like=True):
+    """An exchange that is ready for a step."""
+
+    block: int
+    sequence: int
+    report: Report
+    sent_bytes: int
+    """To and from owners of shared rows."""
+
+
+class Announce(Request[Sealed], frozen=True):
+    """To the first of the heads, which passes it on. The last sends a `Ready`."""
+
+    epoch: Epoch
+    exchanges: tuple[Announcement, ...]
+    heads: tuple[Head, ...]
+
+
+class Ready(Request[Sealed], frozen=True):
+    """To the coordinator. Answered once a step names the exchanges: one step takes them all."""
+
+    epoch: Epoch
+    exchanges: tuple[Announcement, ...]
+
+
+class Read(Request[dict[int, np.ndarray]], frozen=True):
+    """A shard's rows by mode, as of the step that names the exchange. Waits for that step."""
+
+    epoch: Epoch
+    shard: int
+    block: int
+    sequence: int
+
+
+class StageAndRead(Request[dict[int, np.ndarray]], frozen=True):
+    """A Stage and then its Read in one round trip, for when nothing waits for the acknowledgement."""
+
+    stage: Stage
+
+
+class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
+    epoch: Epoch
+    shard: int
+    step: int
+
+
+class RelayFirst(Request[dict[int, np.ndarray]], frozen=True):
+    """To a relay, for the rows that the epoch starts from. It asks the owner once for its whole row."""
+
+    epoch: Epoch
+    read: Read
+    owner: str
+
+
+class RelayPinned(Request[dict[int, np.ndarray]], frozen=True):
+    """The same for pinned rows."""
+
+    epoch: Epoch
+    read: ReadPinned
+    owner: str
