@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.client.anomalies.days import covered
-from elastic_cp.client.anomalies.scores import DAYS, cell_scores, day_levels, least_score, scores
+from elastic_cp.client.anomalies.scores import DAYS, LEAST_SCORE, cell_scores, day_levels, least_score, scores
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import HOURS_A_WEEK, kind_of
@@ -124,7 +124,7 @@ def findings(results: Sequence[ResultFolder], by: Sequence[str], margin: Margin)
             float(model[cell]),
             float(found[cell]),
         )
-        for cell in map(tuple, np.argwhere(found >= least_score(found.size)))
+        for cell in map(tuple, np.argwhere(found >= max(LEAST_SCORE, least_score(found.size))))
     ]
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
