@@ -19,6 +19,8 @@ import msgspec
 from elastic_cp.protocol.core.ports import Request
 
 KEPT_JOBS = 4
+SPANS_OF_OLDER_JOBS = 20_000
+"""Small jobs run side by side and leave few, so a node remembers more of them."""
 KEPT_SPANS = 1000
 """The latest of each name, so that thousands of exchanges do not push the loading out."""
 
@@ -65,16 +67,21 @@ class Timelines:
 
     @contextlib.contextmanager
     def recording(self, job: str) -> Iterator[None]:
-        timeline = self._by_job.pop(job) if job in self._by_job else Timeline(self._clock)
-        self._by_job[job] = timeline
-        if len(self._by_job) > KEPT_JOBS:
-            del self._by_job[next(iter(self._by_job))]
+        timeline = self._by_job[job] = self._by_job.pop(job) if job in self._by_job else self._begin()
         token = _current.set(timeline)
         try:
             yield
         finally:
             with contextlib.suppress(ValueError):  # The garbage collector closes coroutines in any context.
                 _current.reset(token)
+
+    def _begin(self) -> Timeline:
+        room = SPANS_OF_OLDER_JOBS
+        for job in list(self._by_job)[-KEPT_JOBS::-1]:
+            room -= 1 + sum(map(len, self._by_job[job].by_name.values()))
+            if room < 0:
+                del self._by_job[job]
+        return Timeline(self._clock)
 
     def spans(self, job: str) -> list[TimedSpan]:
         timeline = self._by_job.get(job)
