@@ -12,6 +12,7 @@ import pytest
 import uvloop
 
 from elastic_cp.cluster.config import connect
+from elastic_cp.cluster.ledger import etcd_ledger
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, Gateway
 from elastic_cp.cluster.machine import MachineOptions, run_machine
 from elastic_cp.errors import InputError
@@ -170,6 +171,20 @@ def test_one_of_five_is_replaced_while_another_is_down(tmp_path):
         cluster.wait_ready()
         cluster[2].kill()
         assert count_up(cluster) == 2
+
+
+def test_a_write_to_a_paused_member_goes_to_the_next_without_waiting_for_its_deadline(cluster, monkeypatch):
+    async def main():
+        async with connect(cluster.config) as (_, ledger):
+            ledger.gateway._preferred = paused
+            cluster[paused].pause()
+            assert await asyncio.wait_for(ledger.swap("key", 0, b"mine"), 60)
+            assert ledger.gateway._preferred != paused
+
+    count_up(cluster)
+    paused = next(n for n in range(3) if member_id(cluster, n) != cluster.status(n)["leader"])
+    monkeypatch.setattr(etcd_ledger, "ATTEMPT_S", 3600.0)
+    uvloop.run(main())
 
 
 def test_a_swap_whose_answer_is_lost_is_never_reported_as_not_written(cluster, monkeypatch):

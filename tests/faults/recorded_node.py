@@ -20,7 +20,6 @@ from pathlib import Path
 import xxhash
 from msgspec.structs import replace
 
-from elastic_cp.cluster.ledger.etcd_ledger import ATTEMPT_S
 from elastic_cp.cluster.processes import parent
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.exchange import Plan
@@ -174,7 +173,7 @@ class RecordedLedger(Wrapper):
 
     async def _pass_cut(self):
         if f"no-ledger-{self._tap.me.machine}" in self._tap.switches:
-            await asyncio.sleep(ATTEMPT_S)
+            await asyncio.sleep(2.0)
             raise LedgerUnavailable("the ledger does not answer")
 
     def _seen(self, key, entry):

@@ -2,18 +2,22 @@
 
 import asyncio
 
-from elastic_cp.client.api.job import status_of
+import pytest
+
+from elastic_cp.client.api.job import look_at, status_of
 from tests.simulation import users
 from tests.simulation.scenarios import (
     finished,
     followers,
     lose_every_holder_of_a_shard,
+    play,
     role,
     scenario,
     stalled,
     training,
     written,
 )
+from tests.simulation.world import World
 
 
 async def resumed(world, job, within_s):
@@ -123,6 +127,21 @@ async def test_a_leader_that_wakes_before_an_owner_does_not_say_running(world):
         await asyncio.sleep(0.2)
     wake_owner()
     world.ledger.stranded.clear()
+
+
+@pytest.mark.parametrize("ledger_s", [0.0, 1.0, 2.5])
+def test_a_client_hears_of_a_paused_leader_in_4_seconds_although_the_ledger_is_held_up_too(ledger_s):
+    async def story(world):
+        job, began = await training(world, exchanges=60), world.now
+        world.ledger.stranded.extend([*world.places, world.client])
+        world.scheduler.after(ledger_s, world.ledger.stranded.pop)
+        resume = world.leader.pause()
+        _, status = await look_at(world.control, job)
+        assert status.state == "stalled" and world.now - began < 4
+        world.ledger.stranded.clear()
+        resume()
+
+    play(story, World(0))
 
 
 @scenario()

@@ -19,11 +19,11 @@ from elastic_cp.client.status import JobFailed, OnStatus, Status
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.protocol.access import tracing
-from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.control import PROGRESS_TIMEOUT_S, Control
 from elastic_cp.protocol.access.exporting import keep_connected
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
-from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.core.tasks import both, now
 
 _POLL_S = 0.25
 """A write to the job's record, such as its end, cuts the pause short."""
@@ -50,7 +50,7 @@ class Job:
         return f"<Job {self.id}>"
 
     def status(self) -> Status:
-        return self._status(self._record())
+        return self._run(look_at(self._control, self.id))[1]
 
     def versions(self) -> list[SavedVersion]:
         """Oldest first. Only the latest ones can still be exported."""
@@ -75,8 +75,7 @@ class Job:
         while True:
             record = None
             try:
-                record = self._record()
-                status = self._run(status_of(self._control, record, patient=True))
+                record, status = self._run(look_at(self._control, self.id, patient=True))
             except LedgerUnavailable as error:
                 stall: str | None = str(error)
             else:
@@ -85,11 +84,10 @@ class Job:
                 if status.ended:
                     return _outcome(status)
                 stall = status.reason if status.state == "stalled" or status.reason == _NO_NODES else None
-            now = time.monotonic()
             if stall is None:
-                moving_at = now
-            elif now - moving_at > stall_timeout:
-                raise Stalled(f"job {self.id} has been stalled for {duration(now - moving_at)}: {stall}")
+                moving_at = time.monotonic()
+            elif (stalled_s := time.monotonic() - moving_at) > stall_timeout:
+                raise Stalled(f"job {self.id} has been stalled for {duration(stalled_s)}: {stall}")
             self._run(self._control.await_change(record, _POLL_S) if record else asyncio.sleep(_POLL_S))
 
     def finish(
@@ -171,7 +169,16 @@ def _outcome(status: Status) -> Status:
     return status
 
 
-async def status_of(control: Control, record: JobRecord, *, patient: bool = False) -> Status:
+async def look_at(control: Control, job: str, *, patient: bool = False) -> tuple[JobRecord, Status]:
+    """One deadline covers the ledger and the leader, since one paused machine can hold up both."""
+    due_at = now() + PROGRESS_TIMEOUT_S
+    record = await control.job(job)
+    return record, await status_of(control, record, patient=patient, timeout_s=due_at - now())
+
+
+async def status_of(
+    control: Control, record: JobRecord, *, patient: bool = False, timeout_s: float = PROGRESS_TIMEOUT_S
+) -> Status:
     """`patient` waits for silent nodes, to learn whether any is left to start a queued job."""
     assert record.spec is not None
     saved = record.history[-1] if record.history else None
@@ -216,7 +223,8 @@ async def status_of(control: Control, record: JobRecord, *, patient: bool = Fals
             _no_node_runs(control, None if patient else _ROLL_CALL_S), _queue_place(control, record.id)
         )
         return replace(status, reason=_NO_NODES if down else status.reason, queue_place=place)
-    if progress := await control.progress(record.id):
+    due_at = now() + timeout_s
+    if progress := await control.progress(record.id, timeout_s):
         if record.state == "running" and progress.failure:
             status = replace(status, state="stalled", reason=progress.failure)
         elif progress.epoch > record.epoch and (newer := await _undeleted(control, record.id)):
@@ -231,9 +239,10 @@ async def status_of(control: Control, record: JobRecord, *, patient: bool = Fals
             controller=progress.controller,
         )
     # With the coordinator or every node gone, nobody is left to write the stall to the ledger.
-    if await _no_node_runs(control, _ROLL_CALL_S):
+    is_silent = now() > due_at - _POLL_S  # The news is due, and must wait for nothing more.
+    if not is_silent and await _no_node_runs(control, _ROLL_CALL_S):
         return replace(status, state="stalled", reason=_NO_NODES)
-    if (newer := await _undeleted(control, record.id)) and newer.ended:
+    if not is_silent and (newer := await _undeleted(control, record.id)) and newer.ended:
         return await status_of(control, newer)  # A job that has just ended needs no coordinator.
     return replace(status, state="stalled", reason=record.reason or _NO_COORDINATOR)
 

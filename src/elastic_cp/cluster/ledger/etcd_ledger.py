@@ -14,15 +14,13 @@ import aiohttp
 import msgspec
 
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
+from elastic_cp.protocol.core.tasks import abandon, now
 
-ATTEMPT_S = 2.0
-"""The first attempt's deadline. Later ones get longer, so that a slow ledger is not taken for a dead one."""
-ROUNDS = 2
-HEDGE_AFTER_S = 0.8
-"""Until etcd has replaced a silent leader, every member loses what it is asked, and says nothing."""
-HEDGES = 3
-PATIENT_ATTEMPT_S = 10.0
+ATTEMPT_S = 10.0
 """An attempt that is given up takes its connection with it, and the next costs the member a handshake."""
+ROUNDS = 3
+HEDGE_AFTER_S = 0.4
+"""Or twice what the last answer took, so that a slow ledger is not given more work."""
 PAGE_KEYS = 1024
 PROBE_S = 6.0
 _FAILURES = (aiohttp.ClientError, OSError, ValueError)
@@ -39,46 +37,46 @@ class Gateway:
         self._addresses = addresses
         self._tls = tls
         self._preferred = random.randrange(len(addresses))
+        self._took_s = 0.0
         self._session: aiohttp.ClientSession | None = None
 
-    async def post_hedged(self, path: str, request: dict[str, Any]) -> Any:
-        """For a request with no effect: while no answer comes, also asks the next member."""
-        first = self._preferred
-        posts: list[asyncio.Future[tuple[Any, bool]]] = []
-        try:
-            while True:
-                posts.append(asyncio.ensure_future(self.post(path, request, first + len(posts))))
-                wait_s = HEDGE_AFTER_S if len(posts) <= HEDGES else None
-                done, _ = await asyncio.wait(posts, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
-                if done:
-                    return min(done, key=lambda post: post.exception() is not None).result()[0]
-        finally:
-            for post in posts:
-                post.cancel()
+    async def post(self, path: str, request: dict[str, Any]) -> tuple[Any, bool]:
+        """The first answer, and whether another attempt may have had an effect, or may have one yet.
 
-    async def post(self, path: str, request: dict[str, Any], first: int | None = None) -> tuple[Any, bool]:
-        """The answer, and whether an earlier attempt may have had an effect, or may have one yet."""
-        body = msgspec.json.encode(request)
-        count, first = len(self._addresses), self._preferred if first is None else first
-        in_doubt = False
-        failures = {}
-        for attempt in range(ROUNDS * count):
-            address = self._addresses[(first + attempt) % count]
-            try:
-                answer = await self._post_once(address, path, body, ATTEMPT_S * (1 + attempt / 2))
-                self._preferred = (first + attempt) % count
-                return answer, in_doubt
-            except _FAILURES as error:
-                in_doubt |= not isinstance(error, aiohttp.ClientConnectorError)
-                failures[address] = f"{address}: {_cause(error)}"
-                self._preferred = (first + attempt + 1) % count
+        While none comes, the next member is asked too. A paused member never answers, and until etcd has
+        replaced a paused leader, the others lose what they are asked and say nothing.
+        """
+        body, count = msgspec.json.encode(request), len(self._addresses)
+        turns = [(self._preferred + attempt) % count for attempt in range(ROUNDS * count)]
+        attempts: dict[asyncio.Future[Any], tuple[int, float]] = {}
+        in_doubt, failures = False, {}
+        try:
+            while turns or attempts:
+                if turns:
+                    posting = self._post_once(self._addresses[member := turns.pop(0)], path, body)
+                    attempts[asyncio.ensure_future(posting)] = member, now()
+                wait_s = max(HEDGE_AFTER_S, 2 * self._took_s) if turns else None
+                done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in [each for each in attempts if each in done]:
+                    member, began = attempts.pop(attempt)
+                    try:
+                        answer = attempt.result()
+                    except _FAILURES as error:
+                        in_doubt |= not isinstance(error, aiohttp.ClientConnectorError)
+                        failures[member] = f"{self._addresses[member]}: {_cause(error)}"
+                    else:
+                        self._preferred, self._took_s = member, now() - began
+                        return answer, in_doubt or bool(attempts)
+        finally:
+            for attempt in attempts:
+                abandon(attempt)
         raise LedgerUnavailable(f"the ledger is unavailable ({'; '.join(failures.values())})")
 
     async def post_patiently(self, path: str, request: dict[str, Any]) -> Any:
         """One attempt. After a failure, the next goes to another member."""
         address = self._addresses[self._preferred]
         try:
-            return await self._post_once(address, path, msgspec.json.encode(request), PATIENT_ATTEMPT_S)
+            return await self._post_once(address, path, msgspec.json.encode(request))
         except _FAILURES as error:
             self._preferred = (self._addresses.index(address) + 1) % len(self._addresses)
             raise LedgerUnavailable(f"the ledger is unavailable ({address}: {_cause(error)})") from None
@@ -87,11 +85,11 @@ class Gateway:
         if self._session is not None:
             await self._session.close()
 
-    async def _post_once(self, address: str, path: str, body: bytes, deadline_s: float) -> Any:
+    async def _post_once(self, address: str, path: str, body: bytes) -> Any:
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._tls, keepalive_timeout=120)
             self._session = aiohttp.ClientSession(connector=connector)
-        url, deadline = f"https://{address}/v3/{path}", aiohttp.ClientTimeout(total=deadline_s)
+        url, deadline = f"https://{address}/v3/{path}", aiohttp.ClientTimeout(total=ATTEMPT_S)
         async with self._session.post(url, data=body, timeout=deadline) as response:
             text = await response.read()
         if response.status != 200:
@@ -153,7 +151,7 @@ class EtcdLedger:
         # A write in the branch that is never taken sends the transaction through the log.
         never_run = {"request_delete_range": {"key": b"unused"}}
         request = {"success": [{"request_range": keys}], "failure": [never_run]}
-        answer = await self.gateway.post_hedged("kv/txn", request)
+        answer, _ = await self.gateway.post("kv/txn", request)
         found = answer["responses"][0]["response_range"]
         return _entries(found), found.get("more", False)
 

@@ -39,6 +39,8 @@ ASSEMBLY_PATIENCE_S = 60.0
 ASK_TIMEOUT_S = 2.0
 PROGRESS_TIMEOUT_S = 3.5
 """No answer shows as a stall. That is due within 5 s, and a busy leader must not cause it."""
+LEAST_TIMEOUT_S = 0.75
+"""What the leader gets, however much of the time the ledger has taken."""
 LEASE_KEPT_S = 0.5
 """Each reading of the ledger is a commit, on machines that may be training."""
 PROBES_AT_ONCE = 64
@@ -140,8 +142,8 @@ class Control:
         await self._ask_leader(Nudge(job))
         return record
 
-    async def progress(self, job: str) -> Progress | None:
-        return await self._ask_leader(GetProgress(job), PROGRESS_TIMEOUT_S)
+    async def progress(self, job: str, timeout_s: float = PROGRESS_TIMEOUT_S) -> Progress | None:
+        return await self._ask_leader(GetProgress(job), timeout_s)
 
     async def await_change(self, record: JobRecord, at_most_s: float) -> None:
         """A pause that ends early when the job's record is written again."""
@@ -256,11 +258,12 @@ class Control:
                 await self.update(job, lambda record: replace(record))
 
     async def _ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
-        lease, read_at = self._lease
+        (lease, read_at), due_at = self._lease, now() + timeout_s
         if lease is None or now() - read_at > LEASE_KEPT_S:
             lease, _ = await self.registry.lease()
             self._lease = lease, now()
-        return await ask(self.network, lease.leader.address, request, timeout_s) if lease else None
+        left_s = max(due_at - now(), LEAST_TIMEOUT_S)
+        return await ask(self.network, lease.leader.address, request, left_s) if lease else None
 
     def _noted(self, record: JobRecord, text: str) -> JobRecord:
         return record.with_event(Event(self.wall_clock(), "note", text))
