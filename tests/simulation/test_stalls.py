@@ -132,9 +132,11 @@ async def test_a_leader_that_wakes_before_an_owner_does_not_say_running(world):
 @pytest.mark.parametrize("ledger_s", [0.0, 1.0, 2.5])
 def test_a_client_hears_of_a_paused_leader_in_4_seconds_although_the_ledger_is_held_up_too(ledger_s):
     async def story(world):
-        job, began = await training(world, exchanges=60), world.now
-        world.ledger.stranded.extend([*world.places, world.client])
-        world.scheduler.after(ledger_s, world.ledger.stranded.pop)
+        job, began, ask = await training(world, exchanges=60), world.now, world.ledger.request
+        world.ledger.stranded.extend(world.places)  # So that no other node takes the lease.
+        world.ledger.request = lambda *asked: world.scheduler.after(
+            max(0, began + ledger_s - world.now), ask, *asked
+        )
         resume = world.leader.pause()
         _, status = await look_at(world.control, job)
         assert status.state == "stalled" and world.now - began < 4
