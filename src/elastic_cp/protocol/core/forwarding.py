@@ -15,7 +15,7 @@ from typing import Any, TypeAlias, TypeVar
 import numpy as np
 
 from elastic_cp.protocol.core import codec, packing
-from elastic_cp.protocol.core.peers import CUT_SILENCES, Greet, Peers
+from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.tasks import abandon, now
 from elastic_cp.protocol.core.tree import Tree
@@ -62,7 +62,6 @@ class Forwarder:
         self._waiting: dict[int, _Call] = {}
         self._unsent: dict[tuple[str, Batch], list[_Call]] = {}
         self._sending: set[asyncio.Task[None]] = set()
-        self._mending: dict[str, asyncio.Task[None]] = {}
 
     async def pass_down(self, path: Path, request: Request[Any], batch: Batch) -> np.ndarray | None:
         """The encoded reply, or None if it did not get through."""
@@ -120,22 +119,7 @@ class Forwarder:
     async def _reach(self, path: Path, request: Request[Any], batch: Batch) -> np.ndarray | None:
         if len(path) > 1:
             return await self.pass_down(path, request, batch)
-        return packing.as_array(codec.dumps(await self._hop(path[0], request)))
-
-    async def _hop(self, address: str, request: Request[T]) -> T:
-        if address in self._mending:
-            raise Unreachable(f"{address} did not answer lately")
-        try:
-            return await self.peers.call(address, request)
-        except Unreachable as error:
-            if not error.gone and address not in self._mending:
-                self._mending[address] = asyncio.create_task(self._mend(address))
-            raise
-
-    async def _mend(self, address: str) -> None:
-        with contextlib.suppress(Unreachable, Refused):
-            await self.peers.insist(address, Greet(), CUT_SILENCES * self.peers.silence_s)
-        del self._mending[address]
+        return packing.as_array(codec.dumps(await self.peers.call_or_avoid(path[0], request)))
 
     async def _send(self, hop: str, batch: Batch) -> None:
         calls = self._unsent.pop((hop, batch))
@@ -150,7 +134,7 @@ class Forwarder:
                 tuple((call.number, call.path or (hop,), positions[id(call.request)]) for call in calls),
                 (self.me.address, self.me.incarnation) if batch is None else None,
             )
-            answer = asyncio.ensure_future(self._hop(hop, bundle))
+            answer = asyncio.ensure_future(self.peers.call_or_avoid(hop, bundle))
             wanted = asyncio.ensure_future(asyncio.wait([call.reply for call in calls]))
             await asyncio.wait([answer, wanted], return_when=asyncio.FIRST_COMPLETED)
             if answer.done() and not answer.exception():

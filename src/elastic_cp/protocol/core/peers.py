@@ -1,4 +1,7 @@
-"""Calls to other nodes, repeated until they are answered."""
+"""Calls to other nodes, and the record of which cannot be reached, which heartbeats report as cuts.
+
+A peer counts as unreachable while a call to it is being repeated and no greeting has got through since.
+"""
 
 import asyncio
 import contextlib
@@ -16,7 +19,6 @@ T = TypeVar("T")
 FIRST_RETRY_S = 0.05
 LONGEST_RETRY_S = 0.5
 CUT_SILENCES = 4
-"""A call that is repeated for so many of the network's silences lets the leader judge the cut."""
 
 log = logging.getLogger(__name__)
 
@@ -57,6 +59,7 @@ class Peers:
         self._host = host
         self._handle = handle
         self._failing: dict[object, str] = {}
+        self._avoided: dict[str, asyncio.Task[None]] = {}
         self.on_gone: Callable[[], None] = lambda: None
         """Called when a peer that `insist` is trying to reach turns out to have ended."""
 
@@ -78,11 +81,23 @@ class Peers:
             raise Refused("input", str(error)) from None
         return reply
 
-    async def insist(self, address: str, request: Request[T], for_s: float = math.inf) -> T:
-        """Repeats until there is an answer or a refusal. Giving up on a peer is the coordinator's call.
+    async def call_or_avoid(self, address: str, request: Request[T]) -> T:
+        """One attempt, for a caller that has another way. After a silence, fails at once for a while."""
+        if address in self._avoided:
+            raise Unreachable(f"{address} did not answer lately")
+        try:
+            return await self.call(address, request)
+        except Unreachable as error:
+            if not error.gone and address not in self._avoided:
+                self._avoided[address] = asyncio.create_task(self._avoid(address))
+            raise
 
-        `for_s` is for peers that may be outside the view, whose loss would not end the epoch.
-        """
+    async def press(self, address: str, request: Request[T]) -> T:
+        """Insists until the leader has had time to judge the cut. For a peer whose loss ends no epoch."""
+        return await self.insist(address, request, CUT_SILENCES * self.silence_s)
+
+    async def insist(self, address: str, request: Request[T], for_s: float = math.inf) -> T:
+        """Repeats until there is an answer or a refusal. Giving up on a peer is the coordinator's call."""
         delay_s, until = FIRST_RETRY_S, now() + for_s
         key, greeting, was_gone = object(), None, False
         try:
@@ -106,6 +121,11 @@ class Peers:
             self._failing.pop(key, None)
             if greeting is not None:
                 abandon(greeting)
+
+    async def _avoid(self, address: str) -> None:
+        with contextlib.suppress(Unreachable, Refused):
+            await self.press(address, Greet())
+        del self._avoided[address]
 
     async def _greet(self, key: object, address: str, *, urgent: bool) -> None:
         """A repeat may rightly wait long for its answer. A greeting after it shows that it got through."""

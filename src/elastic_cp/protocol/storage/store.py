@@ -8,8 +8,8 @@ from typing import TypeVar
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core.peers import CUT_SILENCES, Peers
-from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
+from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.ports import Host, Refused, Unreachable
 from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.core.tasks import Scope, Signal, first_found
 from elastic_cp.protocol.storage.messages import (
@@ -90,7 +90,7 @@ class Store:
         everyone, silent = [Keeper.of(self._host.me), *keepers], set()
 
         async def put(keeper: Keeper) -> None:
-            call = self._insist if keeper in silent else self._peers.call
+            call = self._peers.press if keeper in silent else self._peers.call
             self._sending.append(folder := name.rpartition("/")[0])
             try:
                 await call(keeper.address, Put(keeper.incarnation, name, checksum, data))
@@ -198,13 +198,10 @@ class Store:
             if (data := await checked(address, self._peers.call)) is not None:
                 return data
         # On all at once, since the end that is cut off from more machines gets the blame.
-        if insist and (data := await first_found(checked(each, self._insist) for each in silent)) is not None:
+        pressed = (checked(each, self._peers.press) for each in silent)
+        if insist and (data := await first_found(pressed)) is not None:
             return data
         raise Refused("missing", f"no copy of {file.name} could be read ({'; '.join(failures.values())})")
-
-    async def _insist(self, address: str, request: Request[T]) -> T:
-        """The last resort. Unlike a single attempt, it has a peer that stays silent reported as a cut."""
-        return await self._peers.insist(address, request, CUT_SILENCES * self._peers.silence_s)
 
     async def _write(self, name: str, data: Array) -> None:
         if self._waiting_bytes > MOST_WAITING_BYTES:
