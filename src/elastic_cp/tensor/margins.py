@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Batch, InputOptions, Schema
 from elastic_cp.tensor.survey import encode_column
@@ -32,16 +33,15 @@ class Margin(msgspec.Struct, eq=False):
             distinct, codes = zip(*map(encode_column, batch.labels[: len(self.labels)]), strict=True)
             cells = np.zeros(len(batch.values), np.int64)
             for places, own, size in zip(self._places(distinct), codes, self.sums.shape, strict=True):
-                cells *= size
-                cells += places.take(own)
-            np.add.at(self.sums.reshape(-1), cells, batch.values.astype(np.float64))
+                call("margin_extend", cells, size, places, own, len(cells))
+            call("margin_add", self.sums, cells, batch.values.astype(np.float64), len(cells))
 
     @classmethod
     def total(cls, parts: Sequence["Margin"]) -> "Margin":
         whole = cls.empty(len(parts[0].labels))
         for part in filter(lambda part: part.sums.size, parts):
-            places = np.ix_(*whole._places(part.labels))
-            whole.sums[places] += part.sums
+            cells = np.ravel_multi_index(np.ix_(*whole._places(part.labels)), whole.sums.shape)
+            call("margin_add", whole.sums, cells, part.sums, cells.size)
         return whole
 
     def _places(self, distinct: Sequence[Labels]) -> list[Array]:

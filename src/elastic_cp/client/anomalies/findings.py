@@ -1,6 +1,5 @@
 """Lays a margin of the input beside a result's, and lists the cells that are far apart."""
 
-import functools
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -136,10 +135,8 @@ def _median(models: list[Array]) -> Array:
 
 
 def _expected(result: ResultFolder, axes: list[_Axis]) -> Array:
-    rows, expected = [axis.rows(result) for axis in axes], np.zeros([len(axis.labels) for axis in axes])
-    for component, weight in enumerate(result.weights):
-        expected += functools.reduce(np.multiply.outer, [each[:, component] for each in rows], weight)
-    return expected
+    rows = [each for number, axis in enumerate(axes) for each in (axis.rows(result), [number + 1, 0])]
+    return np.asarray(np.einsum(result.weights, [0], *rows, list(range(1, len(axes) + 1)), optimize=True))
 
 
 def _is_week(result: ResultFolder, mode: str) -> bool:

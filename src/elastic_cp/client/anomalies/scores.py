@@ -4,6 +4,7 @@ Poisson noise alone would flag hundreds of cells in any week, because a model of
 places every day, and because real counts vary more than Poisson's. Both are measured on the input itself.
 """
 
+import bisect
 import functools
 from statistics import NormalDist
 
@@ -91,11 +92,12 @@ def _variation(observed: Array, expected: Array) -> float:
     def least_for(share: float, spared: int) -> float:
         """Under which no more cells than `spared` lie further out than this share of normal ones."""
         bound = NormalDist().inv_cdf((1 + share) / 2)
-        for variation in VARIATIONS:
+
+        def is_enough(variation: float) -> bool:
             outside = np.count_nonzero(np.abs(_deviations(observed, expected, variation)) > bound)
-            if outside <= (1 - share) * len(observed) + spared:
-                break
-        return float(variation)
+            return bool(outside <= (1 - share) * len(observed) + spared)
+
+        return float(VARIATIONS[bisect.bisect_left(VARIATIONS[:-1].tolist(), True, key=is_enough)])
 
     if len(observed) < LEAST_TELLING_COUNT:
         return float(VARIATIONS[0])

@@ -35,11 +35,13 @@ def write_assignment(result: ResultFolder, mode: str, folder: Path, unit: float 
 
 def _batch(result: ResultFolder, labels: pa.Array, counts: Array) -> pa.RecordBatch:
     """`counts` has a row for each component. A label with no count has no component."""
-    totals, largest = counts.sum(axis=0), counts.argmax(axis=0).astype(np.int32)
+    totals, most, largest = counts.sum(axis=0), counts.max(axis=0), np.zeros(len(labels), np.int32)
+    for component in reversed(range(len(counts))):  # `argmax` would turn the whole array first.
+        largest[counts[component] == most] = component
     has_count = pa.py_buffer(np.packbits(totals > 0, bitorder="little"))
     components = pa.Array.from_buffers(pa.int32(), len(largest), [has_count, pa.py_buffer(largest)])
-    rows, own = np.nonzero(memberships(counts).T)
-    starts = np.searchsorted(rows, np.arange(len(totals) + 1)).astype(np.int32)
-    member_of = pa.ListArray.from_arrays(as_arrow(starts), as_arrow(own.astype(np.int32)))
+    own, rows = np.divmod(np.flatnonzero(memberships(counts)).astype(np.int32), len(labels))
+    starts = np.cumsum(np.bincount(rows + 1, minlength=len(labels) + 1), dtype=np.int32)
+    member_of = pa.ListArray.from_arrays(as_arrow(starts), as_arrow(own[np.argsort(rows, kind="stable")]))
     columns = [labels, components, as_arrow(totals), *map(as_arrow, counts.astype(np.float32)), member_of]
     return pa.RecordBatch.from_arrays(columns, [LABEL, "component", "count", *result.components, "member_of"])
