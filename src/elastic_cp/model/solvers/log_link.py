@@ -89,6 +89,7 @@ class SampledLogLinkSteps(LogLinkSteps):
     draws_per_entry = 3.0
     change_per_pass = 8.0
     noisy = True
+    fine_step = 0.0
 
     def __init__(
         self,

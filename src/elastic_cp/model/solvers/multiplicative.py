@@ -33,8 +33,8 @@ SLICE_PRIOR, OTHERS_PRIOR = 0.02, 0.005
 LEAST_ABSENT = 1e-3
 """Of an entry's cells. Taking the nonzeros from a closed form in float32 cannot resolve much less."""
 MOST_GROWTH = 2.0
-"""Of an entry in a step, under the beta loss. Its ratio has no bound where the model is far below a value,
-and all modes take their steps at once."""
+"""Of an entry in a step, under the beta loss or with damping. Its ratio has no bound where the model is far
+below a value, and all modes take their steps at once."""
 MODES_AT_ONCE = 1.5
 """Unless a step is nearly EM's, those of the modes together correct a cell's error at most so many times."""
 LEAST_RISE = 0.2
@@ -55,7 +55,7 @@ class MultiplicativeSteps(Steps):
         random: np.random.Generator,
         replicated: bool,
     ) -> None:
-        """Where slices are `replicated`, the blocks' steps are averaged, so each must be linear."""
+        """The blocks' steps of shared rows are averaged, so each is linear. Slices may be `replicated`."""
         super().__init__(ridge, block, blocks, random)
         self._loss = loss
         self._replicated = replicated
@@ -72,7 +72,6 @@ class MultiplicativeSteps(Steps):
         self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0
         self._draws_per_entry = 0.5 if self._discounted else 1.0
         self._mean_rises: list[Array | None] = [None] * (len(block.sizes) - 1)
-        self.other_weights = self._mean_rises
 
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
@@ -100,13 +99,15 @@ class MultiplicativeSteps(Steps):
             rise += _narrow(2 * self._ridge * np.prod(self._squares, axis=0)) * rows
         rise += TINY
         self.slice_weights = rise
-        ratio = 1 + self._damping * (fall / rise - 1) if self._replicated else self._damped(fall / rise)
+        ratio = 1 + self._damping * (fall / rise - 1) if self._replicated else (fall / rise) ** self._damping
         if self._many_draws:
             ratio = 1 + max(step, LEAST_SLICE_STEP) * (ratio - 1)
         return self._revived(rows * self._limited(ratio), rise, product)
 
     def add(self, chunk: Chunk, rows: Array) -> None:
-        # The refit's weights serve again, with the rows that they were computed from.
+        if self.listed and not self._replicated:
+            self._weigh(chunk, rows)  # Or the other modes would correct the error that the refit just did.
+        # Far from dense, the refit's weights serve again, with the rows that they were computed from.
         rows = self._weighed_rows
         falls = chunk.nonzeros.sum_into_others(self._fall_weights, rows, self.others)
         rises = self._drawn.sum_into_others(self._rise_weights, rows, self.others)
@@ -139,14 +140,11 @@ class MultiplicativeSteps(Steps):
             scale_error = (column_sums(other * fall) + TINY) / (column_sums(other * rise) + TINY)
             fall *= _narrow(scale_error ** (scale_shares[mode] - 1))
             mean_rise = self._mean_rises[mode] = blend(self._mean_rises[mode], rise / fraction + TINY, rate)
-            ratio = np.maximum(1 + (rate / fraction) * (fall - rise) / mean_rise, 0)
-            moved = self._revived(other * self._limited(self._damped(ratio)), mean_rise, self._products[mode])
+            ratio = np.maximum(1 + (self._damping * rate / fraction) * (fall - rise) / mean_rise, 0)
+            self.other_weights[mode] = mean_rise
+            moved = self._revived(other * self._limited(ratio), mean_rise, self._products[mode])
             moves.append((moved - other) / rate)
         return moves
-
-    def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
-        products = all_but_each([column_sums(self._guide(part)) for part in (rows, *others)])
-        return [product[None] for product in products]
 
     def bounded(self, moved: Array, rows: Array | None) -> Array:
         least = LEAST_MODEL if rows is None else np.maximum(0.1 * rows, LEAST_MODEL)
@@ -164,11 +162,8 @@ class MultiplicativeSteps(Steps):
     def _guide(self, rows: Array) -> Array:
         return rows if self._power == 1 else rows**self._power
 
-    def _damped(self, ratio: Array) -> Array:
-        return ratio if self._damping == 1 else ratio**self._damping
-
     def _limited(self, ratio: Array) -> Array:
-        return ratio if self._power == 1 else np.minimum(ratio, np.float32(MOST_GROWTH))
+        return ratio if self._power == self._damping == 1 else np.minimum(ratio, np.float32(MOST_GROWTH))
 
     def _revived(self, rows: Array, rise: Array, product: Array) -> Array:
         if self._power > 1:

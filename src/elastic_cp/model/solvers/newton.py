@@ -42,6 +42,7 @@ class NewtonSteps(Steps):
 
     pace = replicated_pace = 0.65
     momentum = 0.5
+    fine_step = 1 / 4
     damping = 1e-2
     draws_per_entry = 1.0
     largest_growth = 0.5
@@ -67,6 +68,7 @@ class NewtonSteps(Steps):
         self._curvatures = [np.zeros(len(other), np.float32) for other in others]
         self._slice_moment, self._slice_squares = np.zeros((rank, rank)), np.zeros(rank)
         self._slice_curvature = 1e-300
+        self._systems: Sequence[System] = ()
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
         return self._newton_step(chunk, rows, self._terms(chunk, rows), step)
@@ -121,6 +123,7 @@ class NewtonSteps(Steps):
             )
             systems.append(System(gradient / -fraction, hessian, self._row_curvatures(mode, fraction, rate)))
 
+        self._systems = systems
         moves = self._solve(systems, fraction)
         for mode, (move, other) in enumerate(zip(moves, self.others, strict=True)):
             # The modes move at once, and their steps multiply, so none may outgrow the rows that it moves.
@@ -143,7 +146,13 @@ class NewtonSteps(Steps):
         grams = [len(other) * self._moment(mode, other) for mode, other in enumerate(others)]
         hessians = all_but_each([len(rows) * moment(rows, None), *grams])
         # A step that the damping decided must be weighed by it too.
-        return [hessian + self.damping * np.diag(np.diag(hessian)) for hessian in hessians]
+        found = [hessian + self.damping * np.diag(np.diag(hessian)) for hessian in hessians]
+        # Tilts undo any bias by themselves, and add up to zero only if all rows are weighed alike.
+        for mode, (_, hessian, curvatures) in enumerate(() if self.mean_cells else self._systems):
+            mean = curvatures.mean(keepdims=True)
+            found[1 + mode] = hessian.times(np.eye(rows.shape[1]), mean)
+            self.other_weights[mode] = (curvatures / (mean + 1e-30))[:, None] if curvatures[1:].size else None
+        return found
 
     def adapt(self, worse: bool, caution: float) -> None:
         least = type(self).damping / caution**6

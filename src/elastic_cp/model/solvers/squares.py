@@ -10,7 +10,7 @@ from elastic_cp.model.solvers.arithmetic import all_but_each, moment, row_dots
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.linear import Hessian
-from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
+from elastic_cp.model.solvers.newton import NewtonSteps, Term
 from elastic_cp.model.solvers.steps import NO_VALUE
 
 
@@ -19,6 +19,7 @@ class GaussianSteps(NewtonSteps):
 
     full_refits = 1
     momentum = 0.8
+    fine_step = 0.0
     damping = 1e-5
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
@@ -78,16 +79,10 @@ class ExactGaussianSteps(GaussianSteps):
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
         self._mean_moment = self._mean_squares = None
-        self._systems: Sequence[System] = ()
-
-    def _solve(self, systems: Sequence[System], fraction: float) -> list[Array]:
-        self._systems = systems
-        return super()._solve(systems, fraction)
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
-        pairs = [(self._slice_hessian, self._each_slice_curvature())]
-        pairs += [(system.hessian, system.curvatures) for system in self._systems]
-        return [hessian.times(np.eye(rows.shape[1]), curvature) for hessian, curvature in pairs]
+        own = self._slice_hessian.times(np.eye(rows.shape[1]), self._each_slice_curvature())
+        return [own, *NewtonSteps.curvatures(self, rows, others)[1:]]
 
 
 class SparseHuberSteps(GaussianSteps):

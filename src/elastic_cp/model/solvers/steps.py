@@ -42,10 +42,8 @@ class Steps:
     """Only for steps that need `tilts`: each row's mean value over the whole tensor, the slice mode first."""
     tilts: Sequence[Array] = ()
     """What to add to each mode's gradient. See `training/consensus.py`."""
-    slice_weights: Array
-    """For non-negative factors: what the last refit divided each entry's gradient by."""
-    other_weights: Sequence[Array | None] = ()
-    """The same for the other modes' last step."""
+    slice_weights: Array | None = None
+    """What the last refit divided the gradient by, beside `curvatures`: for each entry, or for each row."""
 
     def __init__(self, ridge: float, block: Block, blocks: int, random: np.random.Generator) -> None:
         sizes = other_sizes(block)
@@ -61,6 +59,8 @@ class Steps:
         self._entries_served = 0
         self._rebuild_at = 0
         self.others: Sequence[Array] = ()
+        self.other_weights: list[Array | None] = [None] * len(sizes)
+        """As `slice_weights`, for the other modes' last step."""
 
     def begin(self, others: Sequence[Array]) -> None:
         """Starts a mini-batch, during which the other modes' rows stay as given."""
@@ -91,8 +91,12 @@ class Steps:
         raise NotImplementedError
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
-        """How firmly the block holds the slice mode and each other mode: (1, rank) or (rank, rank)."""
-        raise NotImplementedError
+        """How components trade off in the slice mode and each other mode: (rank, rank), or no rows.
+
+        At the optimum only the sum of the blocks' gradients vanishes. So a block's move, times this and its
+        weights, must give its gradient back, or the merged steps would come to rest somewhere else.
+        """
+        return [np.zeros((0, rows.shape[1]))] * (1 + len(others))
 
     def bounded(self, moved: Array, rows: Array | None) -> Array:
         """Where `rows` may go when a step would take them to `moved`. Without them, any allowed place."""

@@ -71,7 +71,7 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
         return proposals[0].rows
     if by_counts:
         return _merge_counts(problem, rule, mode, center, combine(problem, rule, proposals)[0].rows)
-    if proposals[0].rows.shape[1] > center.shape[1]:
+    if loss_of(problem).nonnegative:
         return merging.merge_by_entry(center, proposals, rule.rate)
     return merging.merge_by_curvature(center, proposals, rule.rate)
 

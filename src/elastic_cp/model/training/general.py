@@ -56,9 +56,7 @@ class GeneralReplica:
         self._steps = steps_for(problem, index, block, margins)
         self._chunker = Chunker(block, problem.settings.rank, self._unit, self._steps.listed)
         self._slice_weights: Array | None = None
-        """Blocks that share slices are unlike, so only a weight for each entry merges them without bias."""
-        if not self._private and self._loss.nonnegative:
-            self._slice_weights = np.zeros((block.sizes[block.slice_mode], problem.settings.rank), np.float32)
+        """As `Steps.other_weights`, where blocks share the slice mode's rows."""
 
         # Whole modes leave a component's scale to the slice mode. Split ones have a scale for each layer.
         split = [problem.grid[mode] > 1 for mode in self._modes[1:]]
@@ -172,16 +170,15 @@ class GeneralReplica:
         curvatures = self._steps.curvatures(moved[0] if self._private else center[0], center[1:])
         if self._consensus:
             self._consensus.propose(moved, curvatures)
-        power = (self._loss.degree or 1) if self._loss.nonnegative else 2
         weights = self._slice_weights, *self._steps.other_weights
         for place, (mode, rows) in enumerate(zip(self._modes, moved, strict=False)):
-            scale, curvature = self._scales[place], curvatures[place]
-            # Blocks scale their rows differently, so curvatures are compared in the center's units.
-            share = pack_share(self._problem.grid[mode] / self._problem.blocks, curvature / scale**power)
+            scale, held = self._scales[place], weights[place]
+            # Blocks scale their rows differently, so they are weighed in the center's units.
+            share = pack_share(self._problem.grid[mode] / self._problem.blocks, curvatures[place] / scale**2)
             rows = scaled(rows, scale)
-            by_entry = self._slice_weights is not None and not self._problem.is_private(mode)
-            if by_entry and (held := weights[place]) is not None:
-                held = scaled(held, self._unit ** (1 / len(center)) / scale)
+            if held is not None and not self._problem.is_private(mode):
+                if self._loss.nonnegative:
+                    held = scaled(held, self._unit ** (1 / len(center)) / scale)
                 rows = np.hstack([rows, np.clip(held, 1e-30, 1e30)])
             proposals[mode] = Proposal(rows, share)
         return proposals
@@ -206,8 +203,10 @@ class GeneralReplica:
         return [rows]
 
     def _keep_weights(self, run: slice) -> None:
-        if self._slice_weights is not None:
-            self._slice_weights[run] = self._steps.slice_weights
+        if not self._private and (held := self._steps.slice_weights) is not None:
+            if self._slice_weights is None:
+                self._slice_weights = np.zeros((len(self._block.starts) - 1, held.shape[1]), np.float32)
+            self._slice_weights[run] = held
 
     def _period(self, plan: Plan, center: list[Array], budget: Budget) -> list[Array]:
         steps, method = self._steps, self._problem.settings.method

@@ -36,25 +36,18 @@ def _fraction(proposals: Sequence[Proposal], rate: float) -> float:
 def merge_by_curvature(center: Array, proposals: Sequence[Proposal], rate: float) -> Array:
     """Moves the center toward the rows that suit the proposals best, by the part of the blocks that they are.
 
-    A curvature is a row of weights, one a component, or a matrix that also says how components trade off.
+    A curvature says how components trade off. Each row may be followed by a weight of its own.
     """
-    fraction = _fraction(proposals, rate)
+    fraction, rank = _fraction(proposals, rate), center.shape[1]
     curvatures = np.array([_share(proposal)[1:] for proposal in proposals])
     curvatures /= np.abs(curvatures).max() or 1
-    is_matrix = curvatures.shape[1] > 1
-    mean = curvatures.mean(axis=0)
-    sizes = np.diag(mean) if is_matrix else mean[0]
-    sizes = np.maximum(sizes, 1e-30)
-
-    step = np.zeros_like(center)
-    if is_matrix:
-        # That weight goes to the center. A block that hardly holds a component may propose anything for it.
-        outer = np.sqrt(np.outer(sizes, sizes))
-        inverse = np.linalg.inv((curvatures.sum(axis=0) + np.diag(EVEN_WEIGHT * sizes)) / outer) / outer
-        for proposal, curvature in zip(proposals, curvatures, strict=True):
-            step += (proposal.rows - center) @ (fraction * curvature @ inverse).astype(np.float32)
-        return np.asarray(center + step)
-    curvatures += EVEN_WEIGHT * sizes
-    for proposal, weights in zip(proposals, curvatures / curvatures.sum(axis=0), strict=True):
-        step += proposal.rows * (fraction * weights).astype(np.float32)
-    return np.asarray(max(1 - fraction, 0) * center + step)
+    sizes = np.maximum(np.diag(curvatures.mean(axis=0)), 1e-30)
+    # That weight goes to the center. A block that hardly holds a component may propose anything for it.
+    outer = np.sqrt(np.outer(sizes, sizes))
+    inverse = np.linalg.inv((curvatures.sum(axis=0) + np.diag(EVEN_WEIGHT * sizes)) / outer) / outer
+    step, total = np.zeros_like(center), np.zeros((len(center), 1), np.float32)
+    for proposal, curvature in zip(proposals, curvatures, strict=True):
+        part, weights = curvature @ inverse, proposal.rows[:, rank:].prod(axis=1, keepdims=True)
+        step += weights * ((proposal.rows[:, :rank] - center) @ (fraction * part).astype(np.float32))
+        total += (weights - 1) * np.float32(np.trace(part) / rank)
+    return np.asarray(center + step / (1 + total))
