@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access.parts import Parts
-from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load.shuffler import Shuffler
@@ -202,7 +201,7 @@ async def unsaved_private_rows_are_lost(world):
     def has_unsaved_private_rows():
         """And a survivor has read a step that counts them, so that a recovery needs them."""
         (kept,) = followers(world)[1].node._roles[job].session.kept.values()
-        read = codec.loads(kept.snapshot, m.Snapshot).sequences[block]
+        read = m.Snapshot.unpacked(kept.snapshot).sequences[block]
         return read >= world.center.last_private(problem, block) > world.records[job].latest.sequences[block]
 
     await users.until(world, has_unsaved_private_rows)

@@ -9,8 +9,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.api.job import status_of
 from elastic_cp.protocol.access.exporting import keep_connected
-from elastic_cp.protocol.core import tree
-from elastic_cp.protocol.core.forwarding import Forwarder
+from elastic_cp.protocol.core import forwarding, tree
 from elastic_cp.protocol.nodes.branch import Branch
 from tests.simulation import users
 from tests.simulation.checkers import Violation
@@ -167,9 +166,9 @@ def test_a_node_that_vouches_for_the_dead_is_caught(plant):
 
 
 def test_replies_that_are_mixed_up_on_their_way_are_caught(plant):
-    @plant(Forwarder, "_settle")
-    def shifted(settle, forwarder, replies):
-        settle(forwarder, dict(zip(replies, reversed(replies.values()), strict=True)))
+    @plant(forwarding, "unpack")
+    def shifted(unpack, data, kind):
+        return unpack(data, kind)[:: -1 if kind is forwarding.Replies else 1]
 
     with pytest.raises((Violation, AssertionError)):
         play(lambda world: training(world, grid=(BLOCKS, 1, 1)), World(0, 9, width=3))

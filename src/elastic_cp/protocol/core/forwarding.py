@@ -1,155 +1,131 @@
-"""Calls down the tree. Those that are made together travel together, and so do their replies.
+"""Calls down the tree. Those made together travel together, and so do their replies, or their sum.
 
 The tree is only a shortcut. Whatever fails to get through on it is sent again directly, which every request
 allows, so a lost node is still the coordinator's to give up. A link that fails is reported as a cut, and is
 not tried again until a greeting gets through.
+
+A sum names the calls that it answers, and comes whole or not at all. Only the others are sent again, so going
+around a node counts nothing twice.
 """
 
 import asyncio
 import contextlib
+import functools
 import itertools
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 
-from elastic_cp.protocol.core import codec, packing
+from elastic_cp.protocol.core import codec
+from elastic_cp.protocol.core.packing import pack, unpack
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
-from elastic_cp.protocol.core.tasks import abandon, now
+from elastic_cp.protocol.core.tasks import Scope, abandon, every, first, now
 from elastic_cp.protocol.core.tree import Tree
 
 T = TypeVar("T")
 Path: TypeAlias = tuple[str, ...]
-Batch: TypeAlias = object | None
-"""Calls with the same one are answered together. With None, a call waits for no other's reply."""
-Replies: TypeAlias = dict[int, np.ndarray]
-"""Encoded, by the number of the call."""
+Encoded: TypeAlias = tuple[str, bytes]
+"""A request, with its kind."""
+Call: TypeAlias = tuple[Path, Encoded]
+Replies: TypeAlias = list[bytes | None]
+"""One for each call: encoded, or ADDED to an earlier one, or None if there is none."""
 
+ADDED = b""
 LINGER_S, LINGER_SHARE = 0.02, 0.25
 """An early reply waits for others this long, or this share of the time that it took."""
 
 
-class Forward(Request[Replies], frozen=True):
-    """Asks a node to make calls. Answered when all are, or one has failed, with the replies not yet sent."""
+class Forward(Request[np.ndarray], frozen=True):
+    """Asks a node to make calls. Answered when all are, or one has failed, with the replies not yet sent.
 
-    requests: tuple[tuple[str, np.ndarray], ...]
-    """Each one's kind, and its encoding."""
-    calls: tuple[tuple[int, Path, int], ...]
-    """A number, the way on from the callee, and the position of the request."""
+    Both ways are packed: what the calls of one phase have in common then travels once.
+    """
+
+    calls: np.ndarray
+    """The distinct requests; and for each call the way on from the callee, and its request's position."""
+    adding: bool
     sender: tuple[str, str] | None
-    """Its address and incarnation, if it wants replies as they come."""
+    """Its address and its name for these calls, if it wants replies as they come."""
 
 
 class Replied(Request[None], frozen=True):
-    incarnation: str
-    replies: Replies
-
-
-@dataclass
-class _Call:
-    number: int
-    path: Path
-    request: Request[Any]
-    reply: "asyncio.Future[np.ndarray | None]"
+    name: str
+    replies: np.ndarray
 
 
 class Forwarder:
     def __init__(self, me: Member, peers: Peers) -> None:
         self.peers, self.me = peers, me
         self._numbers = itertools.count()
-        self._waiting: dict[int, _Call] = {}
-        self._unsent: dict[tuple[str, Batch], list[_Call]] = {}
-        self._sending: set[asyncio.Task[None]] = set()
+        self._listeners: dict[str, Callable[[Replies], None]] = {}
 
-    async def pass_down(self, path: Path, request: Request[Any], batch: Batch) -> np.ndarray | None:
-        """The encoded reply, or None if it did not get through."""
-        call = _Call(next(self._numbers), path[1:], request, asyncio.get_running_loop().create_future())
-        if (path[0], batch) not in self._unsent:
-            self._sending.add(task := asyncio.create_task(self._send(path[0], batch)))
-            task.add_done_callback(self._sending.discard)
-        self._unsent.setdefault((path[0], batch), []).append(call)
-        self._waiting[call.number] = call
+    async def pass_down(
+        self, calls: Sequence[Call], *, adding: bool = False, early: Callable[[Replies], None] | None = None
+    ) -> Replies:
+        """For calls whose paths begin alike."""
+        positions: dict[Encoded, int] = {}
+        onward = [(path[1:] or path, positions.setdefault(body, len(positions))) for path, body in calls]
+        name = f"{self.me.incarnation} {next(self._numbers)}"
+        bundle = Forward(pack((list(positions), onward)), adding, early and (self.me.address, name))
+        if early:
+            self._listeners[name] = early
         try:
-            return await call.reply
+            return unpack(await self.peers.call_or_avoid(calls[0][0][0], bundle), Replies)
+        except (Unreachable, Refused):
+            return [None] * len(calls)
         finally:
-            del self._waiting[call.number]
+            self._listeners.pop(name, None)
 
     async def replied(self, request: Replied) -> None:
-        if request.incarnation == self.me.incarnation:
-            self._settle(request.replies)
+        if listener := self._listeners.get(request.name):
+            listener(unpack(request.replies, Replies))
 
-    async def forward(self, bundle: Forward) -> Replies:
+    async def forward(self, bundle: Forward) -> np.ndarray:
         """Ends at the first call that fails, since the others may be waiting for that one's work."""
-        requests = [codec.loads(body.data, Request.kinds[kind]) for kind, body in bundle.requests]
-        began, replies, left = now(), {}, len(bundle.calls)
-        arrived, ended, batch = asyncio.Event(), asyncio.Event(), None if bundle.sender else object()
+        bodies, calls = unpack(bundle.calls, tuple[list[Encoded], list[tuple[Path, int]]])
+        request = functools.cache(lambda at: codec.loads(bodies[at][1], Request.kinds[bodies[at][0]]))
+        unsent: Replies = [None] * len(calls)
+        began, missing = now(), set(range(len(calls)))
+        arrived, ended = asyncio.Event(), asyncio.Event()
 
-        async def call(number: int, path: Path, position: int) -> None:
-            nonlocal left
-            try:
-                if (reply := await self._reach(path, requests[position], batch)) is not None:
-                    replies[number], left = reply, left - 1
-                    arrived.set()
-                    if left:
-                        return
-            except Exception:  # Sent again directly, the request shows its caller the error.
-                pass
-            ended.set()
+        def settle(indices: list[int], replies: Replies) -> None:
+            for index, reply in zip(indices, replies, strict=True):
+                if reply is not None:
+                    unsent[index] = reply
+                    missing.discard(index)
+            arrived.set()
 
-        async def send_early(address: str, incarnation: str) -> None:
+        async def call(indices: list[int]) -> None:
+            (path, at), take = calls[indices[0]], functools.partial(settle, indices)
+            with contextlib.suppress(Exception):  # Sent again directly, a request shows its caller the error.
+                if len(path) == 1:
+                    take([codec.dumps(await self.peers.call_or_avoid(path[0], request(at)))])
+                else:
+                    below = [(calls[index][0], bodies[calls[index][1]]) for index in indices]
+                    take(await self.pass_down(below, adding=bundle.adding, early=bundle.sender and take))
+            if not missing or not missing.isdisjoint(indices):
+                ended.set()
+
+        async def send_early(address: str, name: str) -> None:
             with contextlib.suppress(Unreachable, Refused):
                 while await arrived.wait():
                     await asyncio.sleep(max(LINGER_S, LINGER_SHARE * (now() - began)))
                     arrived.clear()
-                    await self.peers.call(address, Replied(incarnation, sent := dict(replies)))
-                    for number in sent:
-                        del replies[number]
+                    await self.peers.call(address, Replied(name, pack(sent := list(unsent))))
+                    unsent[:] = [None if old else reply for old, reply in zip(sent, unsent, strict=True)]
 
-        tasks = [asyncio.create_task(call(*each)) for each in bundle.calls]
+        groups = _grouped([path[0] if len(path) > 1 else None for path, _ in calls])
+        tasks = [asyncio.create_task(call(indices)) for indices in groups]
         tasks += [asyncio.create_task(send_early(*bundle.sender))] if bundle.sender else []
         try:
             await ended.wait()
         finally:
             for task in tasks:
                 abandon(task)
-        return replies
-
-    async def _reach(self, path: Path, request: Request[Any], batch: Batch) -> np.ndarray | None:
-        if len(path) > 1:
-            return await self.pass_down(path, request, batch)
-        return packing.as_array(codec.dumps(await self.peers.call_or_avoid(path[0], request)))
-
-    async def _send(self, hop: str, batch: Batch) -> None:
-        calls = self._unsent.pop((hop, batch))
-        distinct = {id(call.request): call.request for call in calls}
-        positions = {key: position for position, key in enumerate(distinct)}
-        answer: asyncio.Future[Replies] | None = None
-        try:
-            bundle = Forward(
-                tuple(
-                    (type(each).__name__, packing.as_array(codec.dumps(each))) for each in distinct.values()
-                ),
-                tuple((call.number, call.path or (hop,), positions[id(call.request)]) for call in calls),
-                (self.me.address, self.me.incarnation) if batch is None else None,
-            )
-            answer = asyncio.ensure_future(self.peers.call_or_avoid(hop, bundle))
-            wanted = asyncio.ensure_future(asyncio.wait([call.reply for call in calls]))
-            await asyncio.wait([answer, wanted], return_when=asyncio.FIRST_COMPLETED)
-            if answer.done() and not answer.exception():
-                self._settle(answer.result())
-        finally:
-            if answer:
-                abandon(answer)
-            for call in calls:
-                if not call.reply.done():
-                    call.reply.set_result(None)
-
-    def _settle(self, replies: Replies) -> None:
-        for number, reply in replies.items():
-            if (call := self._waiting.get(number)) and not call.reply.done():
-                call.reply.set_result(reply)
+        return pack(_added(request(0), unsent) if bundle.adding else unsent)
 
 
 class Downward:
@@ -157,27 +133,86 @@ class Downward:
 
     def __init__(self, forwarder: Forwarder, tree: Tree) -> None:
         self.tree = tree
-        self._forwarder = forwarder
+        self._forwarder, self._peers = forwarder, forwarder.peers
         self._speakers = set(tree.parents.values()) - {forwarder.me.address}
+        self._path = functools.cache(functools.partial(tree.path, forwarder.me.address))
+        self._unsent: dict[str, list[tuple[Path, Request[Any], asyncio.Future[bytes | None]]]] = {}
+        self._sending = Scope()
 
     async def call(self, address: str, request: Request[T]) -> T:
         """One attempt."""
-        return await self._call(address, request, self._forwarder.peers.call, None)
+        return await self._call(address, request, self._peers.call)
 
-    async def insist(self, address: str, request: Request[T], batch: Batch = None) -> T:
-        return await self._call(address, request, self._forwarder.peers.insist, batch)
+    async def insist(self, address: str, request: Request[T]) -> T:
+        """It travels with the calls of the same moment, and waits for none of their replies."""
+        return await self._call(address, request, self._peers.insist)
+
+    async def all(self, calls: Sequence[tuple[str, Request[T]]], *, adding: bool = False) -> list[T]:
+        """Insists on each. The replies, in order; or with `adding` a few sums, which hold each reply once."""
+        paths, replies = [self._path(address) for address, _ in calls], dict[int, T]()
+
+        async def directly(index: int) -> None:
+            replies[index] = await self._peers.insist(*calls[index])
+
+        async def through(indices: list[int]) -> None:
+            encoded = _encoded([(paths[index], calls[index][1]) for index in indices])
+            found = dict(zip(indices, await self._forwarder.pass_down(encoded, adding=adding), strict=True))
+            for index, got in found.items():
+                if got:
+                    replies[index] = codec.loads(got, calls[index][1].reply_type)
+            await every(directly(index) for index, got in found.items() if got is None)
+
+        hops = [path[0] if path[0] in self._speakers else None for path in paths]
+        await every(through(group) if hops[group[0]] else directly(group[0]) for group in _grouped(hops))
+        return [replies[index] for index in sorted(replies)]
 
     async def _call(
-        self,
-        address: str,
-        request: Request[T],
-        directly: Callable[[str, Request[T]], Awaitable[T]],
-        batch: Batch,
+        self, address: str, request: Request[T], directly: Callable[[str, Request[T]], Awaitable[T]]
     ) -> T:
-        path = self.tree.path(self._forwarder.me.address, address)
+        path = self._path(address)
         if path[0] in self._speakers:
-            encoded = await self._forwarder.pass_down(path, request, batch)
-            if encoded is not None:
-                reply: T = codec.loads(encoded.data, request.reply_type)
+            if path[0] not in self._unsent:
+                self._sending.spawn(self._send(path[0]))
+            answer = asyncio.get_running_loop().create_future()
+            self._unsent.setdefault(path[0], []).append((path, request, answer))
+            if encoded := await answer:
+                reply: T = codec.loads(encoded, request.reply_type)
                 return reply
         return await directly(address, request)
+
+    async def _send(self, hop: str) -> None:
+        paths, requests, answers = zip(*self._unsent.pop(hop), strict=True)
+
+        def settle(replies: Replies) -> None:
+            for answer, reply in zip(answers, replies, strict=True):
+                if reply is not None and not answer.done():
+                    answer.set_result(reply)
+
+        async def send() -> None:
+            calls = _encoded(list(zip(paths, requests, strict=True)))
+            settle(await self._forwarder.pass_down(calls, early=settle))
+
+        try:
+            await first(send(), asyncio.wait(answers))
+        finally:
+            settle([b""] * len(answers))  # Their callers go directly.
+
+
+def _grouped(hops: Sequence[str | None]) -> list[list[int]]:
+    """The positions of each hop. One of None is a group by itself."""
+    groups = defaultdict(list)
+    for index, hop in enumerate(hops):
+        groups[hop or index].append(index)
+    return list(groups.values())
+
+
+def _encoded(calls: Sequence[tuple[Path, Request[Any]]]) -> list[Call]:
+    distinct = {id(request): request for _, request in calls}
+    bodies = {key: (type(request).__name__, codec.dumps(request)) for key, request in distinct.items()}
+    return [(path, bodies[id(request)]) for path, request in calls]
+
+
+def _added(request: Request[Any], replies: Replies) -> Replies:
+    terms = [codec.loads(reply, request.reply_type) for reply in replies if reply]
+    total = iter([codec.dumps(request.add(terms))] if terms else [])
+    return [reply and next(total, ADDED) for reply in replies]

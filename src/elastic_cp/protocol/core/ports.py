@@ -5,7 +5,7 @@ time only through the running event loop. A simulator supplies its own host and 
 """
 
 import typing
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
@@ -33,6 +33,10 @@ class Request(msgspec.Struct, Generic[T], frozen=True, eq=False):
         super().__init_subclass__()
         cls.kinds[cls.__name__] = cls
         (cls.reply_type,) = typing.get_args(cls.__orig_bases__[0])  # type: ignore[attr-defined]
+
+    def add(self, replies: Sequence[T]) -> T:
+        """For a request whose replies can be added up on their way. The terms may be sums themselves."""
+        raise NotImplementedError
 
 
 class Unreachable(ElasticError):

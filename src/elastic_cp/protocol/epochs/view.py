@@ -259,11 +259,14 @@ class View:
         replies = await self.calls([(member, request(member)) for member in distinct])
         return dict(zip(distinct, replies, strict=True))
 
-    async def calls(self, calls: Sequence[tuple[Member, Request[T]]]) -> list[T]:
+    async def calls(self, calls: Sequence[tuple[Member, Request[T]]], *, adding: bool = False) -> list[T]:
         """The replies, in order."""
-        batch = object()
         with span(f"call {type(calls[0][1]).__name__}" if calls else "call", calls=len(calls)):
-            return await every(self.down.insist(node.address, request, batch) for node, request in calls)
+            return await self.down.all([(node.address, request) for node, request in calls], adding=adding)
+
+    async def total(self, calls: Sequence[tuple[Member, Request[T]]]) -> T:
+        """The sum of the replies to requests of one kind. It is added up along the tree."""
+        return calls[0][1].add(await self.calls(calls, adding=True))
 
     async def confirm(self, holders: set[str] | None = None) -> None:
         """A restart voids a node's acknowledgements, so this comes between them and their commit."""

@@ -76,7 +76,8 @@ class Link:
                     self.work.heads,
                 )
             if block in sealed.carried:
-                await session.peers.call(session.host.me.address, sealed.carried[block])
+                own = replace(sealed.apply, after=sealed.carried[block], exchanges=((block, sequence),))
+                await session.peers.call(session.host.me.address, own)
             self._take(await fresh, sealed.step, sealed.snapshot)
             details["step"] = sealed.step
         return sealed.plan, self._factors

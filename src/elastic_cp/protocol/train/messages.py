@@ -1,6 +1,6 @@
 """The requests of training: to workers, to owners and their relays, and up to the coordinator."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
@@ -8,8 +8,9 @@ import numpy as np
 from elastic_cp.model.exchange import Plan, Proposal, Report, Rule, Score
 from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut
 from elastic_cp.model.problem import Problem
+from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Epoch, Request
-from elastic_cp.protocol.core.records import Norms, Stored
+from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.grid import Sharding
 from elastic_cp.tensor.source import Schema
@@ -27,6 +28,14 @@ class Snapshot(msgspec.Struct, frozen=True):
     """Of training since the latest version."""
     sealed_in: int = 0
     """The epoch of the step, if it is newer than the latest version."""
+
+    def packed(self) -> bytes:
+        """Every worker gets it at every step, and most of the sequence numbers are equal."""
+        return packing.pack(self).tobytes()
+
+    @classmethod
+    def unpacked(cls, data: bytes) -> "Snapshot":
+        return packing.unpack(packing.as_array(data), cls)
 
 
 class RecallSnapshot(Request[bytes], frozen=True):
@@ -118,16 +127,25 @@ class Apply(Request[None], frozen=True):
     """No save is under way, so rows that were pinned can go."""
 
 
-class SavedShard(msgspec.Struct, frozen=True):
-    stored: Stored
-    norms: dict[int, Norms]
+class SavedShards(msgspec.Struct, frozen=True):
+    stored: dict[int, Stored]
+    """By shard."""
+    norms: dict[int, np.ndarray]
+    """By mode: the sums and the sums of squares of their rows' columns."""
 
 
-class SaveShards(Request[dict[int, SavedShard]], frozen=True):
+class SaveShards(Request[SavedShards], frozen=True):
     epoch: Epoch
     step: int
     folder: str
     attempt: int
+
+    def add(self, replies: Sequence[SavedShards]) -> SavedShards:
+        total = SavedShards({}, {})
+        for term in replies:
+            total.stored.update(term.stored)
+            total.norms.update({mode: total.norms.get(mode, 0) + each for mode, each in term.norms.items()})
+        return total
 
 
 class ScoreBlock(Request[Score], frozen=True):
@@ -136,6 +154,9 @@ class ScoreBlock(Request[Score], frozen=True):
     block: int
     named: bool
     """Whether the step names an exchange of the block."""
+
+    def add(self, replies: Sequence[Score]) -> Score:
+        return Score(sum(term.loss for term in replies), sum(term.variance for term in replies))
 
 
 class CrossValidate(Request[HeldOut], frozen=True):
@@ -173,8 +194,10 @@ class Sealed(msgspec.Struct, frozen=True):
     step: int
     plan: Plan | None
     """For the next period. None ends the worker."""
-    carried: dict[int, Apply]
-    """By block, for the worker to hand to its own node, which spares the coordinator a call."""
+    apply: Apply
+    """What all nodes' `Apply` have in common."""
+    carried: dict[int, int]
+    """By block, its node's `after`, where the worker hands the step to its node in place of a call."""
     snapshot: bytes | None
     """None if the fit cannot be resumed from this step."""
 

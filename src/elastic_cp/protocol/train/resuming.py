@@ -14,7 +14,6 @@ from collections import defaultdict
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.epochs.messages import AsOf
@@ -70,7 +69,7 @@ async def newest(view: View, layout: Layout) -> Start:
         if (sources := _sources(view, shared, alike)) is None:
             continue
         encoded = await view.call(alike[0].node, m.RecallSnapshot(view.epoch, alike[0].block))
-        snapshot = codec.loads(encoded, m.Snapshot)
+        snapshot = m.Snapshot.unpacked(encoded)
         exact = {
             each.block: each
             for each in holders

@@ -13,7 +13,6 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Rule
 from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core.ports import Refused
-from elastic_cp.protocol.core.records import Norms
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
@@ -105,18 +104,16 @@ class Serving:
                 self._step = request.step
                 self._stepped.notify()
 
-    async def save(self, request: m.SaveShards) -> dict[int, m.SavedShard]:
-        async def save_one(index: int, owner: Owner) -> m.SavedShard:
+    async def save(self, request: m.SaveShards) -> m.SavedShards:
+        async def save_one(index: int, owner: Owner) -> m.SavedShards:
             shard = await owner.pinned(request.step)
             storing = self._session.scope.spawn(self._session.save(f"{request.folder}/{index}", shard))
             norms = await self._session.threads.compute(
                 lambda: {mode: _norms(rows) for mode, rows in shard.rows.items()}
             )
-            return m.SavedShard(await storing, norms)
+            return m.SavedShards({index: await storing}, norms)
 
-        owners = self._state().owners
-        saved = await every(save_one(index, owner) for index, owner in owners.items())
-        return dict(zip(owners, saved, strict=True))
+        return request.add(await every(itertools.starmap(save_one, self._state().owners.items())))
 
     def _state(self) -> _Restored:
         if self._restored is None:
@@ -170,6 +167,5 @@ class Serving:
         return rows
 
 
-def _norms(rows: Array) -> Norms:
-    squares = np.einsum("ij,ij->j", rows, rows, dtype=np.float64)
-    return Norms(tuple(rows.sum(axis=0, dtype=np.float64).tolist()), tuple(squares.tolist()))
+def _norms(rows: Array) -> Array:
+    return np.array([rows.sum(axis=0, dtype=np.float64), np.einsum("ij,ij->j", rows, rows, dtype=np.float64)])

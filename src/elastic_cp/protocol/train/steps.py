@@ -16,9 +16,10 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
+from msgspec.structs import replace
+
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.exchange import Decision, Report, Verdict
-from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import Signal, every, now
@@ -89,7 +90,7 @@ class Steps:
         paths = [view.down.tree.path(me, node.address)[::-1] for node in view.blocks]
         below = Counter(itertools.chain(*paths))
         speakers = {address for path in paths for address in path[1:]}
-        step, snapshot = self.step, codec.dumps(self._start.snapshot) if self._resumable else None
+        step, snapshot = self.step, self._start.snapshot.packed() if self._resumable else None
 
         def work(block: int) -> m.Work:
             head = tuple(m.Head(node, below[node]) for node in paths[block] if node in speakers)
@@ -165,35 +166,33 @@ class Steps:
             exchange = (block, self.sequences[block])
             for node in self._touched[block]:
                 exchanges[node].append(exchange)
-        carried: dict[int, m.Apply] = {}
+        common = m.Apply(self._view.epoch, self.step, 0, decision.rule, (), pin, not self.saving)
+        carried: dict[int, int] = {}
         calls: _Calls = []
         for node in range(len(self._nodes)) if pin else list(exchanges):
             after, self._last_steps[node] = self._last_steps[node], self.step
             named = tuple(exchanges[node])
-            apply = m.Apply(self._view.epoch, self.step, after, decision.rule, named, pin, not self.saving)
-            if named and all(self._homes[block] == node for block, _ in named):
-                carried |= {block: apply for block, _ in named}
+            if len(named) == 1 and self._homes[named[0][0]] == node:
+                carried[named[0][0]] = after
             else:
-                calls.append((self._nodes[node], apply))
+                calls.append((self._nodes[node], replace(common, after=after, exchanges=named)))
         self._outbox.put_nowait(calls)
         # Workers are woken after the outbox, since they have to wait for the owners anyway.
         snapshot = self._snapshot() if decision.may_save and self._resumable else None
-        answer = m.Sealed(self.step, None if final else decision.plan, carried, snapshot)
+        answer = m.Sealed(self.step, None if final else decision.plan, common, carried, snapshot)
         for block in blocks:
             self._answers[block] = answer
             self._sealed[block].notify()
 
     def _snapshot(self) -> bytes:
-        return codec.dumps(
-            m.Snapshot(
-                self.step,
-                tuple(self.sequences),
-                self._controller.memory(),
-                self.bytes_exchanged,
-                now() - self.saved_at,
-                self._view.epoch.number,
-            )
-        )
+        return m.Snapshot(
+            self.step,
+            tuple(self.sequences),
+            self._controller.memory(),
+            self.bytes_exchanged,
+            now() - self.saved_at,
+            self._view.epoch.number,
+        ).packed()
 
     async def _deliver(self) -> None:
         """A slow node holds up no other's steps."""

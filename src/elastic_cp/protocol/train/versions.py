@@ -137,11 +137,10 @@ class Versions:
         scoring = asyncio.ensure_future(self._score(pin))
         try:
             saved = await self._save_shards(pin, path)
-            norms = _add_norms(len(layout.problem.shape), saved)
-            sums, squares = np.array([(each.sums, each.squares) for each in norms]).swapaxes(0, 1)
+            sums, squares = np.array([saved.norms[mode] for mode in sorted(saved.norms)]).swapaxes(0, 1)
             if not np.isfinite(squares).all():
                 raise Diverged
-            shards = view.folder(path, [{shard: each.stored for shard, each in saved.items()}])
+            shards = view.folder(path, [saved.stored])
             validated = await self._cross_validate(pin, sums)
             score = await scoring
         finally:
@@ -157,7 +156,7 @@ class Versions:
             shards=shards,
             sequences=pin.sequences,
             score=score,
-            norms=norms,
+            norms=tuple(Norms(*map(tuple, saved.norms[mode].tolist())) for mode in sorted(saved.norms)),
             controller=pin.controller,
             bytes_exchanged=pin.bytes_exchanged,
             objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
@@ -166,10 +165,10 @@ class Versions:
             stability=(latest or found).stability,
         )
 
-    async def _save_shards(self, pin: Pin, path: str) -> dict[int, m.SavedShard]:
+    async def _save_shards(self, pin: Pin, path: str) -> m.SavedShards:
         view = self._view
 
-        async def save_on(node: Member) -> dict[int, m.SavedShard]:
+        async def save_on(node: Member) -> m.SavedShards:
             for attempt in itertools.count():
                 try:
                     return await view.call(node, m.SaveShards(view.epoch, pin.step, path, attempt))
@@ -182,21 +181,20 @@ class Versions:
 
         request = m.SaveShards(view.epoch, pin.step, path, 0)
         try:
-            replies = list((await view.each(view.owners, lambda _: request)).values())
+            saved = await view.total([(node, request) for node in dict.fromkeys(view.owners)])
         except Refused:  # Asked again, each node repeats its own outcome.
-            replies = await every(map(save_on, dict.fromkeys(view.owners)))
+            saved = request.add(await every(map(save_on, dict.fromkeys(view.owners))))
         view.obstacle = None
-        return {shard: each for reply in replies for shard, each in reply.items()}
+        return saved
 
     async def _score(self, pin: Pin) -> Score:
         view = self._view
-        terms = await view.calls(
+        return await view.total(
             [
                 (node, m.ScoreBlock(view.epoch, pin.step, block, block in pin.named))
                 for block, node in enumerate(view.blocks)
             ]
         )
-        return Score(sum(term.loss for term in terms), sum(term.variance for term in terms))
 
     async def _cross_validate(self, pin: Pin, sums: Array) -> list[held_out.HeldOut]:
         view, layout = self._view, self._layout
@@ -267,12 +265,3 @@ def _gap_s(save_s: float, least_s: float) -> float:
 def _objective(manifest: Manifest) -> float:
     assert manifest.objective is not None
     return manifest.objective
-
-
-def _add_norms(modes: int, saved: dict[int, m.SavedShard]) -> tuple[Norms, ...]:
-    added = []
-    for mode in range(modes):
-        terms = [each.norms[mode] for each in saved.values() if mode in each.norms]
-        sums, squares = np.sum([(term.sums, term.squares) for term in terms], axis=0).tolist()
-        added.append(Norms(tuple(sums), tuple(squares)))
-    return tuple(added)
