@@ -1,13 +1,15 @@
 """What a failure costs while a job loads, and what the job survives once it says that it is loaded."""
 
+import asyncio
 import itertools
 from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.load import shuffler, shuffling
+from elastic_cp.protocol.load import loading, shuffler, shuffling
 from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.nodes import membership
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor import needs
@@ -20,6 +22,7 @@ from tests.simulation.world import World
 
 BLOCKS = 6
 GRID = (3, 2, 1)
+READ_S, GAP_S = 1.2, 3.0
 
 
 @pytest.fixture(autouse=True)
@@ -119,6 +122,33 @@ def test_a_load_ends_although_no_epoch_lasts_for_half_of_it(seed):
         assert 1 < record.layout.epoch < 10
 
     play(story, World(seed, BLOCKS))
+
+
+@pytest.fixture
+def _slow_reading(monkeypatch):
+    monkeypatch.setattr(membership, "FLAKY_LOSSES", 1000)
+    monkeypatch.setattr(shuffling, "BUNDLES_IN_FLIGHT", 1)
+
+
+async def lose_a_block_in_every_reading(world):
+    """Reading takes as long for one block as for all. As on a large cluster, no node is set aside."""
+    reader, *victims = followers(world)
+    world.input_holders = [[reader.machine]] * inputs.FILE_COUNT
+    job, draw = await users.submit(world, exchanges=2, grid=GRID), world.random("kills")
+    world.when(request("Prepare"), lambda _: world.mounts.delay_s.update({reader.machine: READ_S}))
+    await world.when(request("Shuffle"))
+    for _ in range(30):
+        await asyncio.sleep(GAP_S)
+        if world.records[job].layout:
+            return
+        restart(draw.choice(victims))
+    raise AssertionError("the load never ends")
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.usefixtures("_slow_reading")
+def test_a_load_ends_although_every_reading_meets_a_failure(seed):
+    play(lose_a_block_in_every_reading, World(seed, BLOCKS))
 
 
 def test_loading_keeps_to_the_rows_and_columns():
@@ -248,6 +278,22 @@ def test_a_begun_piece_that_is_sent_again_from_its_start(plant):
         return (each._replace(start=0) for each in owed(*arguments))
 
     assert_caught("overlaps an earlier one", restart_in_the_shuffle, BLOCKS)
+
+
+@pytest.mark.usefixtures("_slow_reading")
+def test_a_load_without_twins(monkeypatch):
+    monkeypatch.setattr(loading, "TWINS_AFTER_FAILURES", 1000)
+    with pytest.raises(AssertionError, match="never ends"):
+        play(lose_a_block_in_every_reading, World(0, BLOCKS))
+
+
+@pytest.mark.usefixtures("_slow_reading")
+def test_a_twin_that_is_sent_the_receipts_without_the_rows(plant):
+    @plant(shuffler.Shuffler, "_take")
+    def empty(take, self, parcels):
+        return take(self, [replace(each, chunk=None) if each.block < 0 else each for each in parcels])
+
+    assert_caught("loading: found", lose_a_block_in_every_reading, BLOCKS)
 
 
 def test_a_begun_piece_that_is_taken_for_whole(plant):

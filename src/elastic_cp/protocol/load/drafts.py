@@ -1,6 +1,7 @@
 """A node's blocks while they are loaded. They outlive an epoch, so a failure costs only the lost ones.
 
 A block's entries depend on the job's list of files and the grid alone, and its receipts say which it has.
+So any node may collect a block's twin, named `~block`, which a later epoch can take for the block itself.
 """
 
 from elastic_cp.model.losses import loss_named
@@ -13,7 +14,14 @@ from elastic_cp.tensor.draft import Draft
 class Drafts:
     def __init__(self) -> None:
         self.by_block: dict[int, Draft] = {}
+        self._twins: dict[int, Draft] = {}
         self._plan: m.Prepare | None = None
+
+    def get(self, name: int) -> Draft | None:
+        return self._twins.get(~name) if name < 0 else self.by_block.get(name)
+
+    def clear(self) -> None:
+        self.by_block, self._twins = {}, {}
 
     def report(self) -> Drafted | None:
         if self._plan is None or not (sound := self._sound()):
@@ -26,11 +34,11 @@ class Drafts:
         same = self._plan is not None and (self._plan.run, self._plan.grid) == (plan.run, plan.grid)
         kept, binary = self._sound() if same else {}, loss_named(plan.loss).binary
         self._plan = plan
-        self.by_block = {
-            block: kept.get(block) or Draft(BlockBuilder(plan.schema, plan.grid, block, binary), plan.pieces)
-            for block, destination in plan.destinations.items()
-            if destination == address
-        }
+        self.clear()
+        for name in (name for name, destination in plan.destinations.items() if destination == address):
+            block = max(name, ~name)
+            draft = kept.get(block) or Draft(BlockBuilder(plan.schema, plan.grid, block, binary), plan.pieces)
+            (self._twins if name < 0 else self.by_block)[block] = draft
 
     def _sound(self) -> dict[int, Draft]:
-        return {block: draft for block, draft in self.by_block.items() if draft.failure is None}
+        return {block: draft for block, draft in (self._twins | self.by_block).items() if not draft.failure}

@@ -115,7 +115,7 @@ class Labeller:
         files = request.dictionaries
         loaded = await every(self._session.store.load(file, Dictionary) for file in files.values())
         built = await self._finish(request.sharding, dict(zip(files, loaded, strict=True)), request.expected)
-        self._drafts.by_block.clear()
+        self._drafts.clear()
         return built
 
     async def measure_baseline(self, request: m.MeasureBaseline) -> list[Baseline]:
@@ -126,7 +126,7 @@ class Labeller:
 
     async def end_loading(self, _: m.EndLoading) -> None:
         self._ended = True
-        for held in (self._drafts.by_block, self._dictionaries, self._offers):
+        for held in (self._drafts, self._dictionaries, self._offers):
             held.clear()
         self._changed.notify()
         self._session.host.release_memory()

@@ -28,6 +28,7 @@ from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
 SURVEYED_PIECES = 32
 KEPT_GRID_SHARE = 0.75
 """A load goes on with its grid unless that has less than this share of the blocks it could have now."""
+TWINS_AFTER_FAILURES = 3
 
 
 async def load(view: View, inputs: Inputs) -> None:
@@ -38,7 +39,7 @@ async def load(view: View, inputs: Inputs) -> None:
     grid = _resume(view, inputs) or await _choose_grid(view, inputs)
 
     writer.enter("shuffle")
-    await shuffling.shuffle(view, inputs, grid, range(grid.blocks))
+    await shuffling.shuffle(view, inputs, grid, range(grid.blocks), _twins(view, inputs, grid))
 
     writer.enter("labels")
     sharding = await _plan_shards(view, grid)
@@ -138,6 +139,17 @@ def _resume(view: View, inputs: Inputs) -> Grid | None:
         view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {})
         room.check_room(view, [needs.least_memory(_rows(inputs), grid, view.spec.settings)] * grid.blocks, ())
     return grid
+
+
+def _twins(view: View, inputs: Inputs, grid: Grid) -> list[Member]:
+    """A lost block costs a whole reading, so failures that come faster would hold the load for ever."""
+    if sum(event.kind == "failure" for event in view.writer.record.events) < TWINS_AFTER_FAILURES:
+        return []
+    twins, least = (
+        shuffling.place_twins(view, grid),
+        needs.least_memory(_rows(inputs), grid, view.spec.settings),
+    )
+    return [] if room.memory_shortage(view, [least] * grid.blocks, twins) else twins
 
 
 async def _choose_grid(view: View, inputs: Inputs) -> Grid:

@@ -50,7 +50,7 @@ class Prepare(Request[None], frozen=True):
     grid: Grid
     pieces: int
     destinations: dict[int, str]
-    """The address for each block that is to be built. Other blocks' entries are passed over."""
+    """The address for each block or twin that is wanted. Other blocks' entries are passed over."""
     mesh: Mesh
     read_patience_s: float
     """The longest of any node's, so that a slow server does not cost a load for each node that uses it."""

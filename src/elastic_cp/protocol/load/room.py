@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.epochs.view import Hindrance, View
 from elastic_cp.tensor import needs
 
@@ -16,12 +17,12 @@ def host_memory(view: View) -> Counter[str]:
     return memory
 
 
-def memory_shortage(view: View, by_block: Sequence[needs.Memory]) -> str | None:
+def memory_shortage(view: View, by_block: Sequence[needs.Memory], twins: Sequence[Member] = ()) -> str | None:
     """Why the placed blocks do not fit in their hosts' memory, if they do not. Else it is reserved."""
     by_host: dict[str, dict[str, list[needs.Memory]]] = defaultdict(dict)
     for node in view.members:
         by_host[node.host][node.id] = []
-    for node, memory in zip(view.blocks, by_block, strict=False):
+    for node, memory in zip([*view.blocks, *twins], [*by_block, *by_block], strict=False):
         by_host[node.host][node.id].append(memory)
     reserved = {}
     for host, has in host_memory(view).items():

@@ -76,8 +76,8 @@ class Shuffler:
 
         def split_next(on_step: OnStep) -> list[m.Parcel]:
             batches, stretches = bundle.take(SPLIT_ROWS, on_step)
-            chunks = shuffle.split(batches, plan.schema, plan.grid, blocks)
-            return [m.Parcel(block, stretches, chunks.get(block)) for block in blocks]
+            chunks = shuffle.split(batches, plan.schema, plan.grid, [max(b, ~b) for b in blocks])
+            return [m.Parcel(block, stretches, chunks.get(max(block, ~block))) for block in blocks]
 
         while not bundle.is_read:
             async with self._reading:
@@ -103,7 +103,7 @@ class Shuffler:
 
     async def _take(self, parcels: list[m.Parcel]) -> None:
         for parcel in parcels:
-            if (draft := self._drafts.by_block.get(parcel.block)) is None:
+            if (draft := self._drafts.get(parcel.block)) is None:
                 raise Refused("stale", f"block {parcel.block} is already loaded")
             was_complete = draft.receipts.are_complete()
             draft.accept(parcel.stretches, parcel.chunk)

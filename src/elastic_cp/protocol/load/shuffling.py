@@ -5,6 +5,7 @@ import itertools
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
 
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
@@ -36,18 +37,36 @@ def drafted(view: View) -> dict[Grid, dict[int, dict[Member, Receipts]]]:
         if opened.drafts and opened.drafts.run == view.writer.record.run
         for block, receipts in opened.drafts.receipts.items()
     ]
-    for grid, block, node, receipts in sorted(reports, key=lambda report: -report[-1].rows):
+    for grid, block, node, receipts in sorted(
+        reports, key=lambda each: (not each[-1].are_complete(), -each[-1].rows)
+    ):
         found[grid][block][node] = receipts
     return found
 
 
-async def shuffle(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int]) -> None:
+def place_twins(view: View, grid: Grid) -> list[Member]:
+    """For each block a second node: one that has a draft of it, or else the next on another machine."""
+    drafts, order = drafted(view)[grid], placement.spread(view.workers)
+    following = dict(zip(order, order[1:] + order[:1], strict=True))
+    return [
+        next((other for other in drafts[block] if other != node and other in following), following[node])
+        for block, node in enumerate(view.blocks)
+    ]
+
+
+async def shuffle(
+    view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int], twins: Sequence[Member] = ()
+) -> None:
     """Completes the placed blocks. Pieces go to whichever node is free and can read them."""
     spec, pieces, drafts = view.spec, pieces_of(inputs), drafted(view)[grid]
+    placed = {block: view.blocks[block] for block in blocks}
+    placed |= {~block: node for block, node in enumerate(twins) if node != placed[block]}
     receipts = {
-        block: drafts[block].get(view.blocks[block]) or Receipts.none(len(pieces)) for block in blocks
+        name: drafts[max(name, ~name)].get(node) or Receipts.none(len(pieces))
+        for name, node in placed.items()
     }
-    work = list(owed(len(pieces), receipts))
+    # Nothing is read for twins alone.
+    work = [] if all(receipts[b].are_complete() for b in blocks) else list(owed(len(pieces), receipts))
     queues_of = _queues(view, pieces, work)
 
     view.go_on("loading")
@@ -59,7 +78,7 @@ async def shuffle(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int])
         spec.settings.loss,
         grid,
         len(pieces),
-        {block: view.blocks[block].address for block in blocks},
+        {name: node.address for name, node in placed.items()},
         view.mesh,
         max(opened.read_patience_s for opened in view.opened.values()),
     )
@@ -78,7 +97,7 @@ async def shuffle(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int])
         taken = _take(queue, sizes, bundle_rows)
         orders = tuple(m.ReadOrder(*pieces[each.piece], each.piece, each.start) for each in taken)
         wanting = taken[0].blocks
-        return m.Shuffle(view.epoch, next(bundles), orders, wanting if len(wanting) < len(blocks) else None)
+        return m.Shuffle(view.epoch, next(bundles), orders, wanting if len(wanting) < len(placed) else None)
 
     async def feed(node: Member) -> None:
         nonlocal read
