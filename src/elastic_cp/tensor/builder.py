@@ -46,7 +46,7 @@ class _Cells(ctypes.Structure):
         ("bucket_slices", ctypes.c_void_p),
         *((name, ctypes.c_int64) for name in ("binary", "index_bytes")),
         ("margins", ctypes.c_void_p * _MAX_MODES),
-        *((name, ctypes.c_void_p) for name in ("slice_lengths", "indices", "values")),
+        *((name, ctypes.c_void_p) for name in ("slice_ends", "indices", "values")),
         *((name, ctypes.c_int64) for name in ("value_type", "count", "repeats")),
         *((name, ctypes.c_double) for name in ("total", "absolute", "squares", "largest")),
     )
@@ -182,7 +182,7 @@ class BlockBuilder:
         bucket_slices = np.searchsorted(buckets, np.arange(2**_BUCKET_BITS + 1, dtype=np.uint64))
         del buckets
         margins = [np.zeros(size) for size in sizes]
-        lengths = np.zeros(sizes[self._slice_mode], np.int64)
+        starts = np.zeros(sizes[self._slice_mode] + 1, np.int64)
         others, index_type = len(sizes) - 1, np.dtype(_index_type(sizes, self._slice_mode))
         indices = fresh_bytes(rows * others * index_type.itemsize).view(index_type).reshape(rows, others)
         values = fresh_bytes(rows * max(VALUE_TYPES))
@@ -193,7 +193,7 @@ class BlockBuilder:
             binary=self._binary,
             index_bytes=indices.itemsize,
             margins=tuple(map(address, margins)),
-            slice_lengths=address(lengths),
+            slice_ends=address(starts[1:]),
             indices=address(indices),
             values=address(values),
         )
@@ -201,7 +201,8 @@ class BlockBuilder:
         if not math.isfinite(cells.absolute):
             raise InputError("the values are too large: their sum is beyond a 64-bit float")
         values = values.view(VALUE_TYPES[cells.value_type])[: cells.count]
-        block = Block(sizes, self._slice_mode, offsets_of(lengths), indices[: cells.count], values)
+        np.maximum.accumulate(starts, out=starts)
+        block = Block(sizes, self._slice_mode, starts, indices[: cells.count], values)
         totals = Totals(cells.count, cells.total, cells.absolute, cells.squares, cells.largest)
         extent = Extent(
             rows, cells.count, values.itemsize, sizes, tuple(each.mean_bytes() for each in labels)

@@ -3,13 +3,12 @@
 import ctypes
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import replace
 
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
@@ -46,48 +45,46 @@ class Chunk(msgspec.Struct, frozen=True, eq=False, array_like=True):
         return len(self.fields) + len(self.records) + (0 if self.texts is None else len(self.texts))
 
 
-class _Column(msgspec.Struct, frozen=True):
-    """One field of the records, before it is narrowed."""
+class _Column(NamedTuple):
+    """One field of a batch's records."""
 
-    numbers: list[Array]
-    """For each batch."""
-    base: int
-    bits: int
+    numbers: Array
+    least: int
+    greatest: int
     dictionary: Labels | None = None
     """For text: what the numbers point into. It may hold a label twice, or one that no row uses."""
 
 
 class _Groups(NamedTuple):
-    """Of one batch."""
+    """A batch, in a fraction of the memory that it came in."""
 
-    slices: Array
-    lengths: Array
+    modes: list[_Column]
+    """The slice mode has a number for each group, and the others for each row."""
+    values: Array
+    lengths: _Column
     blocks: Array
 
 
 def split(
-    batches: Sequence[Batch], schema: Schema, grid: Grid, wanted: Sequence[int] | None = None
+    batches: Iterable[Batch], schema: Schema, grid: Grid, wanted: Sequence[int] | None = None
 ) -> dict[int, Chunk]:
-    """The chunks by block. They are views of shared buffers, which are freed with the last of them."""
-    batches = [batch for batch in batches if len(batch.values)]
-    if not batches:
+    """The chunks by block. They are views of shared buffers, which are freed with the last of them.
+
+    Each batch is narrowed and let go while it is still in the cache.
+    """
+    grouped = [_grouped(batch, schema, grid) for batch in batches if len(batch.values)]
+    if not grouped:
         return {}
-    if any(len(labels) != len(batch.values) for batch in batches for labels in batch.labels):
-        raise ValueError("a batch's columns differ in length")
-    modes = [
-        (_text_column if mode.kind == "text" else _integer_column)([batch.labels[m] for batch in batches])
-        for m, mode in enumerate(schema.modes)
-    ]
-    groups = list(_groups(modes, grid))
-    modes[grid.slice_mode] = replace(modes[grid.slice_mode], numbers=[each.slices for each in groups])
-    head = [modes[grid.slice_mode], _spanning([each.lengths for each in groups])]
-    body = [*modes[: grid.slice_mode], *modes[grid.slice_mode + 1 :], _value_column(batches)]
-    fields = np.array([(column.base, column.bits) for column in head + body], np.int64)
+    modes = [_with_one_dictionary(each) for each in zip(*(each.modes for each in grouped), strict=True)]
+    slices, lengths = modes[grid.slice_mode], [each.lengths for each in grouped]
+    others = modes[: grid.slice_mode] + modes[grid.slice_mode + 1 :]
+    values, value_bits = _one_type([each.values for each in grouped])
+    fields = np.array([*map(_field, [slices, lengths, *others]), (0, value_bits)], np.int64)
     strides = np.array([_stride(fields[:2]), _stride(fields[2:])])
 
     counts = np.zeros((grid.blocks, 2), np.int64)
-    for each in groups:
-        call("records_count", each.blocks, each.lengths, len(each.blocks), counts)
+    for each in grouped:
+        call("records_count", each.blocks, each.lengths.numbers, len(each.blocks), counts)
     blocks = np.flatnonzero(counts[:, 0])
     if wanted is not None:
         blocks = blocks[np.isin(blocks, wanted)]
@@ -97,19 +94,10 @@ def split(
     starts = bounds[:-1].reshape(-1, 2) + address(records)
     cursors = np.zeros((grid.blocks, 2), np.int64)
     cursors[blocks] = starts
-    for batch, (slices, lengths, of_batch) in enumerate(groups):
-        bodies = _packed([column.numbers[batch] for column in body], fields[2:], int(strides[1]))
-        call(
-            "records_scatter",
-            fields,
-            len(slices),
-            slices,
-            lengths,
-            of_batch,
-            bodies,
-            int(strides[1]),
-            cursors,
-        )
+    for at, each in enumerate(grouped):
+        heads = slices[at].numbers.astype(np.int64, copy=False), each.lengths.numbers, each.blocks
+        bodies = _packed([*(mode[at].numbers for mode in others), values[at]], fields[2:], int(strides[1]))
+        call("records_scatter", fields, len(each.blocks), *heads, bodies, int(strides[1]), cursors)
 
     texts = _list_texts(modes, grid.slice_mode, fields, starts, counts)
     layout, cuts = fields.tobytes(), itertools.pairwise(bounds[::2].tolist())
@@ -138,96 +126,104 @@ def _packed(arrays: Sequence[Array], fields: Array, stride: int) -> Array:
     return records
 
 
-def _spanning(numbers: list[Array]) -> _Column:
-    least, greatest = min(int(each.min()) for each in numbers), max(int(each.max()) for each in numbers)
-    return _Column(numbers, least, (greatest - least).bit_length())
+def _field(columns: Sequence[_Column]) -> tuple[int, int]:
+    least = min(each.least for each in columns)
+    return least, (max(each.greatest for each in columns) - least).bit_length()
 
 
-def _integer_column(arrays: list[pa.Array]) -> _Column:
-    return _spanning(
-        [
-            plain(as_numpy(each) if each.type == pa.int32() else Labels.from_arrow(each).values)
-            for each in arrays
-        ]
-    )
+def _spanning(numbers: Array) -> _Column:
+    return _Column(numbers, int(numbers.min()), int(numbers.max()))
 
 
-def _text_column(arrays: list[pa.Array]) -> _Column:
-    is_coded = [pa.types.is_dictionary(array.type) for array in arrays]
-    lists = [
-        Labels.from_arrow(a.dictionary if coded else a) for a, coded in zip(arrays, is_coded, strict=True)
-    ]
-    dictionary = Labels.concatenate(lists)
-    if _repeats_often(dictionary):
-        dictionary, codes = dictionary.encode()
-    else:
-        codes = np.arange(len(dictionary), dtype=np.uint32)
-    by_batch = np.split(codes, offsets_of(np.array([len(labels) for labels in lists]))[1:-1])
-    numbers = [
-        of_batch.take(as_numpy(array.indices)) if coded else of_batch
-        for array, coded, of_batch in zip(arrays, is_coded, by_batch, strict=True)
-    ]
-    return _Column(numbers, 0, (len(dictionary) - 1).bit_length(), dictionary)
+def _narrowed(column: _Column) -> _Column:
+    if column.least < 0 or column.greatest >= 2**16:
+        return column
+    return column._replace(numbers=column.numbers.astype(np.min_scalar_type(column.greatest)))
 
 
-def _repeats_often(labels: Labels) -> bool:
-    """Finding repeats makes chunks of stations smaller. Among millions of riders it only costs time."""
+def _numbered(array: pa.Array, is_text: bool) -> tuple[Array, Labels | None]:
+    """Integers, or places in a list of texts."""
+    if not is_text:
+        return plain(as_numpy(array) if array.type == pa.int32() else Labels.from_arrow(array).values), None
+    if pa.types.is_dictionary(array.type):
+        return as_numpy(array.indices).astype(np.uint32), Labels.from_arrow(array.dictionary)
+    labels = Labels.from_arrow(array)
     trial = labels.slice(0, min(len(labels), _TRIAL_LABELS))
-    return len(trial.encode()[0]) < 0.75 * len(trial)
+    # Finding repeats makes chunks of stations smaller. Among millions of riders it only costs time.
+    if len(trial.encode()[0]) < 0.75 * len(trial):
+        return labels.encode()[::-1]
+    return np.arange(len(labels), dtype=np.uint32), labels
 
 
-def _value_column(batches: Sequence[Batch]) -> _Column:
-    """The width tells the type: up to 16 bits are a count, and 32 or 64 a float."""
-    arrays = [batch.values for batch in batches]
-    width_bytes = value_bytes(arrays)
-    numbers = [plain(values.astype(VALUE_TYPES[width_bytes], copy=False)) for values in arrays]
-    if width_bytes > 2:
-        return _Column(numbers, 0, 8 * width_bytes)
-    return _Column(numbers, 0, max(1, *(int(each.max()).bit_length() for each in numbers)))
+def _grouped(batch: Batch, schema: Schema, grid: Grid) -> _Groups:
+    """A group ends where the slice changes, or the block."""
+    rows = len(batch.values)
+    if any(len(labels) != rows for labels in batch.labels):
+        raise ValueError("a batch's columns differ in length")
+    modes = [_numbered(batch.labels[m], mode.kind == "text") for m, mode in enumerate(schema.modes)]
 
-
-def _groups(modes: list[_Column], grid: Grid) -> Iterator[_Groups]:
-    """For each batch. A group ends where the slice changes, or the block."""
-    parts_by_code = {
-        mode: grid.parts(mode, each.dictionary) for mode, each in enumerate(modes) if each.dictionary
-    }
-
-    def blocks_by(mode: int, numbers: Array) -> Array:
-        if mode in parts_by_code:
-            parts: Array = parts_by_code[mode].take(numbers)
-        else:
+    def blocks_by(mode: int) -> Array:
+        numbers, dictionary = modes[mode]
+        if dictionary is None:
             parts = grid.parts(mode, Labels(numbers.astype(np.int64, copy=False)))
+        else:
+            parts = grid.parts(mode, dictionary).take(numbers)
         parts *= math.prod(grid.counts[mode + 1 :])
         return parts
 
     others = [mode for mode, count in enumerate(grid.counts) if count > 1 and mode != grid.slice_mode]
-    for batch, numbers in enumerate(modes[grid.slice_mode].numbers):
-        by_others = sum(blocks_by(mode, modes[mode].numbers[batch]) for mode in others) if others else None
-        slices, lengths = np.empty(len(numbers), np.int64), np.empty(len(numbers), np.uint32)
-        found = np.zeros(1, np.int64)
-        call("records_group", _described([numbers]), by_others, len(numbers), slices, lengths, found)
-        count = int(found[0])
-        blocks = blocks_by(grid.slice_mode, slices[:count])
-        if isinstance(by_others, np.ndarray):
-            blocks += by_others[:count]
-        yield _Groups(slices[:count], lengths[:count], blocks)
+    by_others = sum(map(blocks_by, others)) if others else None
+    numbers, dictionary = modes[grid.slice_mode]
+    slices, lengths, found = np.empty(rows, np.int64), np.empty(rows, np.uint32), np.zeros(1, np.int64)
+    call("records_group", _described([numbers]), by_others, rows, slices, lengths, found)
+    if (count := int(found[0])) < rows // 2:
+        slices, lengths = slices[:count].copy(), lengths[:count].copy()
+    modes[grid.slice_mode] = slices[:count], dictionary
+    blocks = blocks_by(grid.slice_mode)
+    if isinstance(by_others, np.ndarray):
+        blocks += by_others[:count]
+    columns = [_narrowed(_spanning(numbers)._replace(dictionary=texts)) for numbers, texts in modes]
+    values = batch.values.astype(VALUE_TYPES[value_bytes([batch.values])], copy=False)
+    return _Groups(columns, values, _spanning(lengths[:count]), blocks)
+
+
+def _with_one_dictionary(columns: Sequence[_Column]) -> Sequence[_Column]:
+    if not (lists := [each.dictionary for each in columns if each.dictionary is not None]):
+        return columns
+    dictionary = Labels.concatenate(lists)
+    if len(lists) > 1 and 2 * len(dictionary) < sum(len(each.numbers) for each in columns):
+        dictionary, codes = dictionary.encode()
+    else:
+        codes = np.arange(len(dictionary), dtype=np.uint32)
+    by_batch = np.split(codes, np.cumsum([len(labels) for labels in lists[:-1]], dtype=np.int64))
+    return [
+        _Column(own.take(each.numbers), 0, len(dictionary) - 1, dictionary)
+        for each, own in zip(columns, by_batch, strict=True)
+    ]
+
+
+def _one_type(values: list[Array]) -> tuple[list[Array], int]:
+    """And the bits of their field, which tell the type: up to 16 are a count, and 32 or 64 a float."""
+    width_bytes = max(each.itemsize for each in values)
+    values = [plain(each.astype(VALUE_TYPES[width_bytes], copy=False)) for each in values]
+    if width_bytes > 2:
+        return values, 8 * width_bytes
+    return values, max(1, *(int(each.max()).bit_length() for each in values))
 
 
 def _list_texts(
-    modes: list[_Column], slice_mode: int, fields: Array, addresses: Array, counts: Array
+    modes: list[Sequence[_Column]], slice_mode: int, fields: Array, addresses: Array, counts: Array
 ) -> Sequence[Array | None]:
     """Each chunk's lists of labels. Renumbers the records at `addresses` to match."""
     label_count, room_bytes = 0, 0
-    for column in modes:
-        if column.dictionary is not None:
-            label_count += len(column.dictionary)
-            lengths = np.diff(column.dictionary.values) + 5
-            room_bytes += 4 * len(counts) + sum(
-                int(lengths.take(numbers).sum()) for numbers in column.numbers
-            )
+    for columns in modes:
+        if (dictionary := columns[0].dictionary) is not None:
+            label_count += len(dictionary)
+            lengths = np.diff(dictionary.values) + 5
+            room_bytes += 4 * len(counts) + sum(int(lengths.take(each.numbers).sum()) for each in columns)
     if not label_count:
         return [None] * len(counts)
-    pointers = [None if column.dictionary is None else column.dictionary.pointer() for column in modes]
+    pointers = [None if first.dictionary is None else first.dictionary.pointer() for first, *_ in modes]
     dictionaries = (ctypes.c_void_p * len(modes))(*pointers)
     sightings = np.zeros(label_count, np.uint64)
     texts, ends = fresh_bytes(room_bytes), np.empty(len(counts), np.int64)

@@ -75,8 +75,10 @@ class Shuffler:
         )
 
         def split_next(on_step: OnStep) -> list[m.Parcel]:
-            batches, stretches = bundle.take(SPLIT_ROWS, on_step)
+            noted: dict[int, Stretch] = {}
+            batches = bundle.take(SPLIT_ROWS, noted, on_step)
             chunks = shuffle.split(batches, plan.schema, plan.grid, [max(b, ~b) for b in blocks])
+            stretches = tuple(noted.values())
             return [m.Parcel(block, stretches, chunks.get(max(block, ~block))) for block in blocks]
 
         while not bundle.is_read:
@@ -152,9 +154,8 @@ class _Bundle:
     def is_read(self) -> bool:
         return not self._unread
 
-    def take(self, rows: int, on_step: OnStep) -> tuple[list[Batch], tuple[Stretch, ...]]:
-        taken: list[Batch] = []
-        stretches: dict[int, Stretch] = {}
+    def take(self, rows: int, stretches: dict[int, Stretch], on_step: OnStep) -> Iterator[Batch]:
+        """Notes in `stretches`, by piece, which rows these are."""
         enough = self.rows + rows
         while self._unread:
             order, batches = self._unread[-1]
@@ -166,7 +167,7 @@ class _Bundle:
                 for each, kept, dropped in zip(run, joined.rows, joined.dropped, strict=True):
                     stretches[each.number] = Stretch(each.number, 0, kept, dropped, joined.batch.seen)
                 del self._unread[-len(run) :]
-                taken.append(joined.batch)
+                yield joined.batch
                 self.rows += len(joined.batch.values)
                 continue
             batch, self._ahead = self._ahead or next(batches, None), None
@@ -185,10 +186,9 @@ class _Bundle:
             self._dropped += batch.dropped
             self._seen |= batch.seen
             if skipped < len(batch.values):
-                taken.append(Batch([labels[skipped:] for labels in batch.labels], batch.values[skipped:]))
+                yield Batch([labels[skipped:] for labels in batch.labels], batch.values[skipped:])
                 stretches[order.number] = Stretch(order.number, start, self._reached)
                 self.rows += len(batch.values) - skipped
-        return taken, tuple(stretches.values())
 
     def _stop(self, order: m.ReadOrder) -> int:
         """How far the blocks have the piece, with what was taken here."""

@@ -2,6 +2,7 @@
 
 import os
 import stat
+import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
@@ -216,6 +217,8 @@ def _opened(path: str) -> Iterator[tuple[int, int, Callable[[int, int], bytes]]]
         status = os.fstat(descriptor)
         if not stat.S_ISREG(status.st_mode):
             raise InputError(f"{path}: not a regular file; a pipe cannot be read in pieces, so save it first")
+        if sys.platform == "linux":  # Reading ahead of a few samples would hold up the listing.
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
         yield status.st_size, status.st_mtime_ns, partial(os.pread, descriptor)
     finally:
         os.close(descriptor)

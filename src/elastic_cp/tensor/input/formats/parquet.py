@@ -23,7 +23,10 @@ from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table, coun
 from elastic_cp.tensor.source import RANGES_KEY, InputOptions
 
 _SMALL_BATCH_ROWS = 1 << 16
-_READ_BUFFER_BYTES = 1 << 20
+_CACHED_BATCH_ROWS = 1 << 17
+"""Numbers are used while they are in the cache. Text needs larger batches, over which its labels repeat."""
+_READ_BUFFER_BYTES = 1 << 16
+"""The system reads ahead in proportion, so with 1 MiB a look at the first rows read the whole file."""
 _CODED_BYTES_A_ROW = 4
 """A text column that takes less than this is stored as codes, and is cheapest to read as codes."""
 
@@ -102,7 +105,8 @@ class ParquetTable(Table):
                     page_checksum_verification=True,
                     coerce_int96_timestamp_unit=self._int96_unit,
                 )
-                size = _SMALL_BATCH_ROWS if small else BATCH_ROWS
+                has_text = any(is_text(self.types[name]) for name in names)
+                size = _SMALL_BATCH_ROWS if small else BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
                 for batch in file.iter_batches(size, list(groups), stored, use_threads=False):
                     yield Chunk({name: self._column(batch, name) for name in names}, partial(_place, start))
                     start += batch.num_rows

@@ -21,12 +21,28 @@ static void free_intake(Builder *builder) {
     buffer_free(&builder->pending.bodies);
 }
 
+void builder_free_stage(Builder *builder, int stage) {
+    for (Slab *slab; (slab = builder->slabs[stage]); release(slab, slab->bytes))
+        builder->slabs[stage] = slab->next;
+}
+
 void builder_free_runs(Builder *builder) {
-    while (builder->runs) {
-        Run *run = builder->runs;
-        builder->runs = run->next;
-        release(run, run->bytes);
+    for (int stage = 0; stage < STAGES; stage++) builder_free_stage(builder, stage);
+    for (Run *run; (run = builder->runs); free(run)) builder->runs = run->next;
+}
+
+/* Each slab is at least twice as large as the last, so that a small block gets no huge pages. */
+static Status take_room(Slab **slabs, size_t bytes, uint8_t **room) {
+    Slab *slab = *slabs;
+    if (!slab || slab->used + bytes > slab->bytes) {
+        size_t size = (size_t)1 << bits_for((bytes + sizeof(Slab)) | (slab ? slab->bytes : 0));
+        if (!(slab = allocate(size))) return NO_MEMORY;
+        *slab = (Slab){*slabs, size, sizeof(Slab)};
+        *slabs = slab;
     }
+    *room = (uint8_t *)slab + slab->used;
+    slab->used += bytes;
+    return OK;
 }
 
 Status builder_close(Builder *builder) {
@@ -58,12 +74,9 @@ static Status flush_pending(Builder *builder) {
     for (int64_t i = 0; i < groups; i++) length_bits |= lengths[i] - 1;
     Field fields[HEAD_FIELDS] = {[SLICE] = {0, bits_for(builder->tables[builder->slice_mode].count - 1)},
                                  [LENGTH] = {1, bits_for(length_bits)}};
-    Packing head = packing_of(fields, HEAD_FIELDS);
-    size_t bytes =
-        sizeof(Run) + groups * head.stride + pending->rows * pending->body.stride + BUCKETS * 2 * PADDING;
-    Run *run = allocate(bytes, WRITTEN_WHOLE);
+    Run *run = malloc(sizeof(Run));
     if (!run) return NO_MEMORY;
-    *run = (Run){builder->runs, bytes, (uint8_t *)(run + 1), head, pending->body, builder->value_type};
+    *run = (Run){builder->runs, {0}, packing_of(fields, HEAD_FIELDS), pending->body, builder->value_type};
     builder->runs = run;
 
     Cursor cursors[BUCKETS];
@@ -74,8 +87,13 @@ static Status flush_pending(Builder *builder) {
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
         run->starts[bucket + 1].group += run->starts[bucket].group;
         run->starts[bucket + 1].row += run->starts[bucket].row;
-        cursors[bucket] = (Cursor){bucket_heads(run, bucket), bucket_bodies(run, bucket)};
     }
+    for (int stage = 0; stage < STAGES; stage++) {
+        size_t bytes = bytes_between(run, stage * STAGE_BUCKETS, (stage + 1) * STAGE_BUCKETS);
+        TRY(take_room(&builder->slabs[stage], bytes, &run->records[stage]));
+    }
+    for (int bucket = 0; bucket < BUCKETS; bucket++)
+        cursors[bucket] = (Cursor){bucket_heads(run, bucket), bucket_bodies(run, bucket)};
     builder->rows += pending->rows;
     pending->groups = pending->rows = 0;
     return records_scatter(fields, groups, pending->slices.data, lengths, buckets, pending->bodies.data,

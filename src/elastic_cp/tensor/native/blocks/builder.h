@@ -11,10 +11,17 @@
 
 enum { BUCKET_BITS = 10, BUCKETS = 1 << BUCKET_BITS, RUN_GROUPS = 1 << 17, RUN_ROWS = 1 << 19 };
 
+enum { STAGES = 16, STAGE_BUCKETS = BUCKETS / STAGES };
+
+/* Memory for the records of one stage: some buckets that are returned together. */
+typedef struct Slab {
+    struct Slab *next;
+    size_t bytes, used; /* with this header */
+} Slab;
+
 typedef struct Run {
     struct Run *next;
-    size_t bytes; /* of this header and the records that follow it */
-    uint8_t *records;
+    uint8_t *records[STAGES];
     Packing head, body;
     int value_type;
     struct {
@@ -38,12 +45,17 @@ typedef struct {
     Pending pending;
     int value_type; /* holds every value so far, and is the type of the pending ones */
     Run *runs;
+    Slab *slabs[STAGES];
     int64_t rows;
 } Builder;
 
+INLINE int64_t bytes_between(const Run *run, int bucket, int end) {
+    return (run->starts[end].group - run->starts[bucket].group) * run->head.stride +
+           (run->starts[end].row - run->starts[bucket].row) * run->body.stride + (end - bucket) * 2 * PADDING;
+}
+
 INLINE uint8_t *bucket_heads(const Run *run, int bucket) {
-    return run->records + run->starts[bucket].group * run->head.stride +
-           run->starts[bucket].row * run->body.stride + bucket * 2 * PADDING;
+    return run->records[bucket / STAGE_BUCKETS] + bytes_between(run, bucket & -STAGE_BUCKETS, bucket);
 }
 
 INLINE int64_t bucket_groups(const Run *run, int bucket) {
@@ -56,6 +68,7 @@ INLINE uint8_t *bucket_bodies(const Run *run, int bucket) {
 
 /* Frees all but the runs, which then hold every row. */
 PRIVATE Status builder_seal(Builder *builder);
+PRIVATE void builder_free_stage(Builder *builder, int stage);
 PRIVATE void builder_free_runs(Builder *builder);
 
 /* Converts values in place. */

@@ -1,12 +1,15 @@
 /* From runs to a block's cells: gather some buckets as keys in the order of their slices, sort each slice,
  * sum the repeats, and write them out. */
 #include <math.h>
-#include <unistd.h>
 
 #include "builder.h"
 #include "radix.h"
 
-enum { BATCH_ROWS = 1 << 15 /* small buckets are sorted together, up to this */, RELEASES = 16 };
+enum {
+    BATCH_ROWS = 1 << 15,   /* small buckets are gathered together, up to this */
+    WRITTEN_ROWS = 1 << 11, /* sorted slices are written out while they are in the first-level cache */
+    LANES = 8,
+};
 
 /* Mirrored in builder.py. Arrays are zeroed, or have room for every row with values of any type. */
 typedef struct {
@@ -16,7 +19,7 @@ typedef struct {
     int64_t binary, index_bytes;
 
     double *margins[MAX_MODES];
-    int64_t *slice_lengths;
+    int64_t *slice_ends; /* left 0 for a slice without entries */
     uint8_t *indices, *values;
     int64_t value_type, count, repeats;
     double total, absolute, squares, largest;
@@ -57,11 +60,13 @@ static Layout lay_out(const Builder *builder, const Cells *cells, int first_buck
 
 typedef struct {
     uint32_t slice, length;
+    int64_t offset; /* from a row's place among those gathered to its place in its slice */
 } Group;
 
 /* Reused from one batch of buckets to the next. */
 typedef struct {
-    Buffer keys, groups, slice_starts;
+    Buffer keys, sorted, groups, slice_ends;
+    Buffer is_last; /* for each row gathered, whether it ends its group */
 } Scratch;
 
 /* Turns at most TILE bodies into keys, as yet without their slices. */
@@ -75,13 +80,13 @@ INLINE void make_keys(const Builder *builder, const Cells *cells, const Layout *
         Place place = run->body.places[body_field(mode, builder->slice_mode)], to = layout->places[mode];
         if (mode < builder->modes) {
             const uint32_t *rows = cells->rows_by_code[mode];
-            for (int i = 0; i < count; i++)
+            for (int64_t i = 0; i < count; i++)
                 keys[i * words + to.word] |= (uint64_t)rows[get_field(place, from, i)] << to.shift;
         } else {
             uint64_t values[TILE];
             for (int i = 0; i < count; i++) values[i] = get_field(place, from, i);
             widen_values(values, count, run->value_type, builder->value_type);
-            for (int i = 0; i < count; i++) keys[i * words + to.word] |= values[i] << to.shift;
+            for (int64_t i = 0; i < count; i++) keys[i * words + to.word] |= values[i] << to.shift;
         }
     }
 }
@@ -96,51 +101,54 @@ INLINE void read_heads(const Builder *builder, const Cells *cells, const Layout 
         groups[i] = (Group){rows[get_field(slice, from, i)] - layout->first_slice, get_field(length, from, i)};
 }
 
-/* Lists the groups of some buckets, and their rows' keys in the same order. */
-INLINE void gather(const Builder *builder, const Cells *cells, const Layout *layout, int first, int end,
-                   Group *groups, uint64_t *keys, int words) {
+/* Lists the groups of some buckets, and finds where each goes. */
+INLINE void place_groups(const Builder *builder, const Cells *cells, const Layout *layout, int first, int end,
+                         const Scratch *scratch, int64_t rows) {
+    Group *groups = scratch->groups.data, *last = groups;
     for (const Run *run = builder->runs; run; run = run->next) {
         if (run->next) {
             const uint8_t *next = bucket_heads(run->next, first);
-            int64_t bytes = smaller(bucket_heads(run->next, end) - next, 2048);
-            for (int64_t at = 0; at < bytes; at += 64) __builtin_prefetch(next + at);
+            int64_t bytes = smaller(bytes_between(run->next, first, end), 2048);
+            for (int64_t at = 0; at < bytes; at += 64) __builtin_prefetch(next + at, 0, 2);
             if (run->next->next) __builtin_prefetch(&run->next->next->starts[first]);
         }
-        for (int bucket = first; bucket < end; bucket++) {
-            const uint8_t *heads = bucket_heads(run, bucket), *bodies = bucket_bodies(run, bucket);
-            int64_t group_count = bucket_groups(run, bucket);
-            int64_t rows = run->starts[bucket + 1].row - run->starts[bucket].row;
-            for (int64_t at = 0; at < group_count; at += TILE)
-                read_heads(builder, cells, layout, run, heads + at * run->head.stride,
-                           smaller(TILE, group_count - at), groups + at);
-            for (int64_t at = 0; at < rows; at += TILE)
-                make_keys(builder, cells, layout, run, bodies + at * run->body.stride, smaller(TILE, rows - at),
-                          keys + at * words, words);
-            groups += group_count;
-            keys += rows * words;
-        }
+        for (int bucket = first; bucket < end; last += bucket_groups(run, bucket++))
+            for (int64_t at = 0; at < bucket_groups(run, bucket); at += TILE)
+                read_heads(builder, cells, layout, run, bucket_heads(run, bucket) + at * run->head.stride,
+                           smaller(TILE, bucket_groups(run, bucket) - at), last + at);
+    }
+    int64_t *next = memset(scratch->slice_ends.data, 0, (layout->slices + 1) * sizeof *next), row = 0;
+    uint8_t *restrict is_last = memset(scratch->is_last.data, 0, rows);
+    for (Group *group = groups; group < last; group++) next[group->slice + 1] += group->length;
+    for (uint32_t slice = 0; slice < layout->slices; slice++) next[slice + 1] += next[slice];
+    for (Group *group = groups; group < last; group++) {
+        group->offset = next[group->slice] - row;
+        next[group->slice] += group->length;
+        is_last[(row += group->length) - 1] = 1;
     }
 }
 
-/* Sorts the gathered keys where they are: each group goes to its slice in `spare`, and each slice comes back. */
-INLINE void sort_slices(const Builder *builder, const Layout *layout, const Group *groups, int64_t group_count,
-                        int64_t *starts, uint64_t *keys, uint64_t *restrict spare, int words) {
-    Place place = layout->places[builder->slice_mode];
-    memset(starts, 0, (layout->slices + 1) * sizeof *starts);
-    for (int64_t i = 0; i < group_count; i++) starts[groups[i].slice + 1] += groups[i].length;
-    for (uint32_t slice = 0; slice < layout->slices; slice++) starts[slice + 1] += starts[slice];
-    const uint64_t *from = keys;
-    for (const Group *group = groups; group < groups + group_count; from += group++->length * words) {
-        uint64_t *to = spare + starts[group->slice] * words, slice = (uint64_t)group->slice << place.shift;
-        starts[group->slice] += group->length;
-        if (group->length * words == 1)
-            *to = *from | slice;
-        else
-            for (int64_t i = 0; i < (int64_t)group->length * words; i++) to[i] = from[i] | (i % words ? 0 : slice);
-    }
-    for (int64_t slice = 0, start = 0; slice < layout->slices; start = starts[slice++])
-        sort_keys(&layout->shape, bits_for(place.mask), spare + start * words, keys + start * words,
-                  starts[slice] - start);
+/* Puts the keys of some buckets in their slices. A loop for each group would end unpredictably. */
+INLINE void gather(const Builder *builder, const Cells *cells, const Layout *layout, int first, int end,
+                   const Scratch *scratch, int words) {
+    const Group *group = scratch->groups.data;
+    const uint8_t *is_last = scratch->is_last.data;
+    uint64_t *restrict keys = scratch->keys.data, tile[TILE * MAX_WORDS];
+    int shift = layout->places[builder->slice_mode].shift;
+    for (const Run *run = builder->runs; run; run = run->next)
+        for (int bucket = first; bucket < end; bucket++) {
+            int64_t rows = run->starts[bucket + 1].row - run->starts[bucket].row;
+            for (int64_t at = 0; at < rows; at += TILE) {
+                int count = smaller(TILE, rows - at);
+                make_keys(builder, cells, layout, run, bucket_bodies(run, bucket) + at * run->body.stride, count,
+                          tile, words);
+                for (int i = 0; i < count; i++, keys += words, group += *is_last++) {
+                    uint64_t *to = keys + group->offset * words;
+                    to[0] = tile[i * words] | (uint64_t)group->slice << shift;
+                    for (int w = 1; w < words; w++) to[w] = tile[i * words + w];
+                }
+            }
+        }
 }
 
 INLINE void store_values(uint8_t *to, const double *values, int count, int type) {
@@ -156,19 +164,29 @@ INLINE void store_values(uint8_t *to, const double *values, int count, int type)
     }
 }
 
+/* `values` is filled up with zeros to a whole number of LANES. */
 INLINE void write_values(Cells *cells, const double *values, int count, bool are_counts) {
+    typedef double __attribute__((vector_size(8 * LANES), aligned(8), may_alias)) Doubles;
+    typedef int64_t __attribute__((vector_size(8 * LANES))) Bits;
     int old_type = cells->value_type, type = old_type;
-    double total = 0, absolute = 0, squares = 0, largest = cells->largest;
-    for (int i = 0; i < count; i++) {
-        total += values[i];
-        absolute += fabs(values[i]);
-        squares += values[i] * values[i];
-        largest = fabs(values[i]) > largest ? fabs(values[i]) : largest;
+    Doubles total = {0}, absolute = {0}, squares = {0};
+    for (int i = 0; i < count; i += LANES) {
+        Doubles some = *(const Doubles *)(values + i);
+        total += some;
+        absolute += (Doubles)((Bits)some & INT64_MAX);
+        squares += some * some;
     }
-    cells->total += total;
-    cells->absolute += absolute;
-    cells->squares += squares;
-    cells->largest = largest;
+    for (int lane = 0; lane < LANES; lane++) {
+        cells->total += total[lane];
+        cells->absolute += absolute[lane];
+        cells->squares += squares[lane];
+    }
+    uint64_t most = bits_of(cells->largest, FLOAT64); /* Magnitudes are in the order of their bits. */
+    for (int i = 0; i < count; i++) {
+        uint64_t bits = load((const uint8_t *)(values + i), 8) & INT64_MAX;
+        most = bits > most ? bits : most;
+    }
+    double largest = cells->largest = value_of(most, FLOAT64);
     if (are_counts && largest <= UINT16_MAX)
         type = type_for(largest, type);
     else
@@ -188,8 +206,8 @@ INLINE void write_values(Cells *cells, const double *values, int count, bool are
     }
 }
 
-/* Writes the indices of a tile's other modes, and adds to their margins. */
-INLINE void write_others(Cells *cells, uint32_t (*rows)[TILE], double *const *margins, const double *magnitudes,
+/* Writes the indices of a tile's other modes, and adds to all margins. The slices' rows come last. */
+INLINE void write_rows(Cells *cells, uint32_t (*rows)[TILE], double *const *margins, const double *magnitudes,
                          int others, int count) {
     uint16_t *restrict narrow = (uint16_t *)cells->indices + cells->count * others;
     uint32_t *restrict wide = (uint32_t *)cells->indices + cells->count * others;
@@ -202,11 +220,11 @@ INLINE void write_others(Cells *cells, uint32_t (*rows)[TILE], double *const *ma
     /* Neighbours often share a row, and each sum would wait for the last. So the tile is taken in strides. */
     for (int first = 0; first < TILE / 8; first++)
         for (int i = first; i < count; i += TILE / 8)
-            for (int column = 0; column < others; column++) margins[column][rows[column][i]] += magnitudes[i];
+            for (int column = 0; column <= others; column++) margins[column][rows[column][i]] += magnitudes[i];
 }
 
 INLINE void write_tile(const Builder *builder, Cells *cells, const Layout *layout, const uint64_t *keys,
-                       const double *values, int count, int words) {
+                       double *values, int count, int words) {
     int others = builder->modes - 1;
     uint32_t all_rows[MAX_MODES][TILE];
     double magnitudes[TILE], *margins[MAX_MODES];
@@ -217,21 +235,17 @@ INLINE void write_tile(const Builder *builder, Cells *cells, const Layout *layou
         int column = is_slice_mode ? others : body_field(mode, builder->slice_mode);
         margins[column] = cells->margins[mode];
         uint32_t *rows = all_rows[column], first = is_slice_mode ? layout->first_slice : 0;
-        for (int i = 0; i < count; i++)
+        for (int64_t i = 0; i < count; i++)
             rows[i] = first + (keys[i * words + place.word] >> place.shift & place.mask);
     }
-    const uint32_t *slices = all_rows[others];
-    for (int i = 0, start = 0; start < count; start = i) {
-        double sum = 0;
-        for (; i < count && slices[i] == slices[start]; i++) sum += magnitudes[i];
-        margins[others][slices[start]] += sum;
-        cells->slice_lengths[slices[start]] += i - start;
-    }
+    int64_t *ends = cells->slice_ends, written = cells->count;
+    for (int i = 0; i < count; i++) ends[all_rows[others][i]] = written + i + 1;
     switch (others) { /* constants let the compiler vectorise */
-        case 2: write_others(cells, all_rows, margins, magnitudes, 2, count); break;
-        case 3: write_others(cells, all_rows, margins, magnitudes, 3, count); break;
-        default: write_others(cells, all_rows, margins, magnitudes, others, count);
+        case 2: write_rows(cells, all_rows, margins, magnitudes, 2, count); break;
+        case 3: write_rows(cells, all_rows, margins, magnitudes, 3, count); break;
+        default: write_rows(cells, all_rows, margins, magnitudes, others, count);
     }
+    for (int i = count; i % LANES; i++) values[i] = 0;
     write_values(cells, values, count, builder->value_type <= UINT16);
     cells->count += count;
 }
@@ -264,27 +278,41 @@ INLINE void sum_repeats(const Builder *builder, Cells *cells, const Layout *layo
     cells->repeats += rows - distinct;
 }
 
-/* Returns the pages of the buckets before `end_bucket` to the system. */
-static void release_buckets(const Builder *builder, int end_bucket) {
-    uintptr_t page = sysconf(_SC_PAGESIZE);
-    for (Run *run = builder->runs; run; run = run->next) {
-        uint8_t *unread = bucket_heads(run, end_bucket);
-        uintptr_t start = ((uintptr_t)run->records + page - 1) & -page, end = (uintptr_t)unread & -page;
-        if (start < end && run->bytes >= MAPPED_BYTES) madvise((void *)start, end - start, MADV_DONTNEED);
+/* Takes whole slices, sorted. */
+INLINE void write_slices(const Builder *builder, Cells *cells, const Layout *layout, const uint64_t *keys,
+                         int64_t rows, int words) {
+    uint64_t may_repeat = words > 1;
+    for (int64_t i = 1; words == 1 && i < rows; i++)
+        may_repeat |= !((keys[i] ^ keys[i - 1]) & layout->cell_masks[0]);
+    if (may_repeat || cells->binary) return sum_repeats(builder, cells, layout, keys, rows, words);
+    Place place = layout->places[builder->modes];
+    int type = builder->value_type;
+    for (int64_t start = 0; start < rows; start += TILE, keys += TILE) {
+        int count = smaller(TILE, rows - start);
+        double values[TILE];
+        for (int i = 0; i < count; i++) values[i] = value_of(keys[i] >> place.shift & place.mask, type);
+        write_tile(builder, cells, layout, keys, values, count, 1);
     }
 }
 
 INLINE void write_batch(const Builder *builder, Cells *cells, const Layout *layout, int first, int end,
-                        const Scratch *scratch, int64_t groups, int64_t rows, int words) {
-    uint64_t *keys = scratch->keys.data;
-    gather(builder, cells, layout, first, end, scratch->groups.data, keys, words);
-    sort_slices(builder, layout, scratch->groups.data, groups, scratch->slice_starts.data, keys,
-                keys + rows * words, words);
-    sum_repeats(builder, cells, layout, keys, rows, words);
+                        const Scratch *scratch, int64_t rows, int words) {
+    place_groups(builder, cells, layout, first, end, scratch, rows);
+    gather(builder, cells, layout, first, end, scratch, words);
+    uint64_t *keys = scratch->keys.data, *sorted = scratch->sorted.data;
+    const int64_t *ends = scratch->slice_ends.data;
+    int slice_bits = bits_for(layout->places[builder->slice_mode].mask);
+    for (int64_t start = 0, written = 0; start < rows; start = *ends++) {
+        sort_keys(&layout->shape, slice_bits, keys + start * words, sorted + (start - written) * words,
+                  *ends - start);
+        if (*ends - written < WRITTEN_ROWS && *ends < rows) continue;
+        write_slices(builder, cells, layout, sorted, *ends - written, words);
+        written = *ends;
+    }
 }
 
-VECTORISED static Status write_cells(const Builder *builder, Cells *cells, Scratch *scratch) {
-    int64_t starts[BUCKETS + 1] = {0}, group_starts[BUCKETS + 1] = {0}, released = 0;
+VECTORISED static Status write_cells(Builder *builder, Cells *cells, Scratch *scratch) {
+    int64_t starts[BUCKETS + 1] = {0}, group_starts[BUCKETS + 1] = {0};
     for (const Run *run = builder->runs; run; run = run->next)
         for (int bucket = 0; bucket <= BUCKETS; bucket++) {
             starts[bucket] += run->starts[bucket].row;
@@ -297,17 +325,16 @@ VECTORISED static Status write_cells(const Builder *builder, Cells *cells, Scrat
         if (!rows) continue;
         Layout layout = lay_out(builder, cells, first, end);
         int words = layout.shape.words;
-        TRY(buffer_reserve(&scratch->keys, 2 * rows * words * sizeof(uint64_t), 0));
+        TRY(buffer_reserve(&scratch->keys, rows * words * sizeof(uint64_t), 0));
+        TRY(buffer_reserve(&scratch->sorted, rows * words * sizeof(uint64_t), 0));
+        TRY(buffer_reserve(&scratch->is_last, rows, 0));
         TRY(buffer_reserve(&scratch->groups, groups * sizeof(Group), 0));
-        TRY(buffer_reserve(&scratch->slice_starts, (layout.slices + 1) * sizeof(int64_t), 0));
+        TRY(buffer_reserve(&scratch->slice_ends, (layout.slices + 1) * sizeof(int64_t), 0));
         if (words == 1) /* the usual case, as a constant */
-            write_batch(builder, cells, &layout, first, end, scratch, groups, rows, 1);
+            write_batch(builder, cells, &layout, first, end, scratch, rows, 1);
         else
-            write_batch(builder, cells, &layout, first, end, scratch, groups, rows, words);
-        if (starts[end] - released > builder->rows / RELEASES) {
-            release_buckets(builder, end);
-            released = starts[end];
-        }
+            write_batch(builder, cells, &layout, first, end, scratch, rows, words);
+        for (int stage = 0; stage < end / STAGE_BUCKETS; stage++) builder_free_stage(builder, stage);
     }
     return OK;
 }
@@ -320,7 +347,9 @@ Status builder_sort(Builder *builder, Cells *cells) {
     Status status = write_cells(builder, cells, &scratch);
     buffer_free(&scratch.keys);
     buffer_free(&scratch.groups);
-    buffer_free(&scratch.slice_starts);
+    buffer_free(&scratch.sorted);
+    buffer_free(&scratch.slice_ends);
+    buffer_free(&scratch.is_last);
     builder_free_runs(builder);
     return status;
 }

@@ -72,12 +72,6 @@ INLINE uint64_t hash_text(Text text) {
     return hash_integer(hash ^ last);
 }
 
-typedef enum {
-    WRITTEN_IN_PART, /* pages cost nothing until they are written */
-    WRITTEN_WHOLE,   /* one call for all pages costs less than a fault for each */
-    READ_AT_RANDOM,  /* huge pages save a miss in the page table for each read */
-} Use;
-
 /* Larger memory comes straight from the system, because malloc may keep what is freed. */
 #ifdef __SANITIZE_ADDRESS__
 enum { MAPPED_BYTES = 1 << 30 }; /* The sanitizer guards only what malloc gives. */
@@ -86,18 +80,14 @@ enum { MAPPED_BYTES = 1 << 19 };
 #endif
 enum { HUGE_BYTES = 3 << 20 };
 
-/* Zeroed memory, or NULL. */
-static inline void *allocate(size_t bytes, Use use) {
+/* Zeroed memory whose pages cost nothing until they are written, or NULL. Huge pages take a fifteenth of the
+ * time to get and to return, and save a miss in the page table for each read at random. */
+static inline void *allocate(size_t bytes) {
     if (bytes < MAPPED_BYTES) return calloc(1, bytes);
-    int flags = MAP_PRIVATE | MAP_ANONYMOUS;
-#ifdef __linux__
-    bool is_huge = use == READ_AT_RANDOM && bytes >= HUGE_BYTES;
-    if (use != WRITTEN_IN_PART && !is_huge) flags |= MAP_POPULATE;
-#endif
-    void *pages = mmap(NULL, bytes, PROT_READ | PROT_WRITE, flags, -1, 0);
+    void *pages = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (pages == MAP_FAILED) return NULL;
 #ifdef __linux__
-    if (is_huge) madvise(pages, bytes, MADV_HUGEPAGE);
+    if (bytes >= HUGE_BYTES) madvise(pages, bytes, MADV_HUGEPAGE);
 #endif
     return pages;
 }
@@ -123,7 +113,7 @@ static inline void buffer_free(Buffer *buffer) {
 static inline Status buffer_reserve(Buffer *buffer, size_t bytes, size_t kept) {
     if (buffer->data && bytes <= buffer->capacity) return OK;
     Buffer larger = {.capacity = 2 * bytes + 4096};
-    if (!(larger.data = allocate(larger.capacity, WRITTEN_IN_PART))) return NO_MEMORY;
+    if (!(larger.data = allocate(larger.capacity))) return NO_MEMORY;
     if (buffer->data) memcpy(larger.data, buffer->data, kept);
     buffer_free(buffer);
     *buffer = larger;

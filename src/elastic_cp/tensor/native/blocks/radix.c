@@ -37,25 +37,13 @@ INLINE void move_by_digit(const uint64_t *from, uint64_t *to, int64_t count, int
     }
 }
 
-/* Kept apart from the recursion, so that its counts are on the stack only once. */
-VECTORISED __attribute__((noinline)) static void radix_pass(const uint64_t *from, uint64_t *to, int64_t count,
-                                                            int words, int word, int shift, int bits) {
-    if (words == 1)
-        move_by_digit(from, to, count, 1, 0, shift, bits);
-    else if (words == 2)
-        move_by_digit(from, to, count, 2, word, shift, bits);
-    else
-        move_by_digit(from, to, count, words, word, shift, bits);
-}
-
 /* A key's place is the number of smaller ones. That is quadratic, but has no branch and fills the vectors. */
-VECTORISED __attribute__((noinline)) static void rank_pass(const uint64_t *from, uint64_t *to, int count,
-                                                           int words, int word, int shift, int bits) {
+INLINE void move_by_rank(const uint64_t *from, uint64_t *to, int count, int words, int word, int shift, int bits) {
     enum { LANES = 16, AT_ONCE = 8 };
     int32_t digits[RANKED_KEYS + LANES], places[RANKED_KEYS + LANES], mask = ((int64_t)1 << bits) - 1;
     uint16_t ties[RANKED_KEYS];
     int padded = (count + LANES - 1) & -LANES;
-    for (int i = 0; i < count; i++) digits[i] = from[i * words + word] >> shift & mask;
+    for (int64_t i = 0; i < count; i++) digits[i] = from[i * words + word] >> shift & mask;
     for (int i = 0; i < LANES; i++) digits[count + i] = INT32_MAX;
     memset(places, 0, padded * sizeof *places);
     memset(ties, 0, count * sizeof *ties);
@@ -67,6 +55,21 @@ VECTORISED __attribute__((noinline)) static void rank_pass(const uint64_t *from,
         place[0] = from[i * words];
         for (int w = 1; w < words; w++) place[w] = from[i * words + w];
     }
+}
+
+/* Kept apart from the recursion, so that its counts are on the stack only once. */
+VECTORISED __attribute__((noinline)) static void sort_pass(const uint64_t *from, uint64_t *to, int64_t count,
+                                                           int words, int word, int shift, int bits) {
+    if (count <= RANKED_KEYS && words == 1)
+        move_by_rank(from, to, count, 1, 0, shift, bits);
+    else if (count <= RANKED_KEYS)
+        move_by_rank(from, to, count, words, word, shift, bits);
+    else if (words == 1)
+        move_by_digit(from, to, count, 1, 0, shift, bits);
+    else if (words == 2)
+        move_by_digit(from, to, count, 2, word, shift, bits);
+    else
+        move_by_digit(from, to, count, words, word, shift, bits);
 }
 
 /* The keys agree in the words before `word`, and in its top `done` bits. */
@@ -86,10 +89,7 @@ static uint64_t *sort_from(const KeyShape *shape, uint64_t *keys, uint64_t *spar
     int lowest = 64 - done - bits, shift = lowest;
     for (int passes = is_ranked ? 1 : (bits + digit_bits - 1) / digit_bits; passes > 0; passes--) {
         int width = (64 - done - shift) / passes;
-        if (is_ranked)
-            rank_pass(keys, spare, count, words, word, shift, width);
-        else
-            radix_pass(keys, spare, count, words, word, shift, width);
+        sort_pass(keys, spare, count, words, word, shift, width);
         shift += width;
         uint64_t *sorted = spare;
         spare = keys;

@@ -103,7 +103,7 @@ typedef union {
 
 INLINE double value_of(uint64_t bits, int type) {
     ValueBits value = {bits};
-    return type <= UINT16 ? (double)(uint32_t)bits : type == FLOAT32 ? value.float32 : value.float64;
+    return type <= UINT16 ? (double)(int32_t)bits : type == FLOAT32 ? value.float32 : value.float64;
 }
 
 INLINE uint64_t bits_of(double number, int type) {

@@ -9,8 +9,8 @@ enum {
 
 Status table_open(Table *table, bool is_text) {
     *table = (Table){.is_text = is_text, .slot_count = FIRST_SLOTS};
-    table->slots = allocate(FIRST_SLOTS * sizeof(Slot), READ_AT_RANDOM);
-    if (!is_text) table->small = allocate(SMALL_LABELS * sizeof(uint32_t), READ_AT_RANDOM);
+    table->slots = allocate(FIRST_SLOTS * sizeof(Slot));
+    if (!is_text) table->small = allocate(SMALL_LABELS * sizeof(uint32_t));
     if (!table->slots || !(is_text || table->small)) return NO_MEMORY;
     TRY(buffer_reserve(&table->values, sizeof(int64_t), 0));
     return buffer_reserve(&table->text, 0, 0);
@@ -32,7 +32,7 @@ static Status make_room(Table *table) {
     if (needed * (table->slot_count < CACHED_SLOTS ? 8 : 2) <= table->slot_count) return OK;
 
     uint64_t slot_count = table->slot_count * (table->slot_count < CACHED_SLOTS ? 4 : 2);
-    Slot *slots = allocate(slot_count * sizeof(Slot), READ_AT_RANDOM);
+    Slot *slots = allocate(slot_count * sizeof(Slot));
     if (!slots) return NO_MEMORY;
     for (Slot *old = table->slots; old < table->slots + table->slot_count; old++) {
         if (!old->number) continue;
@@ -67,13 +67,16 @@ INLINE uint32_t number_of_integer(Table *table, int64_t label, uint64_t hash) {
     return slot->number;
 }
 
-VECTORISED Status table_add_integers(Table *table, const int64_t *labels, int count, uint32_t *codes) {
+VECTORISED Status table_add_integers(Table *table, const int64_t *labels, int count,
+                                     uint32_t *restrict codes) {
     TRY(make_room(table));
     uint64_t any_bits = 0;
     for (int i = 0; i < count; i++) any_bits |= labels[i];
     if (any_bits < SMALL_LABELS) {
-        uint32_t *small = table->small;
-        for (int i = 0; i < count; i++) {
+        uint32_t *small = table->small, greatest = 0;
+        for (int i = 0; i < count; i++) codes[i] = small[labels[i]] - 1;
+        for (int i = 0; i < count; i++) greatest = codes[i] > greatest ? codes[i] : greatest;
+        for (int i = 0; greatest == UINT32_MAX && i < count; i++) { /* Some label is new. */
             int64_t label = labels[i];
             if (!small[label]) small[label] = number_of_integer(table, label, hash_integer(label));
             codes[i] = small[label] - 1;
