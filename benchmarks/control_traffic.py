@@ -3,26 +3,33 @@
     PYTHONPATH=. python benchmarks/control_traffic.py MACHINES [CORES] [--no-fit]
 
 A request counts for its caller and its callee, with its reply's bytes. Every node has a block, but the
-tensor has 160 rows, so the bytes are nearly all control traffic. Prints two JSON lines.
+tensor has 160 rows, so the bytes are nearly all control traffic. The grid and the search's samples are those
+of the weekly fit. Prints two JSON lines.
 """
 
 import argparse
 import asyncio
+import gc
 import json
+import resource
 from collections import Counter, defaultdict
 from unittest import mock
 
 import numpy as np
 
 from elastic_cp.model.exchange import Proposal, Report
-from elastic_cp.protocol.core import placement
+from elastic_cp.model.search import samples
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.forwarding import Forward
+from elastic_cp.protocol.load import loading
 from tests.simulation import counting, users
 from tests.simulation.scenarios import finished
 from tests.simulation.world import World
 
-SETTLING_S = 5
-IDLE_S = 10
+SETTLING_S = 3
+IDLE_S = 4
 EXCHANGES = 6
+FULL_SIZE = 3e9
 
 
 class Idle(counting.Replica):
@@ -36,19 +43,35 @@ class Idle(counting.Replica):
         return factors[self._problem.slice_mode]
 
 
+class Searcher(counting.Searcher):
+    """Takes any sample."""
+
+    def __init__(self, problem, training, validation, margins, spend):
+        self._problem, self._margins, self._spend = problem, margins, spend
+
+
+def kind_of(request):
+    if not isinstance(request, Forward):
+        return type(request).__name__
+    (kind, _), *_ = packing.unpack(request.calls, tuple[list, list])[0]
+    return f"{kind} down the tree"
+
+
 class Traffic:
     """From now on, for each node and each kind of request."""
 
-    def __init__(self, world):
+    def __init__(self, world, kinds):
+        self._kinds = kinds
         self.requests, self.bytes = defaultdict(Counter), defaultdict(Counter)
         world.watchers.append(self._note)
 
     def _note(self, seen):
         if seen.what in ("request", "reply"):
             message = seen.detail.body if seen.what == "request" else seen.detail.answer.result()
+            kind = kind_of(seen.detail.request)
             for end in {seen.place.id, seen.detail.caller.place.id} - {"client"}:
-                self.requests[end][seen.name] += seen.what == "request"
-                self.bytes[end][seen.name] += len(message) if isinstance(message, bytes) else 0
+                self.requests[end][kind] += seen.what == "request"
+                self.bytes[end][kind] += len(message) if isinstance(message, bytes) else 0
 
     def summary(self, leader, divisor=1):
         figures = {}
@@ -57,7 +80,7 @@ class Traffic:
             figures[name] = {
                 "busiest": round(busiest.total() / divisor),
                 "leader": round(counts[leader.id].total() / divisor),
-                "most": {kind: round(count / divisor) for kind, count in busiest.most_common(4)},
+                "most": {kind: round(count / divisor) for kind, count in busiest.most_common(self._kinds)},
             }
         return figures
 
@@ -68,6 +91,7 @@ def main():
     parser.add_argument("cores", type=int, nargs="?", default=1)
     parser.add_argument("--fit", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--kinds", type=int, default=4, help="how many kinds of request to list")
     args = parser.parse_args()
 
     def show(what, figures):
@@ -76,21 +100,27 @@ def main():
     async def story(world):
         await users.assembled(world)
         await asyncio.sleep(SETTLING_S)
-        idle = Traffic(world)
+        idle = Traffic(world, args.kinds)
         await asyncio.sleep(IDLE_S)
         show("an idle second", idle.summary(world.leader, IDLE_S))
         if args.fit:
-            busy, began = Traffic(world), world.now
-            job = await users.submit(world, exchanges=EXCHANGES)
+            busy, began = Traffic(world, args.kinds), world.now
+            job = await users.submit(world, exchanges=EXCHANGES, grid=(len(world.places), 1, 1))
             record = await finished(world, job, within_s=600)
             figures = {"state": record.state, "seconds": round(world.now - began, 1)}
+            figures["simulator_gb"] = round(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6, 1)
             show("a fit", figures | {"blocks": record.layout.grid.blocks} | busy.summary(world.leader))
 
     world = World(args.seed, args.machines, args.cores)
     world.checker = mock.Mock()  # It expects the counting model's numbers.
-    world.limits.append((placement, "block_count", lambda workers, rows: workers))
-    with mock.patch.object(counting, "Replica", Idle):
-        world.run(story)
+    world.limits += [
+        (counting, "Replica", Idle),
+        (counting, "Searcher", Searcher),
+        (loading, "are_alike", lambda *_: True),
+        (samples, "_part", lambda problem, *sizes: sizes[-1] / FULL_SIZE),
+    ]
+    gc.set_threshold(200_000, 20)  # Collections would take half of the time.
+    world.run(story)
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster.processes import parent
 from elastic_cp.model.exchange import Decision, Plan, Proposal, Report, Rule
-from elastic_cp.protocol.core import mesh, tree
+from elastic_cp.protocol.core import tree
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import versions
@@ -59,7 +59,7 @@ class Rounds:
 class ExchangeNode(CountedNode):
     def __init__(self, host):
         if os.environ.get("EXCHANGE_DIRECTLY"):
-            mesh.MOST_IN_ONE_ROW = tree.WIDEST = 10**6
+            tree.WIDEST = 10**6
         searching.is_due = lambda view, layout: False
         versions.FIRST_SAVE_AFTER_S = versions.LONGEST_GAP_S = math.inf
         numerics = dataclasses.replace(GENERALIZED_CP, make_replica=Echo, make_controller=Rounds)

@@ -45,7 +45,6 @@ class Chaos:
             self._faults = [fault for fault in self._faults if "_cut_" not in fault.__name__]
         if not bed.has_rows():
             self._faults.remove(self.do_kill_relay_or_head)
-        if not bed.has_inner_nodes():
             self._faults = [fault for fault in self._faults if "inner" not in fault.__name__]
         number, count = share
         self._faults = random.Random(seed - number).sample(self._faults, len(self._faults))[number::count]

@@ -3,7 +3,7 @@
 FAULTS_RECORD names the record's folder. FAULTS_PACE_S delays each exchange, so that a tensor small enough to
 be checked cell by cell takes long enough to meet faults. With FAULTS_OWN_HOSTS each machine claims a host of
 its own, so that blocks are copied as on a real cluster. FAULTS_SCRUB_S replaces the 12 hours between scrubs.
-FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them. FAULTS_MOST_IN_ONE_ROW gives a few nodes
+FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them. FAULTS_WIDEST gives a few nodes
 the relays and the tree of a large cluster.
 """
 
@@ -24,7 +24,7 @@ from elastic_cp.cluster.processes import parent
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.exchange import Plan
 from elastic_cp.protocol.access.rendering import Render
-from elastic_cp.protocol.core import mesh, packing, tree
+from elastic_cp.protocol.core import packing, tree
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
@@ -229,9 +229,7 @@ class RecordedNode(Node):
 
     def __init__(self, host, *arguments):
         self._tap = tap = Tap(host.me)
-        mesh.MOST_IN_ONE_ROW = int(os.environ.get("FAULTS_MOST_IN_ONE_ROW", mesh.MOST_IN_ONE_ROW))
-        if "FAULTS_MOST_IN_ONE_ROW" in os.environ:
-            tree.WIDEST = 2
+        tree.WIDEST = int(os.environ.get("FAULTS_WIDEST", tree.WIDEST))
         self._pace_s = float(os.environ.get("FAULTS_PACE_S", 0))
         self._slow_export_s = float(os.environ.get("FAULTS_SLOW_EXPORT_S", 0))
         self._random = random.Random(host.me.id)

@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 import xxhash
 
-from elastic_cp.protocol.core import mesh, tree
+from elastic_cp.protocol.core import tree
 from tests.cluster.machines import Machines
 from tests.faults import recorded_node
 from tests.faults.record import Recorder
@@ -20,7 +20,7 @@ LEDGER_HOSTS = 3
 PACE_S = 0.15
 SCRUBBING = {"FAULTS_SCRUB_S": "4"}
 """The environment of a cluster that must find damage by itself."""
-IN_ROWS = {"FAULTS_MOST_IN_ONE_ROW": "1"}
+IN_ROWS = {"FAULTS_WIDEST": "2"}
 """That of a small cluster with the relays and heads of a large one."""
 LONG_FORM = SCRUBBING | {"FAULTS_SLOW_EXPORT_S": "8"}
 
@@ -94,14 +94,8 @@ class Testbed:
         self.machines.wait_ready()
 
     def has_rows(self):
-        """Whether exchanges go through relays and heads."""
-        return len(self.members()) > int(
-            self._environment.get("FAULTS_MOST_IN_ONE_ROW", mesh.MOST_IN_ONE_ROW)
-        )
-
-    def has_inner_nodes(self):
-        """Whether the leader reaches some nodes by way of others."""
-        return self.has_rows() or len(self.members()) > tree.WIDEST
+        """Whether exchanges go through relays, and the leader reaches some nodes by way of others."""
+        return len(self.members()) > int(self._environment.get("FAULTS_WIDEST", tree.WIDEST))
 
     def machine_of(self, node):
         return self.machine(node.rpartition("-")[0])

@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol.core import mesh
+from elastic_cp.protocol.core import mesh, tree
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import shuffler
 from tests.simulation import inputs, users
 from tests.simulation.faults import Faults
-from tests.simulation.world import World, narrow_rows, narrow_tree
+from tests.simulation.world import World, narrow_tree
 
 CROWDED_FROM = 10**9
 """From this seed on jobs are small, so they run side by side, and there are more of them."""
@@ -35,7 +35,7 @@ def make_world(seed, log=None):
     world.ledger.latency_s = draw.choice((0.001, 0.005, 0.05))
     if draw.random() < 0.3:
         world.limits += [
-            (mesh, "MOST_IN_ONE_ROW", 1),
+            (mesh, "group_size", lambda count: tree.side_for(count) if count > 1 else 1),
             (shuffler, "SPLIT_ROWS", 1),
             (shuffler, "ABSORB_BYTES", 1),
         ]
@@ -45,7 +45,7 @@ def make_world(seed, log=None):
     if seed % 4 == 2:
         world.limits += narrow_tree(2)
     if seed % 7 in (1, 4):
-        world.limits += narrow_rows(2 if seed % 7 == 1 else 3)
+        world.limits += narrow_tree(2 if seed % 7 == 1 else 3)
     return world
 
 

@@ -25,7 +25,7 @@ def test_survivors_keep_their_places_and_reach_each_other_in_two_hops(seed):
     left = draw.sample(known, len(known) - draw.randint(0, len(known) // 10))
     whole, mesh = arrange(known, known), arrange(draw.sample(known, len(known)), left)
     nodes = [node.address for node in left]
-    assert sorted(itertools.chain(*mesh.rows())) == sorted(nodes)
+    assert sorted(itertools.chain(*map(mesh.row, range(mesh.height)))) == sorted(nodes)
     assert [mesh.place(node) for node in nodes] == [whole.place(node) for node in nodes]
     peers = {node: {node, *mesh.peers(node)} for node in nodes}
     for source, destination in itertools.product(nodes, nodes):

@@ -44,7 +44,7 @@ def test_every_node_has_a_short_path_and_a_loss_moves_only_its_own_group(seed):
     nodes = nodes_of(draw.choice((2, 30, 40, 512, 900)), draw.choice((1, 1, 3, 40)))
     whole, lost = tree.grow(nodes, nodes), draw.choice(nodes)
     assert whole == tree.grow(draw.sample(nodes, len(nodes)), nodes)
-    assert max(Counter(whole.parents.values()).values()) <= tree.WIDEST + 2 * tree.LARGEST_GROUP
+    assert max(Counter(whole.parents.values()).values()) <= tree.WIDEST + 2 * 24
     for source, destination in ((draw.choice(nodes).id, draw.choice(nodes).id) for _ in range(100)):
         path = whole.path(source, destination)
         assert len(path) <= 4 and path[-1] == destination and source not in path[:-1]

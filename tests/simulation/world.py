@@ -12,8 +12,8 @@ from unittest import mock
 import xxhash
 
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core import mesh, tree
 from elastic_cp.protocol.core import registry as registry
+from elastic_cp.protocol.core import tree
 from elastic_cp.protocol.core.ports import Host, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
 from elastic_cp.protocol.epochs import allocation
@@ -45,13 +45,8 @@ class Happening:
 
 
 def narrow_tree(width):
-    """Limits with which a few nodes make a tree of several levels."""
-    return [(tree, "WIDEST", width), (tree, "LARGEST_GROUP", width)]
-
-
-def narrow_rows(width):
-    """Limits with which a few nodes have the relays and heads of a large cluster."""
-    return [(mesh, "MOST_IN_ONE_ROW", 1), (mesh, "_width", lambda _: width), *narrow_tree(width)]
+    """Limits with which a few nodes have the levels, rows and relays of a large cluster."""
+    return [(tree, "WIDEST", width), (tree, "side_for", lambda _: width)]
 
 
 class Place:
@@ -164,7 +159,7 @@ class World:
         self.submitting = 0
         """Users whose `submit` has not returned."""
         self.watchers = []
-        self.limits = narrow_rows(width) if width else []
+        self.limits = narrow_tree(width) if width else []
         """(module, name, value): size limits to lower, so that a tiny job takes the paths of a large one."""
         self.rows_a_node = 1e-3
         """So few that every job is large: it takes all nodes, and the next waits for it."""

@@ -3,6 +3,7 @@
 A node that is lost leaves a gap. The others keep their places, and so their connections.
 """
 
+import functools
 import math
 import zlib
 from collections.abc import Collection, Iterable
@@ -11,10 +12,8 @@ from typing import NamedTuple
 import msgspec
 
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.tree import side_for
+from elastic_cp.protocol.core.tree import group_size
 
-MOST_IN_ONE_ROW = 48
-"""So many peers has a node among 512, so a smaller cluster needs no second hop."""
 MOST_GAPS = 0.25
 """The share of the places. Past it, too many pairs have no peer in common, and the gaps are closed."""
 
@@ -24,7 +23,7 @@ class Place(NamedTuple):
     column: int
 
 
-class Mesh(msgspec.Struct, frozen=True):
+class Mesh(msgspec.Struct, frozen=True, dict=True):
     """Nodes are named by their addresses."""
 
     places: tuple[str | None, ...]
@@ -35,13 +34,17 @@ class Mesh(msgspec.Struct, frozen=True):
     def height(self) -> int:
         return math.ceil(len(self.places) / self.width)
 
+    @functools.cached_property
+    def _indices(self) -> dict[str | None, int]:
+        return dict(zip(self.places, range(len(self.places)), strict=True))
+
     def at(self, row: int, column: int) -> str | None:
         index = row * self.width + column
         return self.places[index] if index < len(self.places) else None
 
     def place(self, node: str) -> Place:
         """A node outside the mesh borrows a place, whose peers it then uses."""
-        index = self.places.index(node) if node in self.places else zlib.crc32(node.encode())
+        index = self._indices[node] if node in self._indices else zlib.crc32(node.encode())
         return Place(*divmod(index % max(1, len(self.places)), self.width))
 
     def row(self, row: int) -> list[str]:
@@ -49,10 +52,6 @@ class Mesh(msgspec.Struct, frozen=True):
 
     def column(self, column: int) -> list[str]:
         return [node for node in self.places[column :: self.width] if node]
-
-    def rows(self) -> list[list[str]]:
-        """Those that are not empty."""
-        return [nodes for row in range(self.height) if (nodes := self.row(row))]
 
     def peers(self, node: str) -> list[str]:
         """The others of its row and its column."""
@@ -65,7 +64,7 @@ class Mesh(msgspec.Struct, frozen=True):
         The way leads along the source's column and then the destination's row. If that corner is a gap it
         takes the other corner, and if both are, it goes directly.
         """
-        if destination not in self.places:
+        if destination not in self._indices:
             return destination
         start, end = self.place(source), self.place(destination)
         if start.row == end.row or start.column == end.column:
@@ -80,8 +79,4 @@ def arrange(known: Iterable[Member], present: Collection[Member]) -> Mesh:
     places = [addresses.get(member.id) for member in ordered]
     if places.count(None) > MOST_GAPS * len(places):
         places = [address for address in places if address]
-    return Mesh(tuple(places), _width(len(places)))
-
-
-def _width(count: int) -> int:
-    return max(1, count) if count <= MOST_IN_ONE_ROW else side_for(count)
+    return Mesh(tuple(places), group_size(len(places)))

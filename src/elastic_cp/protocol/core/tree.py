@@ -15,9 +15,7 @@ import msgspec
 from elastic_cp.protocol.core.ports import Member
 
 WIDEST = 32
-"""The most nodes that speak to the root, or to the first node of a machine."""
-LARGEST_GROUP = 24
-"""Of machines. Among 512, a group is a row of the mesh."""
+"""The most nodes that all speak to one directly. More are cut into groups, in the tree and in the mesh."""
 
 
 class Tree(msgspec.Struct, frozen=True):
@@ -53,10 +51,15 @@ def grow(known: Iterable[Member], present: Collection[Member]) -> Tree:
 
     level = list(itertools.chain(*by_machine.values()))
     if len(level) > WIDEST:
-        level = [speaker for nodes in by_machine.values() for speaker in speakers(nodes, WIDEST)]
+        level = [each for nodes in by_machine.values() for each in speakers(nodes, WIDEST)]
     while len(level) > WIDEST:
-        level = speakers(level, min(LARGEST_GROUP, side_for(len(level))))
+        level = speakers(level, group_size(len(level)))
     return Tree(parents)
+
+
+def group_size(count: int) -> int:
+    """So with one node a machine, a group of the tree is a row of the mesh."""
+    return max(1, count) if count <= WIDEST else side_for(count)
 
 
 def side_for(count: int) -> int:
