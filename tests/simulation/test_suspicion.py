@@ -98,7 +98,8 @@ async def test_a_silence_that_proved_harmless_buys_the_next_more_time(world):
     for place, seconds in ((one, 2.3), (other, 3.3)):
         await world.when(
             lambda seen, place=place: (
-                (seen.what, seen.name) == ("reply", "Heartbeat") and seen.detail.caller.place is place
+                seen.what == "reply"
+                and (seen.name, place) in (("Heartbeat", seen.detail.caller.place), ("Rouse", seen.place))
             )
         )
         world.scheduler.after(seconds + (place is one) * 0.4, place.pause())

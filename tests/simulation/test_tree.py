@@ -86,7 +86,7 @@ async def test_in_a_whole_job_the_leader_talks_to_few_nodes(world):
 
 
 def inner_node(world):
-    speakers = set(world.leader.node._following.places.tree.parents.values())
+    speakers = {place.node._following.neighbours.parent for place in world.places}
     return next(place for place in followers(world) if place.member.address in speakers)
 
 
@@ -147,7 +147,7 @@ async def test_another_successor_takes_over_when_one_goes_with_the_leader(world)
 
 def test_a_node_that_vouches_for_the_dead_is_caught(plant):
     @plant(Branch, "lines")
-    def everyone(_, branch, me):
+    def everyone(_, branch):
         return [line for _, lines in branch._heard.by_sender.values() for line in lines]
 
     plant(Branch, "missed")(lambda *_: [])

@@ -219,7 +219,7 @@ class World:
 
     def happen(self, what, name, place, detail):
         self.digest.update(f"{self.now!r} {what} {name} {place.id}".encode())
-        if self._log and name not in ("Heartbeat", "seat"):
+        if self._log and name not in ("Heartbeat", "Rouse", "seat"):
             sender = f" from {detail.caller.place}" if what in ("request", "reply") else ""
             self.note(f"    {what} {name} at {place}{sender}")
         for watcher in list(self.watchers):

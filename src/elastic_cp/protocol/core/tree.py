@@ -53,7 +53,7 @@ def grow(known: Iterable[Member], present: Collection[Member]) -> Tree:
     if len(level) > WIDEST:
         level = [each for nodes in by_machine.values() for each in speakers(nodes, WIDEST)]
     while len(level) > WIDEST:
-        level = speakers(level, group_size(len(level)))
+        level = speakers(level, min(WIDEST, group_size(len(level))))
     return Tree(parents)
 
 

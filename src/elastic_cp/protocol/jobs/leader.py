@@ -3,10 +3,8 @@
 import asyncio
 import functools
 import logging
-import zlib
 from typing import Any
 
-import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import packing, placement, tree
@@ -88,7 +86,7 @@ class Leader:
         """What heartbeats have reported as unreachable or missed since the last tick."""
         self._probing: set[Member] = set()
         self._heard = Heard()
-        self._places, self._placed_generation = Places(), -1
+        self._tree, self._places, self._placed_generation = tree.Tree(), Places(), -1
         self._direct: set[str] = set()
         """The addresses that speak to the root."""
         self._repaired_generation = -1
@@ -188,7 +186,7 @@ class Leader:
             ]
             grown = tree.grow(members.known(), present)
             mesh = None if placement.share_a_host(present) or not members.settled() else members.mesh()
-            self._places = Places(f"{zlib.crc32(msgspec.msgpack.encode((grown, mesh)))}", grown, mesh)
+            self._tree, self._places = grown, Places.of(grown, mesh)
             self._direct = set(grown.children(None))
 
     async def _tell_of_memory_kill(self, successor: Member) -> None:
@@ -258,7 +256,7 @@ class Leader:
     async def _probe(self, member: Member) -> None:
         try:
             async with asyncio.timeout(self._members.patience_s):
-                rouse = Rouse(self._pulse(member, self._places.version), from_leader=True)
+                rouse = Rouse(self._pulse(member, self._places.version), None)
                 heartbeat = await self._cluster.peers.call(member.address, rouse)
             if heartbeat.lines and heartbeat.lines[0].member != member:
                 self._members.gone(member)
@@ -367,7 +365,7 @@ class Leader:
                     self._learn(await cluster.registry.update_job(job, mark))
 
     def _down(self) -> Downward:
-        return Downward(self._cluster.forwarder, self._places.tree)
+        return Downward(self._cluster.forwarder, self._tree)
 
     async def _repair_job(self, record: JobRecord) -> bool:
         members = self._members

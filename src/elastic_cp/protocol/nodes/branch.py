@@ -1,6 +1,6 @@
 """The nodes below one node in the tree, for which it vouches to the node above.
 
-Silence is measured on a clock that runs only while this node does. A late node is roused before it is missed.
+Silence is measured on a clock that runs only while this node does. It calls for heartbeats that are due.
 """
 
 import asyncio
@@ -8,11 +8,12 @@ import contextlib
 import logging
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Refused, Unreachable
 from elastic_cp.protocol.core.tasks import Scope, now
 from elastic_cp.protocol.nodes.heartbeats import (
-    INTERVAL_S,
     LATE_S,
     TICK_S,
     Heard,
@@ -26,22 +27,24 @@ log = logging.getLogger(__name__)
 
 
 class Branch:
-    def __init__(self, peers: Peers, pulse_for: Callable[[str], Pulse], changed: Callable[[], None]) -> None:
+    def __init__(
+        self, me: str, peers: Peers, pulse_for: Callable[[str], Pulse], changed: Callable[[], None]
+    ) -> None:
         """`pulse_for` takes the version of the places that the receiver has."""
         self.children: frozenset[str] = frozenset()
         """By the tree. Any other sender is forgotten when it is late."""
-        self._peers, self._pulse_for, self._changed = peers, pulse_for, changed
+        self._me, self._peers, self._pulse_for, self._changed = me, peers, pulse_for, changed
         self._heard = Heard()
         self._silent_s: dict[str, float] = {}
         self._places: dict[str, str] = {}
         self._has_any = asyncio.Event()
 
-    def lines(self, me: str) -> list[Line]:
-        """Each node once. While the tree changes, a sender may also be above `me`, and echo the rest."""
+    def lines(self) -> list[Line]:
+        """Each node once. While the tree changes, a sender may also be above this one, and echo the rest."""
         found: dict[str, Line] = {}
         for address in (address for address, silent_s in self._silent_s.items() if silent_s < LATE_S):
             lines = {line.member.address: line for line in self._heard.by_sender[address][1]}
-            found |= {address: lines[address]} if me in lines else lines
+            found |= {address: lines[address]} if self._me in lines else lines
         return list(found.values())
 
     def missed(self) -> list[str]:
@@ -74,7 +77,7 @@ class Branch:
                     elif silent_s < LATE_S <= self._silent_s[address]:
                         log.info("%s is missed", address)
                         self._changed()
-                    elif silent_s >= INTERVAL_S and address in self.children and address not in rousing:
+                    elif silent_s > 0 and address in self.children and address not in rousing:
                         rousing[address] = scope.spawn(self._rouse(address))
                 rousing = {address: task for address, task in rousing.items() if not task.done()}
                 if not self._silent_s:
@@ -83,7 +86,8 @@ class Branch:
             scope.close()
 
     async def _rouse(self, address: str) -> None:
-        rouse = Rouse(self._pulse_for(self._places.get(address, "")), from_leader=False)
+        serial, _ = self._heard.by_sender.get(address, (0, ()))
+        rouse = Rouse(replace(self._pulse_for(self._places.get(address, "")), heard=serial), self._me)
         with contextlib.suppress(Refused, TimeoutError):
             try:
                 async with asyncio.timeout(LATE_S):

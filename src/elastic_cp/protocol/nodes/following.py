@@ -1,7 +1,8 @@
 """A node's heartbeats, and what their answers say of the leader. They never wait for the ledger.
 
-They go to the node's parent in the tree, and speak for all below it. While that parent is silent they also go
-to the leader.
+They go to the node's parent in the tree, and speak for all below it. As a rule the parent calls for them,
+which wakes the node once. It sends its own when it has news or is not called, and while the parent is silent
+also to the leader.
 """
 
 import asyncio
@@ -18,7 +19,17 @@ from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.nodes.branch import Branch
-from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, Heartbeat, Line, Places, Pulse, Rouse
+from elastic_cp.protocol.nodes.heartbeats import (
+    INTERVAL_S,
+    LATE_S,
+    TICK_S,
+    Heartbeat,
+    Line,
+    Neighbours,
+    Places,
+    Pulse,
+    Rouse,
+)
 
 GRACE_S = 0.5
 """An answer that is this much later than the next heartbeat is overdue."""
@@ -33,7 +44,7 @@ class Following:
         self.lease: Lease | None = None
         self.pulse = Pulse()
         """The latest from any leader."""
-        self.places = Places()
+        self.neighbours, self._places = Neighbours(), Places()
         self.failure: Refused | Unreachable | TimeoutError | None = None
         """Of the last heartbeat to the lease's holder."""
         self.fit_at = -math.inf
@@ -41,11 +52,13 @@ class Following:
         self.leads = False
         self.catalog_changed = Signal()
         self.trouble = Signal()
-        self.branch = Branch(peers, self._pulse_for, self.hurry)
+        self.branch = Branch(me.address, peers, self._pulse_for, self.hurry)
         self._me = me
         self._peers = peers
         self._new_lease = asyncio.Event()
         self._hurry = asyncio.Event()
+        self._pause: asyncio.Timeout | None = None
+        """Until the next heartbeat."""
         self._heard_at = self._given_at = -math.inf
         self._answered: Lease | None = None
         self._silent_parent: str | None = None
@@ -60,7 +73,7 @@ class Following:
     @property
     def parent(self) -> str | None:
         """None if that is the leader."""
-        return None if self.leads else self.places.tree.parents.get(self._me.address)
+        return None if self.leads else self.neighbours.parent
 
     @property
     def above(self) -> str | None:
@@ -104,12 +117,21 @@ class Following:
         )
 
     async def roused(self, request: Rouse) -> Heartbeat:
-        self._take(request.pulse, from_leader=request.from_leader)
-        self.hurry()
-        return self._heartbeat(None, to_leader=request.from_leader)
+        """The parent's call stands for a heartbeat, as long as all is well."""
+        from_leader = request.sender is None
+        self._take(request.pulse, from_leader=from_leader)
+        is_well = not from_leader and request.sender == self.above and not self._is_out_of_touch()
+        if is_well and self._pause and not self._pause.expired():
+            self._pause.reschedule(now() + INTERVAL_S + TICK_S / 2)
+        elif not is_well:
+            self.hurry()
+        return self._heartbeat(request.pulse.heard, to_leader=from_leader)
+
+    def _is_out_of_touch(self) -> bool:
+        return now() - self._given_at > self.pulse.patience_s
 
     def _pulse_for(self, version: str) -> Pulse:
-        places = None if version == self.places.version else self.places
+        places = None if self._places.version in ("", version) else self._places
         return replace(self.pulse, age_s=now() - self._given_at, successor=False, places=places)
 
     async def run(self) -> None:
@@ -126,15 +148,18 @@ class Following:
             began, parent, beats = now(), self.parent, list[Awaitable[None]]()
             if parent is not None:
                 beats.append(self._beat_parent(parent))
-            if self.above is None or now() - self._given_at > self.pulse.patience_s:
+            if self.above is None or self._is_out_of_touch():
                 beats.append(self._beat_leader(lease))
             await (every(beats) if len(beats) > 1 else beats[0])
             if not self.calm_for_s():
                 self.trouble.notify()
-            await asyncio.sleep(began + GATHER_S - now())
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(max(GRACE_S / 2, began + INTERVAL_S - now())):
-                    await self._hurry.wait()
+                try:
+                    async with asyncio.timeout(max(GRACE_S / 2, began + INTERVAL_S - now())) as self._pause:
+                        await self._hurry.wait()
+                finally:
+                    self._pause = None
+                await asyncio.sleep(began + GATHER_S - now())
 
     async def _beat_parent(self, parent: str) -> None:
         try:
@@ -173,11 +198,11 @@ class Following:
 
     def _heartbeat(self, acknowledged: int | None, *, to_leader: bool) -> Heartbeat:
         missed = (*self.branch.missed(), *([self.parent] if self.parent and self.above is None else []))
-        lines = (Line(self._me, self._peers.unreachable(), missed), *self.branch.lines(self._me.address))
+        lines = (Line(self._me, self._peers.unreachable(), missed), *self.branch.lines())
         if lines != self._lines:
             self._lines, self._serial = lines, self._serial + 1
         unknown = None if acknowledged == self._serial else lines
-        return Heartbeat(self._me.address, self._serial, unknown, self.places.version, to_leader)
+        return Heartbeat(self._me.address, self._serial, unknown, self._places.version, to_leader)
 
     def _take(self, pulse: Pulse, *, from_leader: bool) -> None:
         lease, known, given_at = pulse.lease, self.lease, now() - pulse.age_s
@@ -195,8 +220,8 @@ class Following:
             self.failure = None
         if pulse.fit_to_lead:
             self.fit_at = given_at
-        if pulse.places is not None:
-            self.places = pulse.places
-            self.branch.children = frozenset(pulse.places.tree.children(self._me.address))
+        if pulse.places is not None and pulse.places.version != self._places.version:
+            self._places, self.neighbours = pulse.places, pulse.places.around(self._me.address)
+            self.branch.children = frozenset(self.neighbours.children)
         if has_news:
             self.catalog_changed.notify()

@@ -16,15 +16,13 @@ GREET_EVERY = 2.0
 
 
 async def keep_greeting(me: Member, peers: Peers, following: Following) -> None:
-    """Its row and column of the mesh, and those below it in the tree."""
+    """Its row and column of the mesh, and its neighbours in the tree."""
     turn = zlib.crc32(me.id.encode()) / 2**32
     while True:
         await asyncio.sleep(turn * GREET_EVERY * following.pulse.patience_s)
-        patience_s, places = following.pulse.patience_s, following.places
-        if places.mesh:
-            others = [
-                *places.mesh.peers(me.address),
-                *places.tree.children(None if following.leads else me.address),
-            ]
+        patience_s, around = following.pulse.patience_s, following.neighbours
+        following.hurry()  # It needs its own way up for news, and learns here if that is cut.
+        if around.peers is not None:
+            others = [*around.peers, *(around.tops if following.leads else around.children)]
             await every(ask(peers, other, Greet(), patience_s) for other in dict.fromkeys(others))
         await asyncio.sleep((1 - turn) * GREET_EVERY * patience_s)

@@ -1,7 +1,11 @@
 """What goes up the tree twice a second, and what comes back. While nothing changes, both are a few bytes."""
 
+from collections.abc import Sequence
+from typing import NamedTuple
+
 import msgspec
 
+from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import Lease
@@ -14,10 +18,30 @@ LATE_S = 1.25
 
 
 class Places(msgspec.Struct, frozen=True):
+    """The tree and the mesh, packed. A node reads its own place from them once, and hands them on."""
+
     version: str = ""
-    tree: Tree = Tree()
-    mesh: Mesh | None = None
-    """Whose connections are kept open. None where all nodes share a host."""
+    packed: bytes = b""
+
+    @classmethod
+    def of(cls, tree: Tree, mesh: Mesh | None) -> "Places":
+        """Without a mesh, as where all nodes share a host, no connections are kept open."""
+        packed = packing.pack((tree, mesh))
+        return cls(str(packing.checksum(packed)), packed.tobytes())
+
+    def around(self, address: str) -> "Neighbours":
+        tree, mesh = packing.unpack(packing.as_array(self.packed), tuple[Tree, Mesh | None])
+        below, tops = tree.children(address), tree.children(None)
+        return Neighbours(tree.parents.get(address), below, tops, mesh.peers(address) if mesh else None)
+
+
+class Neighbours(NamedTuple):
+    parent: str | None = None
+    children: Sequence[str] = ()
+    tops: Sequence[str] = ()
+    """The root's children."""
+    peers: Sequence[str] | None = None
+    """In the mesh."""
 
 
 class Pulse(msgspec.Struct, frozen=True, kw_only=True):
@@ -63,11 +87,12 @@ class Heartbeat(Request[Pulse], frozen=True):
 
 
 class Rouse(Request[Heartbeat], frozen=True):
-    """The same exchange begun from above, for a node that is late. A leader so calls nodes to follow it."""
+    """The same exchange begun from above: by a parent as a rule, and by a leader for nodes to follow it."""
 
     urgent = True
     pulse: Pulse
-    from_leader: bool
+    sender: str | None
+    """None for the leader."""
 
 
 class Probe(Request[Member], frozen=True):
