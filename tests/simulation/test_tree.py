@@ -120,7 +120,7 @@ async def test_a_takeover_moves_no_owner(world):
     lost.start()
 
 
-@scenario(machines=MACHINES)
+@scenario(machines=25, width=5)
 async def test_a_lost_owners_rows_go_to_a_node_that_the_workers_are_connected_to(world):
     job = await training(world, exchanges=200, owners=3, grid=(BLOCKS, 1, 1))
     seen = watch_connections(world)
