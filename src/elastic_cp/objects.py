@@ -1,4 +1,4 @@
-"""Object storage, named as `s3://bucket/key`. Arrow is imported only when some is used.
+"""Object storage, named as `s3://bucket/key`. botocore is imported only when some is used.
 
 The endpoint, the region and the keys come from the usual `AWS_*` settings of whichever process asks. A URL
 carries none of them, so a job cannot point a node at another server.
@@ -8,43 +8,36 @@ OSError, as a disk's is.
 """
 
 import contextlib
+import errno
 import functools
 import io
 import itertools
 import os
 import random
-import re
+import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextvars import ContextVar
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Any
 
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled, require_local
 
 if TYPE_CHECKING:
     import pyarrow as pa
-    from pyarrow.fs import S3FileSystem
-
-T = TypeVar("T")
 
 SCHEME = "s3://"
-OPEN = "open"
-"""Nodes write under an export's hidden prefix only while it has an object of this name, which holds the
-path of the export's folder on its own machine."""
 REQUESTS_AT_ONCE = 16
 _SILENCE_S = 20.0
 """For a connection, or a transfer that has stopped."""
 _LONGEST_PAUSE_S = 4.0
-_BUSY = re.compile(
-    r"SLOW_DOWN|THROTTLING|SERVICE_UNAVAILABLE|INTERNAL_FAILURE|REQUEST_TIMEOUT|status (5..|429)"
-)
-_AWAY = "NETWORK_CONNECTION"
+_BUSY = (408, 429, 500, 502, 503, 504, "RequestTimeout")
 
 usual_patience_s = STALL_TIMEOUT_S
 """A node's is endless: its job shows a read that takes long as a stall."""
 has_answered = False
 """Until then, a client takes a server that is away for a wrong setting."""
 _patience_s: ContextVar[float] = ContextVar("patience")
+_connecting = threading.Lock()
 
 
 @contextlib.contextmanager
@@ -65,8 +58,8 @@ def absolute(path: str | os.PathLike[str]) -> str:
     if not is_url(path):
         require_local(path)
         return os.path.abspath(path)
-    url = SCHEME + _key(os.fspath(path)).rstrip("/")
-    if not _is_plain(url) or not _key(url).partition("/")[0].translate(dict.fromkeys(b"-._")).isalnum():
+    url = SCHEME + os.fspath(path).removeprefix(SCHEME).rstrip("/")
+    if not _is_plain(url) or not _split(url)[0].translate(dict.fromkeys(b"-._")).isalnum():
         raise InputError(f"{os.fspath(path)}: write s3://bucket/prefix, without '//', '.' or '..' in it")
     return url
 
@@ -77,51 +70,51 @@ def is_within(url: str, prefix: str) -> bool:
 
 
 def sizes_under(prefix: str) -> dict[str, int]:
-    """Every object below the prefix, at any depth."""
-    from pyarrow.fs import FileSelector
-
-    selector = FileSelector(_key(prefix), allow_not_found=True, recursive=True)
-    found = _ask(prefix, lambda store: store.get_file_info(selector))
-    return {SCHEME + info.path: info.size for info in found if info.is_file}
+    """Every object below the prefix, at any depth, but for those by which some programs stand for folders."""
+    sizes, bucket, page = {}, _split(prefix)[0], _list(prefix)
+    while True:
+        for each in page.get("Contents", ()):
+            if not (url := f"{SCHEME}{bucket}/{each['Key']}").endswith("/"):
+                if not _is_plain(url):
+                    raise InputError(f"{url}: a key with '//', '.' or '..' in it cannot be used")
+                sizes[url] = each["Size"]
+        if not page.get("IsTruncated"):
+            return sizes
+        page = _list(prefix, ContinuationToken=page["NextContinuationToken"])
 
 
 def is_object(url: str) -> bool:
-    return bool(_info(url).is_file)
+    return bool(_split(url)[1]) and written_at(url) is not None
 
 
 def is_prefix(url: str) -> bool:
-    """Whether some object lies below it. A bucket counts also when it is empty."""
-    return bool(_info(url).type.name == "Directory")
+    """Whether some object lies below it."""
+    return bool(_list(url, MaxKeys=1).get("Contents"))
 
 
 def written_at(url: str) -> float | None:
     """Seconds since 1970 by the server's clock, or None if there is no such object."""
-    moment = _info(url).mtime
-    return moment.timestamp() if moment else None
+    try:
+        return float(ask("head_object", url)["LastModified"].timestamp())
+    except FileNotFoundError:
+        return None
 
 
 class Object(io.RawIOBase):
     """Each read is a request."""
 
     def __init__(self, url: str) -> None:
-        self._url, self._position = url, 0
-        self._stream = _ask(url, lambda store: store.open_input_file(_key(url)))
-        self.size: int = self._stream.size()
-        self.tag: bytes = self._stream.metadata()["ETag"]
+        self._url, self._position, head = url, 0, ask("head_object", url)
+        self.size: int = head["ContentLength"]
+        self.tag: bytes = head["ETag"].encode()
 
     def read_at(self, count: int, offset: int) -> bytes:
-        count = max(0, min(count, self.size - offset))
-
-        def read(store: "S3FileSystem") -> bytes:
-            try:
-                return bytes(self._stream.read_at(count, offset))
-            except OSError:
-                # Arrow reports a refusal whose text is longer than `count` as a failure of the server.
-                if store.open_input_file(_key(self._url)).metadata()["ETag"] != self.tag:
-                    raise OSError(f"{self._url} was replaced while it was being read") from None
-                raise
-
-        return _ask(self._url, read) if count else b""
+        if (end := min(offset + count, self.size)) <= offset:
+            return b""
+        answer = ask("get_object", self._url, Range=f"bytes={offset}-{end - 1}")
+        if answer["ETag"].encode() != self.tag:
+            raise OSError(f"{self._url} was replaced while it was being read")
+        return bytes(answer["Body"])
 
     def read(self, size: int | None = -1) -> bytes:
         data = self.read_at(self.size if size is None or size < 0 else size, self._position)
@@ -143,78 +136,87 @@ def open_object(url: str) -> "pa.NativeFile":
 
 
 def get(url: str) -> bytes:
-    return Object(url).read()
+    return bytes(ask("get_object", url)["Body"])
 
 
-def put(url: str, data: bytes | memoryview) -> None:
+def put(url: str, data: bytes) -> None:
     """An object appears whole or not at all."""
-
-    def write(store: "S3FileSystem") -> None:
-        with store.open_output_stream(_key(url), compression=None) as stream:
-            stream.write(data)
-
-    _ask(url, write)
-
-
-def copy(source: str, target: str) -> None:
-    """Within the server."""
-    _ask(target, lambda store: store.copy_file(_key(source), _key(target)))
+    ask("put_object", url, Body=data)
 
 
 def delete(url: str) -> None:
     """If it exists."""
     with contextlib.suppress(FileNotFoundError):
-        _ask(url, lambda store: store.delete_file(_key(url)))
+        ask("delete_object", url)
 
 
-def delete_under(prefix: str) -> None:
-    """With the empty objects by which Arrow stands for folders."""
-    if is_prefix(prefix):
-        _ask(prefix, lambda store: store.delete_dir(_key(prefix)))
-
-
-def _info(url: str) -> "pa.fs.FileInfo":
-    return _ask(url, lambda store: store.get_file_info(_key(url)))
-
-
-def _ask(url: str, request: Callable[["S3FileSystem"], T]) -> T:
+def ask(operation: str, url: str, **parameters: Any) -> Any:
+    """One of S3's operations, by botocore's name. The answer's body has been read."""
     global has_answered
-    settings = tuple(sorted(item for item in os.environ.items() if item[0].startswith("AWS_")))
-    store, until = _connect(settings, os.getpid()), time.monotonic() + _patience_s.get(usual_patience_s)
+    from botocore import exceptions
+
+    (bucket, key), until = _split(url), time.monotonic() + _patience_s.get(usual_patience_s)
+    parameters |= {"Bucket": bucket} if "Prefix" in parameters else {"Bucket": bucket, "Key": key}
     for attempt in itertools.count():
         try:
-            answer, has_answered = request(store), True
-            return answer
-        except ValueError as error:
-            raise InputError(f"{url}: a key cannot be used, as when it has '//' in it ({error})") from None
-        except OSError as error:
-            if not (_BUSY.search(str(error)) or (has_answered and _AWAY in str(error))):
-                raise
-            if time.monotonic() > until:
-                raise Stalled(f"{url}: the server is busy or away ({error})") from None
+            answer, has_answered = getattr(_client(), operation)(**parameters), True
+            return answer | {"Body": answer["Body"].read()} if "Body" in answer else answer
+        except exceptions.ClientError as error:
+            status, trouble = error.response["ResponseMetadata"]["HTTPStatusCode"], str(error)
+            has_answered = True
+            if status == 403:
+                _connect.cache_clear()  # There may be keys by now, or newer ones.
+            if status not in _BUSY and error.response["Error"].get("Code") not in _BUSY:
+                raise OSError(errno.ENOENT if status == 404 else errno.EIO, trouble, url) from None
+        except (
+            exceptions.ConnectionError,
+            exceptions.HTTPClientError,
+            exceptions.IncompleteReadError,
+        ) as error:
+            trouble = str(error)
+            if attempt and not has_answered:
+                raise OSError(errno.EIO, trouble, url) from None
+        except (exceptions.BotoCoreError, ValueError) as error:
+            raise OSError(errno.EIO, str(error), url) from None
+        if attempt and time.monotonic() > until:
+            raise Stalled(f"{url}: the server is busy or away ({trouble})")
         time.sleep(random.uniform(0.5, 1) * min(_LONGEST_PAUSE_S, 0.1 * 2 ** min(attempt, 8)))
-    raise AssertionError
 
 
-def _key(url: str) -> str:
-    return url.removeprefix(SCHEME)
+def _list(prefix: str, **parameters: Any) -> Any:
+    key = _split(prefix)[1]
+    return ask("list_objects_v2", prefix, Prefix=key and f"{key}/", **parameters)
+
+
+def _split(url: str) -> tuple[str, str]:
+    return url.removeprefix(SCHEME).partition("/")[::2]
 
 
 def _is_plain(url: str) -> bool:
-    return not {"", ".", ".."} & set(_key(url).split("/"))
+    return not {"", ".", ".."} & set(url.removeprefix(SCHEME).split("/"))
+
+
+def _client() -> Any:
+    """A forked process must not share its parent's connections."""
+    settings = tuple((name, os.environ[name]) for name in os.environ if name.startswith("AWS_"))
+    with _connecting:
+        return _connect(os.getpid(), settings)
 
 
 @functools.lru_cache(maxsize=1)
-def _connect(settings: tuple[tuple[str, str], ...], _pid: int) -> "S3FileSystem":
-    """A forked process must not share its parent's connections."""
-    from pyarrow.fs import AwsDefaultS3RetryStrategy, S3FileSystem
+def _connect(_pid: int, _settings: object) -> Any:
+    import botocore.config
+    import botocore.session
 
-    given = dict(settings)
-    return S3FileSystem(
-        endpoint_override=given.get("AWS_ENDPOINT_URL_S3") or given.get("AWS_ENDPOINT_URL"),
-        region=given.get("AWS_REGION") or given.get("AWS_DEFAULT_REGION"),
-        tls_ca_file_path=given.get("AWS_CA_BUNDLE") or None,
-        retry_strategy=AwsDefaultS3RetryStrategy(2),
+    session = botocore.session.Session()
+    config = botocore.config.Config(
+        signature_version=None if session.get_credentials() else botocore.UNSIGNED,
+        retries={"total_max_attempts": 1},
         connect_timeout=_SILENCE_S,
-        request_timeout=_SILENCE_S,
+        read_timeout=_SILENCE_S,
+        max_pool_connections=REQUESTS_AT_ONCE,
+        # Many servers other than Amazon's refuse the newer checksums.
+        request_checksum_calculation="when_required",
+        response_checksum_validation="when_required",
     )
+    return session.create_client("s3", os.environ.get("AWS_REGION") or None, config=config)

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import http.server
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -19,8 +20,6 @@ from tests.cluster.waiting import eventually
 
 
 class Bucket:
-    """Seen through another client library than the product's."""
-
     def __init__(self):
         self._client = boto3.client("s3")
         self._client.create_bucket(Bucket="lake")
@@ -41,6 +40,20 @@ class Bucket:
     def keys(self, prefix):
         found = self._client.list_objects_v2(Bucket="lake", Prefix=f"{prefix}/").get("Contents", [])
         return [each["Key"][len(prefix) + 1 :] for each in found if not each["Key"].endswith("/")]
+
+    def keep_versions(self):
+        self._client.put_bucket_versioning(Bucket="lake", VersioningConfiguration={"Status": "Enabled"})
+
+    def versions(self, prefix):
+        for each in self._client.list_object_versions(Bucket="lake", Prefix=prefix)["Versions"]:
+            found = self._client.get_object(Bucket="lake", Key=each["Key"], VersionId=each["VersionId"])
+            yield each["Key"], found["Body"].read()
+
+    def unfinished(self, prefix):
+        """The pieces of uploads that were neither completed nor aborted."""
+        found = self._client.list_multipart_uploads(Bucket="lake", Prefix=prefix).get("Uploads", [])
+        parts = [self._client.list_parts(Bucket="lake", Key=u["Key"], UploadId=u["UploadId"]) for u in found]
+        return [piece for each in parts for piece in each.get("Parts", [])]
 
 
 @contextlib.contextmanager
@@ -75,7 +88,7 @@ def loopback_bucket(folder):
 
 @contextlib.contextmanager
 def proxy(trouble, start, *, for_s, tls=None):
-    """Before the bucket. From the first request whose head has `start` in it, it throttles or hangs up.
+    """Before the bucket. From the first request whose first line matches `start`, it throttles or hangs up.
 
     Yields a list that gets the time of that request.
     """
@@ -89,7 +102,7 @@ def proxy(trouble, start, *, for_s, tls=None):
             while self.headers.get("Transfer-Encoding") and (size := int(self.rfile.readline(), 16)):
                 body += self.rfile.read(size + 2)[:-2]
             del self.headers["Transfer-Encoding"], self.headers["Expect"]
-            if not began and start in f"{self.requestline}{self.headers}":
+            if not began and re.search(start, self.requestline):
                 began.append(time.monotonic())
             self.close_connection = True
             if not began or time.monotonic() > began[0] + for_s:

@@ -1,6 +1,8 @@
 """Input and results in S3, on a server of the tests' own on loopback."""
 
+import contextlib
 import gzip
+import itertools
 import json
 import math
 import os
@@ -11,15 +13,17 @@ import sys
 import tempfile
 import threading
 from pathlib import Path
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pyarrow.csv
 import pytest
 
-from elastic_cp import Cluster, ElasticError, InputError, Result, fit, inspect, objects, verify
+from elastic_cp import Cluster, ElasticError, InputError, Result, Stalled, fit, inspect, objects, verify
+from elastic_cp.client import scratch
 from elastic_cp.client.results import remote
 from elastic_cp.cluster.setup import init
-from elastic_cp.protocol.access import rendering
+from elastic_cp.protocol.access import drafts, rendering
 from elastic_cp.tensor.input.files import list_files, whole_content
 from tests.cli.buckets import loopback_bucket, proxy
 from tests.cli.running import MODES, TAP_MODES, run, run_json, taps
@@ -28,6 +32,7 @@ from tests.cluster.waiting import eventually
 from tests.tensor.reading_support import read
 
 TABLE = b"a,b\nx,y\np,q\n"
+READS = ("get", "head", "list")
 
 
 @pytest.fixture(scope="module")
@@ -124,8 +129,10 @@ def test_many_small_objects(bucket, site):
 
 
 def publish(url, job, parts, overwrite=True):
-    """A stand-in for a result, each of whose parts names its job."""
+    """A stand-in for a warm result, each of whose files names its job."""
     with remote.staged(url, overwrite) as folder:
+        (folder / "result/previous").mkdir()
+        (folder / "result/previous/a.parquet").write_text(job)
         (folder / "result/factors/a").mkdir(parents=True)
         for part in range(parts):
             (folder / f"result/factors/a/part-{part:06d}.parquet").write_text(job)
@@ -141,8 +148,8 @@ def published(bucket, prefix):
         except InputError:
             return None
         summary = json.loads(Path(folder, "result.json").read_text())
-        whole = [summary["job"]] * int(summary["software_version"])
-        assert [path.read_text() for path in Path(folder).glob("factors/a/*")] == whole
+        whole = [summary["job"]] * (int(summary["software_version"]) + 1)
+        assert [path.read_text() for path in Path(folder).rglob("*.parquet")] == whole
     keys = [key for key in bucket.keys(prefix) if not key.startswith(".")]
     if "result.json" in keys:  # What another program sees.
         assert [
@@ -151,31 +158,88 @@ def published(bucket, prefix):
     return summary["job"]
 
 
-def test_a_result_is_whole_wherever_its_export_fails(bucket, monkeypatch):
+def publish_until_the_server_goes(url, job, parts, writes):
+    ask, left = objects.ask, iter(range(writes))
+
+    def fallible(operation, url, **parameters):
+        if not operation.startswith(READS) and next(left, None) is None:
+            raise OSError("the server is gone")
+        return ask(operation, url, **parameters)
+
+    with pytest.MonkeyPatch.context() as patch, contextlib.suppress(ElasticError):
+        patch.setattr(objects, "ask", fallible)
+        publish(url, job, parts)
+        return True
+    return False
+
+
+def test_a_result_is_whole_wherever_its_export_fails(bucket):
     seen = []
-    for failing in range(100):
+    for writes in range(100):
         publish("s3://lake/whole", "old", 3)
-        left = iter(range(failing))
-
-        def fallible(request, left=left):
-            def call(*arguments):
-                if next(left, None) is None:
-                    raise OSError("the server is gone")
-                request(*arguments)
-
-            return call
-
-        with monkeypatch.context() as patch:
-            for name in ("put", "copy", "delete"):
-                patch.setattr(objects, name, fallible(getattr(objects, name)))
-            try:
-                publish("s3://lake/whole", "new", 2)
-                break
-            except ElasticError:
-                seen.append(published(bucket, "whole"))
-    assert list(dict.fromkeys([*seen, published(bucket, "whole")])) == ["old", "new"]
+        has_succeeded = publish_until_the_server_goes("s3://lake/whole", "new", 2, writes)
+        seen.append(published(bucket, "whole"))
+        if has_succeeded:
+            break
+    assert [job for job, _ in itertools.groupby(seen)] == ["old", "new"]
     publish("s3://lake/whole", "new", 2)
-    assert len(bucket.keys("whole")) == 3
+    assert len(bucket.keys("whole")) == 4 and not bucket.unfinished("whole")
+
+
+def test_a_result_is_whole_after_any_run_of_failed_exports(bucket):
+    draw, latest = random.Random(0), None
+    for job in map(str, range(12)):
+        has_succeeded = publish_until_the_server_goes("s3://lake/run", job, 1, draw.randrange(7, 17))
+        earlier, latest = latest, published(bucket, "run")
+        assert latest == job or (latest == earlier and not has_succeeded)
+    publish("s3://lake/run", "last", 1)
+    assert latest and len(bucket.keys("run")) == 3
+
+
+def test_a_bucket_with_versions_holds_no_second_copy_of_a_part(bucket, site, through_client):
+    bucket.keep_versions()
+    data = bucket.put("team/versions/taps.parquet", taps())
+    job, out = site.submit(data, 2, modes=TAP_MODES), "s3://lake/team/versions/out"
+    for _ in range(2):
+        assert verify(job.finish(out, overwrite=True), data).agrees
+    tables = [key for key, content in bucket.versions("team/versions/out") if b"PAR1" in content]
+    assert len(tables) == len(set(tables)) == 2 * (len(bucket.keys("team/versions/out")) - 1)
+    assert all(key.startswith("team/versions/out/factors/") for key in tables)
+    assert not through_client and not bucket.unfinished("team/versions")
+
+
+def test_a_writer_that_wakes_after_its_export_changes_nothing(bucket, monkeypatch):
+    with remote.staged("s3://lake/late", False) as folder:
+        hidden = remote.hidden_prefix("s3://lake/late", folder)
+        opening = objects.get(f"{hidden}/{drafts.OPEN}")
+        drafts.write(hidden, "part", b"rows")
+    with monkeypatch.context() as patch:
+        patch.setattr(objects, "get", lambda url: opening)
+        drafts.write(hidden, "part", b"late")
+    assert objects.get("s3://lake/late/part") == b"rows"
+
+
+def test_a_part_is_sent_in_pieces_and_may_be_completed_twice(bucket, monkeypatch):
+    monkeypatch.setattr(drafts, "_PIECE_BYTES", 5 << 20)
+    complete, rows = drafts.Draft.complete, random.Random(0).randbytes(11 << 20)
+    monkeypatch.setattr(drafts.Draft, "complete", lambda *given: (complete(*given), complete(*given)))
+    with remote.staged("s3://lake/pieces", False) as folder:
+        (folder / "result/part").write_bytes(rows)
+    assert objects.get("s3://lake/pieces/part") == rows
+
+
+def test_the_claim_of_another_machine_with_the_same_name_holds(bucket, tmp_path, monkeypatch):
+    (boot := tmp_path / "boot").write_text("another")
+    with monkeypatch.context() as elsewhere:
+        elsewhere.setattr(scratch, "_BOOT", boot)
+        elsewhere.setattr(remote, "discard", lambda hidden: None)
+        with remote._opened("s3://lake/twins", "0") as (_, hidden):
+            remote._claim("s3://lake/twins", hidden)
+    with pytest.raises(ElasticError, match="another export is writing"):
+        publish("s3://lake/twins", "here", 1)
+    monkeypatch.setattr(scratch, "_BOOT", boot)
+    publish("s3://lake/twins", "there", 1)
+    assert len(bucket.keys("twins")) == 3
 
 
 def test_of_racing_exports_at_most_one_is_published(bucket):
@@ -207,7 +271,7 @@ def test_nothing_else_is_replaced(bucket):
     bucket.put("kept/factors/mine.txt", b"mine")
     with pytest.raises(InputError, match=r"holds factors/mine\.txt"):
         publish("s3://lake/kept", "new", 1)
-    assert len(bucket.keys("kept")) == 3
+    assert len(bucket.keys("kept")) == 4
 
 
 @pytest.mark.parametrize("has_result", [False, True])
@@ -224,24 +288,35 @@ def test_an_object_that_is_only_named_like_a_part_is_never_deleted(bucket, name,
 
 def test_an_export_leaves_one_inside_its_prefix_alone(bucket):
     with remote.staged("s3://lake/outer/inner", False) as folder:
-        objects.put(f"{remote.hidden_prefix('s3://lake/outer/inner', folder)}/result/part", b"rows")
+        drafts.write(remote.hidden_prefix("s3://lake/outer/inner", folder), "part", b"rows")
         with pytest.raises(InputError, match="holds inner/"):
             publish("s3://lake/outer", "outer", 1)
     assert bucket.keys("outer") == ["inner/_SUCCESS", "inner/part"]
 
 
 def test_an_export_whose_parts_were_deleted_fails(bucket):
-    with pytest.raises(ElasticError, match="deleted the parts"), remote.staged("s3://lake/gone", False):
-        objects.delete_under("s3://lake/gone")
+    with pytest.raises(ElasticError, match="deleted the parts"), remote.staged("s3://lake/gone", False) as at:
+        remote.discard(remote.hidden_prefix("s3://lake/gone", at))
 
 
 @pytest.mark.parametrize("trouble", ["throttle", "outage"])
-@pytest.mark.parametrize("start", ["GET /lake/rough/taps", "/result/", "x-amz-copy-source"])
+@pytest.mark.parametrize("start", ["GET /lake/rough/taps", r"PUT \S+/factors/", r"POST \S+uploadId"])
 def test_a_fit_waits_out_a_server_in_trouble(bucket, trouble, start):
     data, out = bucket.put("rough/taps.parquet", taps()), f"s3://lake/calm/{trouble}{len(start)}"
-    with proxy(trouble, start, for_s=6) as troubled:
+    # The longer outlasts a node's patience with a part, and the time after which a read counts as hung.
+    with proxy(trouble, start, for_s=25 if trouble == "outage" and "POST" not in start else 6) as troubled:
         run("fit", data, *MODES, "--rank", 2, "--out", out)
     assert troubled and verify(Result(out), data).agrees
+
+
+@pytest.mark.parametrize("trouble", ["throttle", "outage"])
+def test_a_request_is_repeated_for_all_its_patience_and_no_longer(bucket, trouble, monkeypatch):
+    url, pauses = bucket.put("patient/a.csv", TABLE), []
+    objects.get(url)
+    monkeypatch.setattr(objects, "time", SimpleNamespace(monotonic=lambda: sum(pauses), sleep=pauses.append))
+    with proxy(trouble, "", for_s=math.inf), objects.patience(60), pytest.raises(Stalled):
+        objects.get(url)
+    assert 60 < sum(pauses) <= 64
 
 
 def test_a_fit_that_cannot_be_written_is_kept_and_blocks_no_later_export(bucket, tmp_path, monkeypatch):
@@ -249,7 +324,7 @@ def test_a_fit_that_cannot_be_written_is_kept_and_blocks_no_later_export(bucket,
     data, out = bucket.put("lost/taps.parquet", taps()), "s3://lake/lost-fit"
     command = ("fit", data, *MODES, "--rank", 2, "--out", out, "--overwrite")
     earlier = run_json(*command)["job"]
-    with proxy("outage", "x-amz-copy-source", for_s=math.inf):
+    with proxy("outage", r"DELETE \S+/factors/", for_s=math.inf):
         complaint = run(*command, "--stall-timeout", 3, status=4).stderr
     kept = Result(complaint.rpartition("is kept in ")[2].strip())
     assert verify(kept, data).agrees and Result(out).summary.job == kept.summary.job != earlier
@@ -263,7 +338,7 @@ def test_the_authority_in_aws_ca_bundle_is_trusted(bucket, tmp_path, monkeypatch
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(keys.certificate, keys.private_key)
     with proxy("outage", "never", for_s=0, tls=tls):
-        assert "60" in run("inspect", data, status=2).stderr
+        assert "CERTIFICATE_VERIFY_FAILED" in run("inspect", data, status=2).stderr
         monkeypatch.setenv("AWS_CA_BUNDLE", str(keys.authority))
         assert run_json("inspect", data)["rows"] == 2
 
@@ -285,13 +360,16 @@ def test_a_reader_notices_a_replacement(bucket, tmp_path):
 def test_a_killed_export_leaves_nothing(bucket):
     program = (
         "import os; from elastic_cp.client.results import remote\n"
-        "with remote.staged('s3://lake/killed', False): os.kill(os.getpid(), 9)"
+        "with remote.staged('s3://lake/killed', False) as folder:\n"
+        "    remote.drafts.write(remote.hidden_prefix('s3://lake/killed', folder), 'part', b'rows')\n"
+        "    os.kill(os.getpid(), 9)"
     )
     assert subprocess.run([sys.executable, "-c", program]).returncode == -9
     eventually(lambda: not bucket.keys("killed"))
+    assert not bucket.unfinished("killed")
 
 
-@pytest.mark.parametrize("successor", [None, b""])
+@pytest.mark.parametrize("successor", [None, b"", TABLE.upper()])
 def test_an_object_that_goes_while_it_is_read_is_not_waited_for(bucket, successor):
     opened = objects.Object(url := bucket.put("going/a.csv", TABLE))
     objects.delete(url) if successor is None else objects.put(url, successor)
@@ -300,10 +378,9 @@ def test_an_object_that_goes_while_it_is_read_is_not_waited_for(bucket, successo
 
 
 def test_a_forked_process_makes_a_client_of_its_own(bucket, monkeypatch):
-    url = bucket.put("forked/a.csv", TABLE)
-    stores = [objects._ask(url, lambda store: store) for _ in range(2)]
+    clients = [objects._client() for _ in range(2)]
     monkeypatch.setattr(os, "getpid", lambda: 0)
-    assert stores[0] is stores[1] is not objects._ask(url, lambda store: store)
+    assert clients[0] is clients[1] is not objects._client()
 
 
 def test_a_job_that_is_deleted_during_its_export_gives_no_result_without_inputs(bucket, site, tmp_path):

@@ -23,6 +23,7 @@ from elastic_cp.errors import InputError
 FOREIGN_AGE_S = 24 * 3600.0
 """A shared drive may not pass locks between hosts, so another host's folder must also be this old."""
 _NAME = re.compile(r"\.elastic-cp-(?P<host>[0-9a-f]{8})-[0-9a-f]{16}\.partial")
+_BOOT = Path("/proc/sys/kernel/random/boot_id")
 _LOCK = "lock"
 _ASIDE = "aside"
 
@@ -61,10 +62,17 @@ def is_scratch(name: str) -> bool:
     return _NAME.fullmatch(name) is not None
 
 
-def has_ended(folder: Path) -> bool:
-    """Whether the folder is known to be one that this host made and has removed."""
-    name = _NAME.fullmatch(folder.name)
-    return name is not None and name["host"] == _host() and folder.parent.is_dir() and not folder.exists()
+def whereabouts(folder: Path) -> bytes:
+    """Differs between machines and between containers, also where they have one host name."""
+    boot = _BOOT.read_text().strip() if _BOOT.exists() else _host()
+    parent = folder.parent.stat()
+    return f"{boot}:{parent.st_dev}:{parent.st_ino} ".encode() + bytes(folder)
+
+
+def has_ended(where: bytes) -> bool:
+    """Whether the folder with these `whereabouts` is known to have been removed."""
+    folder = Path(os.fsdecode(where.partition(b" ")[2]))
+    return os.path.isdir(folder.parent) and whereabouts(folder) == where and not folder.exists()
 
 
 def set_aside(path: Path, folder: Path) -> None:

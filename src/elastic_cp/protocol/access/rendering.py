@@ -11,6 +11,7 @@ import numpy as np
 from elastic_cp import objects
 from elastic_cp.errors import InputError, Stalled
 from elastic_cp.model.block import Array
+from elastic_cp.protocol.access import drafts
 from elastic_cp.protocol.core.packing import as_array
 from elastic_cp.protocol.core.ports import Host, Request
 from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, Overdue, Watchdog
@@ -84,11 +85,12 @@ class Renderer:
             return False
 
         def write() -> None:
-            search.check_allowed(staging, self._host.data_folders)
             if objects.is_url(staging):
+                search.check_allowed(os.path.dirname(staging), self._host.data_folders)
                 with objects.patience(FIRST_PATIENCE_S / 2):
-                    _put_staged(staging, path, data)
+                    drafts.write(staging, path, data)
             else:
+                search.check_allowed(staging, self._host.data_folders)
                 write_staged(Path(staging), path, data)
 
         try:
@@ -98,14 +100,6 @@ class Renderer:
         except (InputError, OSError, Overdue, Stalled):
             return False
         return True
-
-
-def _put_staged(staging: str, path: str, data: bytes) -> None:
-    """This node's settings may lead to another server than the client's, or the export may be over."""
-    target = f"{staging}/{RESULT}/{path}"
-    if not objects.is_within(target, staging) or not objects.is_object(f"{staging}/{objects.OPEN}"):
-        raise InputError(f"{target} is in no export that is under way")
-    objects.put(target, data)
 
 
 def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:
