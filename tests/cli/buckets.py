@@ -87,7 +87,7 @@ def loopback_bucket(folder):
 
 
 @contextlib.contextmanager
-def proxy(trouble, start, *, for_s, tls=None):
+def proxy(trouble, start, *, for_s, only_those=False, tls=None):
     """Before the bucket. From the first request whose first line matches `start`, it throttles or hangs up.
 
     Yields a list that gets the time of that request.
@@ -102,10 +102,10 @@ def proxy(trouble, start, *, for_s, tls=None):
             while self.headers.get("Transfer-Encoding") and (size := int(self.rfile.readline(), 16)):
                 body += self.rfile.read(size + 2)[:-2]
             del self.headers["Transfer-Encoding"], self.headers["Expect"]
-            if not began and re.search(start, self.requestline):
+            if (matches := re.search(start, self.requestline)) and not began:
                 began.append(time.monotonic())
             self.close_connection = True
-            if not began or time.monotonic() > began[0] + for_s:
+            if not began or (only_those and not matches) or time.monotonic() > began[0] + for_s:
                 with contextlib.closing(http.client.HTTPConnection(behind)) as server:
                     server.request(self.command, self.path, body, dict(self.headers))
                     answer = server.getresponse()

@@ -7,9 +7,11 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from tests.cli.running import COMMAND
 
-COMMITS = ("55dcf9d", "56597c8")
+COMMITS = ("55dcf9d", "56597c8", "3c045e6")
 ROOT = Path(__file__).parents[2]
 
 # Added to the release's versions.py. A fit is over too soon to be caught running, and on one host
@@ -35,11 +37,14 @@ class Versions(Versions):
             self._steps._controller.seal_at = lambda ready, now: math.inf
         super().take(pin)
 '''
+# Added to its allocation.py, if it runs small jobs side by side. Otherwise none would be caught queued.
+ONE_AT_A_TIME = "_is_large = lambda claim, everyone: True"
 
 
-def is_in_history(commit):
-    found = subprocess.run(f"git cat-file -e {commit}", shell=True, cwd=ROOT, capture_output=True)
-    return found.returncode == 0
+def from_history(command, commit, path=""):
+    if subprocess.run(f"git cat-file -e {commit}", shell=True, cwd=ROOT, capture_output=True).returncode:
+        pytest.skip(f"this copy of the repository lacks the release's commit, {commit}")
+    return subprocess.check_output(["git", command, commit + path], cwd=ROOT)
 
 
 class Release:
@@ -71,8 +76,7 @@ class Release:
         return done.stdout
 
     def _build(self):
-        archive = subprocess.run(["git", "archive", self.commit], cwd=ROOT, check=True, capture_output=True)
-        subprocess.run(["tar", "-x"], input=archive.stdout, cwd=self.folder, check=True)
+        subprocess.run(["tar", "-x"], input=from_history("archive", self.commit), cwd=self.folder, check=True)
         setup = self.folder / "setup.py"
         setup.write_text(
             setup.read_text().replace("-O3", "-O1")
@@ -85,4 +89,6 @@ class Release:
         package = ".".join(placement.parent.relative_to(self.folder / "src").parts)
         with open(versions, "a") as source:
             source.write(STANDING_STILL.replace("PACKAGE", package))
+        for allocation in self.folder.glob("src/elastic_cp/protocol/epochs/allocation.py"):
+            allocation.write_text(allocation.read_text() + ONE_AT_A_TIME)
         assert self.python("import elastic_cp; print(elastic_cp.__file__)").startswith(str(self.folder))
