@@ -132,6 +132,19 @@ def resumptions(hosts):
             yield changed(after, [int(heir)], **Host()._asdict())
 
 
+def going_on_alone(hosts):
+    said = reports(hosts, range(len(hosts)))
+    for each, host in enumerate(hosts):
+        if host.votes and resuming.is_sole_heir(str(each), said, len(hosts)):
+            if host.log < WHOLE:
+                raise Broken(f"a host goes on alone without all that was committed: {hosts}")
+            after = [other._replace(is_current=False, seated=False) for other in hosts]
+            yield changed(after, [each], **Host()._asdict())
+
+
+EVERY_MOVE = (admissions, service, faults, resumptions, going_on_alone)
+
+
 def is_within_bounds(hosts):
     """Three hosts are explored whole. Five have up to two lengths of log that are whole, and one newcomer."""
     whole = {host.log for host in hosts if host.log >= WHOLE}
@@ -149,7 +162,7 @@ def explore(count, moves):
 
 @pytest.mark.parametrize("count", [3, 5])
 def test_no_order_takes_the_ledger_back(count):
-    assert len(explore(count, (admissions, service, faults, resumptions))) > 100
+    assert len(explore(count, EVERY_MOVE)) > 100
 
 
 @pytest.mark.parametrize("count", [3, 5])
@@ -159,6 +172,12 @@ def test_hosts_that_all_answer_serve_unaided_if_one_at_most_is_being_replaced(co
         is_joining = any(host.is_learner and host.votes for host in hosts)
         if sum(not (host.log and host.seated) or host.is_learner for host in hosts) <= 1 and not is_joining:
             assert any(map(list, map(majorities, [hosts, *admissions(hosts)]))), hosts
+
+
+def test_three_hosts_that_all_answer_serve_unaided_after_any_resumptions_too():
+    for hosts in explore(3, EVERY_MOVE):
+        if sum(not host.log for host in hosts) <= 1 and not any(host.is_learner for host in hosts):
+            assert any([*majorities(then), *going_on_alone(then)] for then in [hosts, *admissions(hosts)])
 
 
 @pytest.mark.parametrize("count", [3, 5])
@@ -179,4 +198,4 @@ def test_planted_bugs_are_caught(monkeypatch, count, bug):
     rule = resuming.may_vote
     monkeypatch.setattr(resuming, "may_vote", lambda me, said: bug(rule, me, said))
     with pytest.raises(Broken):
-        explore(count, (admissions, service, faults, resumptions))
+        explore(count, EVERY_MOVE)

@@ -135,6 +135,28 @@ def test_an_old_disk_stops_no_sound_member_and_a_later_loss_is_survived(cluster)
     assert count_up(cluster) == 13
 
 
+def test_a_disk_from_before_a_resumption_needs_no_operator_once_all_hosts_answer(cluster):
+    old, _, away = cluster
+    count_up(cluster)
+    old.pause()
+    shutil.copytree(old.data_dir, backup := old.data_dir.with_name("backup"))
+    old.resume()
+    away.kill()
+    restart(old)
+    eventually(lambda: old.log().endswith(f"no answer from {away.address}\n"))
+    resume(cluster)
+    assert count_up(cluster, 10) == 11
+    old.kill()
+    old.wipe()
+    backup.rename(old.data_dir)
+    away.start()
+    old.start()
+    assert count_up(cluster) == 12
+    cluster.wait_ready()
+    away.kill()
+    assert count_up(cluster) == 13
+
+
 def test_a_rolling_restart_needs_no_operator_and_keeps_every_member(cluster):
     for count, machine in enumerate(cluster, 1):
         restart(machine)

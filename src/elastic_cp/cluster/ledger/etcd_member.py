@@ -21,7 +21,7 @@ from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger import etcd_log, founding, resuming
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, serves
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost, ledger_hosts_of
-from elastic_cp.cluster.ledger.operating import AskReport, Resume, ask_reports
+from elastic_cp.cluster.ledger.operating import Resume, ask_reports
 from elastic_cp.cluster.ledger.resuming import Report
 from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.server import serve
@@ -52,6 +52,8 @@ class EtcdMember:
         self._standing = founding.load(etcd.folder)
         self._votes = False
         """A disk is not swapped under a running process, so this outlasts restarts of etcd alone."""
+        self._is_resuming = False
+        """This run of etcd begins a generation, and has not served yet."""
         self._complaint = ""
         self._orders: asyncio.Queue[tuple[Resume, asyncio.Future[bool]]] = asyncio.Queue()
         try:
@@ -74,15 +76,15 @@ class EtcdMember:
         finally:
             await self._network.close()
 
-    async def _answer(self, request: Request[Any]) -> Report | founding.Standing | bool:
+    async def _answer(self, request: Request[Any]) -> Report | bool:
         if isinstance(request, Resume):
             self._orders.put_nowait((request, obeyed := asyncio.get_running_loop().create_future()))
             return bool(await obeyed)
-        return await self._report() if isinstance(request, AskReport) else self._standing
+        return await self._report()
 
     def _obey(self, order: Resume) -> bool:
-        """etcd has stopped. A log that has moved since the operator looked shows that the ledger serves."""
-        log.warning("the operator has told the ledger to resume from %s", order.heir)
+        """etcd has stopped. A log that has moved since the order was given shows that the ledger serves."""
+        log.warning("the ledger is to resume from %s", order.heir)
         if etcd_log.end_of(self._etcd.folder) != order.log_end:
             return False
         try:
@@ -107,8 +109,8 @@ class EtcdMember:
                     failures = 0
                 members, token = await self._prepare()
                 self._votes, self._complaint, started = True, "", time.monotonic()
-                forced, is_alone = is_alone, False
-                status = await self._run(members, token, forced)
+                self._is_resuming, is_alone = is_alone, False
+                status = await self._run(members, token)
                 log.warning("etcd ended with status %d", status)
                 gave_up_at_once = status >= 0 and time.monotonic() - started < STEADY_S
                 failures = failures + 1 if gave_up_at_once else 0
@@ -129,22 +131,26 @@ class EtcdMember:
             return False
         return await self._others_serve(reports)
 
-    async def _run(self, members: Sequence[LedgerHost], token: str | None, is_alone: bool) -> int:
-        running = asyncio.create_task(self._etcd.run(members, token, is_alone=is_alone))
+    async def _run(self, members: Sequence[LedgerHost], token: str | None) -> int:
+        running = asyncio.create_task(self._etcd.run(members, token, is_alone=self._is_resuming))
         try:
-            await first(asyncio.shield(running), self._until_left_out(), self._settle_in())
+            await first(asyncio.shield(running), self._watch(), self._settle_in())
         finally:
             running.cancel()
             await asyncio.wait([running])
         return -signal.SIGTERM if running.cancelled() else running.result()
 
-    async def _until_left_out(self) -> None:
-        """For a member that was only paused or cut off when the operator resumed the ledger."""
-        addresses = [host.gate_address for host in self._others]
+    async def _watch(self) -> None:
+        """Returns if the ledger has resumed without this member, which was only paused or cut off."""
         while self._votes:
             await asyncio.sleep(LOOK_EVERY_S)
-            standings = await founding.ask_each(self._network, addresses, founding.AskStanding())
-            self._votes = not any(each and each.generation > self._standing.generation for each in standings)
+            reports, mine = await self._reports(), self._standing.generation
+            self._votes = all(each.standing.generation <= mine for each in reports.values())
+            if not self._is_resuming and resuming.is_sole_heir(self._me, reports, len(self._hosts)):
+                async with self._ledger([]) as own:
+                    if not await serves(own):
+                        order = Resume(self._me, resuming.next_generation(reports), reports[self._me].log_end)
+                        self._orders.put_nowait((order, asyncio.Future()))
 
     async def _settle_in(self) -> None:
         """Has a learner promoted, which etcd refuses until it has caught up. Never returns."""
@@ -156,6 +162,7 @@ class EtcdMember:
                     status = await ledger.gateway.post_patiently("maintenance/status", {})
                     if not status.get("isLearner"):
                         await ledger.peek("probe")
+                        self._is_resuming = False
                         self._amend(served_with=self._etcd.setup, is_learner=False)
                         log.info("this member serves")
                         break

@@ -8,22 +8,15 @@ A host whose mark is in a founding has had the same disk since, so it has forgot
 import contextlib
 import logging
 import secrets
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
 from elastic_cp.cluster.ledger.etcd_log import has_log
 from elastic_cp.cluster.storage import files, json_files
-from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.ports import Network, Request
-from elastic_cp.protocol.core.tasks import every
-
-T = TypeVar("T")
 
 FORMAT = 1
-ASK_S = 3.0
 
 log = logging.getLogger(__name__)
 
@@ -42,10 +35,6 @@ class Standing(msgspec.Struct, frozen=True):
     """It has joined, and may have no vote yet."""
     served_with: str = ""
     """The release and settings of etcd with which the member last served."""
-
-
-class AskStanding(Request[Standing], frozen=True):
-    pass
 
 
 def fresh(*, is_blank: bool) -> Standing:
@@ -73,11 +62,6 @@ def load(folder: Path) -> Standing:
 def store(folder: Path, standing: Standing) -> None:
     files.make_folder(folder)
     files.write_durably(folder / "standing.json", json_files.encode(standing))
-
-
-async def ask_each(network: Network, addresses: Iterable[str], request: Request[T]) -> list[T | None]:
-    """None for each that does not answer."""
-    return await every(ask(network, address, request, ASK_S) for address in addresses)
 
 
 def my_founding(mine: Standing, others: Sequence[Standing | None], *, is_first: bool) -> tuple[str, ...]:

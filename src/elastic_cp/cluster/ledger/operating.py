@@ -1,7 +1,6 @@
 """The operator's side of a ledger that waits: learning why, and telling it to go on without some hosts."""
 
 import asyncio
-import time
 from collections.abc import Sequence
 
 from elastic_cp.cluster.config import ClusterConfig, connect
@@ -9,13 +8,13 @@ from elastic_cp.cluster.ledger import resuming
 from elastic_cp.cluster.ledger.etcd_ledger import serves
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
-from elastic_cp.cluster.ledger.founding import ask_each
 from elastic_cp.cluster.ledger.resuming import Report
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Network, Request
-from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.core.tasks import every, now
 
+ASK_S = 3.0
 UNAIDED_S = 10.0
 """Hosts that all answer get this long to start by themselves."""
 PATIENCE_S = 60.0
@@ -34,7 +33,7 @@ class Resume(Request[bool], frozen=True):
 
 
 async def ask_reports(network: Network, hosts: Sequence[LedgerHost]) -> dict[str, Report]:
-    answers = await ask_each(network, [host.gate_address for host in hosts], AskReport())
+    answers = await every(ask(network, host.gate_address, AskReport(), ASK_S) for host in hosts)
     return {host.hostname: report for host, report in zip(hosts, answers, strict=True) if report}
 
 
@@ -77,8 +76,7 @@ async def _order(network: Network, hosts: Sequence[LedgerHost], reports: dict[st
     """The heir goes last: with the others gone, the absent hosts cannot keep the old generation going."""
     heir, addresses = resuming.heir(reports), {host.hostname: host.gate_address for host in hosts}
     assert heir is not None
-    # By the clock, so that it also follows a generation that only absent hosts know of.
-    generation = max(int(time.time()), *(each.standing.generation + 1 for each in reports.values()))
+    generation = resuming.next_generation(reports)
     for name in sorted(reports, key=lambda name: name == heir):
         if not await ask(
             network, addresses[name], Resume(heir, generation, reports[name].log_end), PATIENCE_S

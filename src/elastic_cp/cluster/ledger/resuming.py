@@ -1,4 +1,4 @@
-"""Decides when a ledger host that starts with a log may let its member vote. Pure functions.
+"""Decides when a ledger host that starts with a log may let its member vote.
 
 Nothing on a restored disk says that it is old, and its vote can elect a member that lacks committed history.
 So etcd starts only when one of these holds:
@@ -7,9 +7,11 @@ the others serve     they have committed without this member, so they have all t
 all hosts answer     and those who then vote without the newest log are too few to elect one of their own
 
 Otherwise it takes the operator. The newest log at hand then begins a new *generation* with no other member,
-and all other logs are set aside. So logs that may have forked never meet.
+and all other logs are set aside. So logs that may have forked never meet. If all hosts answer and only one
+has a log of the latest generation, there is nobody to wait for, and that one does so unasked.
 """
 
+import time
 from collections.abc import Mapping
 
 import msgspec
@@ -52,3 +54,14 @@ def heir(reports: Mapping[str, Report]) -> str | None:
     """The host from whose log a new generation would begin."""
     ends = {name: each.log_end for name, each in current(reports).items() if each.log_end}
     return max(ends, key=ends.__getitem__, default=None)
+
+
+def is_sole_heir(me: str, reports: Mapping[str, Report], hosts: int) -> bool:
+    """Where most disks are empty, they may only be unmounted, so that is for the operator to judge."""
+    logs = sum(each.log_end is not None for each in reports.values())
+    return 1 < len(reports) == hosts and 2 * logs > hosts and list(current(reports)) == [me]
+
+
+def next_generation(reports: Mapping[str, Report]) -> int:
+    """By the clock, so that it also follows a generation that only absent hosts know of."""
+    return max(int(time.time()), *(each.standing.generation + 1 for each in reports.values()))
