@@ -8,6 +8,8 @@ import contextlib
 import ssl
 
 RECORD_BYTES = 16 << 10
+LONGEST_RECORD_BYTES = RECORD_BYTES + 5 + 256
+"""Encrypted, by RFC 8446."""
 
 
 class Tls:
@@ -25,11 +27,13 @@ class Tls:
         view = memoryview(data)
         for start in range(0, max(len(view), 1), RECORD_BYTES):
             self._incoming.write(view[start : start + RECORD_BYTES])
+            # Reading half a record raises an exception, which would add a quarter to the cost.
+            kept_bytes = LONGEST_RECORD_BYTES if start + RECORD_BYTES < len(view) else 0
             with contextlib.suppress(ssl.SSLWantReadError):
                 if not self.is_established:
                     self._session.do_handshake()
                     self.is_established = True
-                while self._incoming.pending:
+                while self._incoming.pending > kept_bytes:
                     piece = self._session.read(RECORD_BYTES)
                     if not piece:
                         raise ssl.SSLEOFError("the peer ended the session")
