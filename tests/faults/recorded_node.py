@@ -29,7 +29,7 @@ from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs.messages import Open
-from elastic_cp.protocol.jobs import leader
+from elastic_cp.protocol.jobs import upkeep
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.search.messages import RunTrial
 from elastic_cp.protocol.train import messages as m
@@ -365,5 +365,5 @@ def _exchange(request):
 
 
 if __name__ == "__main__":
-    leader.SCRUB_EVERY_S = float(os.environ.get("FAULTS_SCRUB_S", leader.SCRUB_EVERY_S))
+    upkeep.SCRUB_EVERY_S = float(os.environ.get("FAULTS_SCRUB_S", upkeep.SCRUB_EVERY_S))
     parent.main(RecordedNode)

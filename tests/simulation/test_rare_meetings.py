@@ -9,12 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import registry
-from elastic_cp.protocol.core.forwarding import Forwarder
+from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs.view import JobWriter, View
-from elastic_cp.protocol.jobs import election
-from elastic_cp.protocol.jobs.coordinator import Coordinator
+from elastic_cp.protocol.jobs import election, watching
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.load import copies
 from elastic_cp.protocol.nodes.membership import Membership
@@ -238,7 +237,7 @@ async def test_an_unreadable_block_is_tried_again_while_the_uploads_are_outside_
     world.wires.delays.clear()
 
 
-@guards(Coordinator, "_take_a_third_machine", lambda *_: asyncio.Future(), shows_as="slow disk", machines=3)
+@guards(watching, "_gains", lambda *_: False, shows_as="slow disk", machines=3)
 async def test_a_search_takes_in_a_machine_that_returns_to_get_round_a_slow_disk(world):
     away, slow = followers(world)
     away.kill()
@@ -260,9 +259,9 @@ def below(world, inner):
 
 
 @guards(
-    Forwarder,
-    "_hop",
-    lambda forwarder, address, request: forwarder.peers.call(address, request),
+    Peers,
+    "call_or_avoid",
+    Peers.call,
     shows_as="every call waits",
     limits=narrow_tree(2),
 )

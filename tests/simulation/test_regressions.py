@@ -10,7 +10,7 @@ from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import packing, records
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.epochs.allocation import Allocation
-from elastic_cp.protocol.jobs import coordinator, leader
+from elastic_cp.protocol.jobs import coordinator, upkeep
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults
@@ -217,8 +217,9 @@ async def test_a_shard_that_is_listed_and_unreadable_neither_spins_nor_blocks_th
     copies = world.written[world.records[job].latest.shards.name(0)]
     for file in copies:
         file.unreadable = True
-    followers(world)[0].kill()
-    followers(world)[0].start()
+    for place in world.places:  # A survivor might have newer rows, and need no shard.
+        place.kill()
+        place.start()
     await finished(world, await users.submit(world))
     await asyncio.sleep(30)
     assert (await stalled(world, job, "Input/output error")).epoch < 20
@@ -234,7 +235,7 @@ async def test_a_version_that_an_export_held_past_the_jobs_end_is_let_go(world):
 
 
 def test_a_copy_that_rots_while_its_job_is_stalled_is_found(monkeypatch):
-    monkeypatch.setattr(leader, "SCRUB_EVERY_S", 30.0)
+    monkeypatch.setattr(upkeep, "SCRUB_EVERY_S", 30.0)
 
     async def story(world):
         job = await users.submit(world)
@@ -246,7 +247,7 @@ def test_a_copy_that_rots_while_its_job_is_stalled_is_found(monkeypatch):
         name = world.records[job].layout.dictionaries.name(0)
         files = holders(world, name)[0].platter.files
         files[name].damaged = True
-        await asyncio.sleep(leader.SCRUB_EVERY_S)
+        await asyncio.sleep(upkeep.SCRUB_EVERY_S)
         assert world.records[job].state == "stalled" and name not in files
         for place in world.places:
             place.platter.full = False
@@ -255,18 +256,18 @@ def test_a_copy_that_rots_while_its_job_is_stalled_is_found(monkeypatch):
 
 
 def test_a_copy_that_rots_unread_is_replaced(monkeypatch):
-    monkeypatch.setattr(leader, "SCRUB_EVERY_S", 30.0)
+    monkeypatch.setattr(upkeep, "SCRUB_EVERY_S", 30.0)
 
     async def story(world):
         name = await spoil_a_copy_at_rest(world, "damaged")
-        await asyncio.sleep(leader.SCRUB_EVERY_S + leader.AUDIT_EVERY_S + 10)
+        await asyncio.sleep(upkeep.SCRUB_EVERY_S + upkeep.AUDIT_EVERY_S + 10)
         assert [place.platter.files[name].damaged for place in holders(world, name)] == [False] * 3
 
     play(story, World(0, 4, 1))
 
 
 def test_a_copy_that_rots_is_found_although_no_leader_lasts(monkeypatch):
-    monkeypatch.setattr(leader, "SCRUB_EVERY_S", 200.0)
+    monkeypatch.setattr(upkeep, "SCRUB_EVERY_S", 200.0)
 
     async def story(world):
         name = await spoil_a_copy_at_rest(world, "damaged")
@@ -369,7 +370,7 @@ def test_a_cancelled_job_lets_go_of_a_version_when_its_export_ends(client_return
         go_on.set()
         await export
         if not client_returns:
-            await asyncio.sleep(records.HOLD_S + leader.AUDIT_EVERY_S + 10)
+            await asyncio.sleep(records.HOLD_S + upkeep.AUDIT_EVERY_S + 10)
         assert [each.version for each in world.records[job].manifests] == [3, 4]
 
     play(story, World(0, 4, 1))

@@ -73,7 +73,7 @@ def test_a_search_whose_models_are_lost_begins_again(flaw):
 def test_a_search_that_forgets_its_generations_is_caught(plant):
     @plant(searching, "search")
     async def forgetful(search, view, *more):
-        view.writer.record = replace(view.writer.record, searches={})
+        view.writer._claim.record = replace(view.writer.record, searches={})
         await search(view, *more)
 
     with pytest.raises(AssertionError, match="run again"):

@@ -3,7 +3,7 @@
 import asyncio
 
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.jobs import leader
+from elastic_cp.protocol.jobs import upkeep
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.scenarios import (
@@ -92,11 +92,11 @@ async def test_an_upload_on_a_bad_sector_is_read_from_its_other_holder(world):
 
 
 def test_a_copy_on_a_bad_sector_is_replaced(monkeypatch):
-    monkeypatch.setattr(leader, "SCRUB_EVERY_S", 30.0)
+    monkeypatch.setattr(upkeep, "SCRUB_EVERY_S", 30.0)
 
     async def story(world):
         name = await spoil_a_copy_at_rest(world, "unreadable")
-        await asyncio.sleep(leader.SCRUB_EVERY_S + leader.AUDIT_EVERY_S + 10)
+        await asyncio.sleep(upkeep.SCRUB_EVERY_S + upkeep.AUDIT_EVERY_S + 10)
         assert sum(not place.platter.files[name].unreadable for place in holders(world, name)) == 3
 
     play(story, World(0, 4, 1))

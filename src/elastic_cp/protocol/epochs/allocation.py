@@ -4,6 +4,7 @@ Large jobs run one at a time, since two would only halve each other. Small ones 
 busy nodes. Each kind starts in order: loaded jobs first, then the rest as they were submitted.
 """
 
+import asyncio
 import math
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
@@ -72,6 +73,8 @@ class Allocation:
         self._members, self._leader = members, leader
         self._line: dict[str, Claim] = {}
         self._freed = Signal()
+        self.in_turn = asyncio.Lock()
+        """Held while a share is written to the ledger."""
 
     def join(self, claim: Claim) -> None:
         self._line[claim.record.id] = claim
@@ -135,10 +138,8 @@ class Allocation:
         claim.used.update(node.id for node in claim.share.members)
         return claim.share
 
-    async def wait(self, claim: Claim) -> Share:
-        while not (share := self.take(claim)):
-            await first(self._freed.wait(1.0), self._members.changed.wait())
-        return share
+    async def until_changed(self) -> None:
+        await first(self._freed.wait(1.0), self._members.changed.wait())
 
     def reserve(self, job: str, memory: Mapping[str, int]) -> bool:
         """If others hold that memory, the job loses its share, and no later job gets the memory first."""

@@ -21,7 +21,7 @@ from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Signal, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs import messages as m
-from elastic_cp.protocol.epochs.allocation import Allocation, Share
+from elastic_cp.protocol.epochs.allocation import Allocation, Claim, Share
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
 from elastic_cp.protocol.storage.messages import Keeper, ListFolders
@@ -78,12 +78,10 @@ class Blind:
 class JobWriter:
     """Writes a job's record for as long as the epoch stands, and books the time that passes by phase."""
 
-    def __init__(self, cluster: Cluster, record: JobRecord) -> None:
-        self.record = record
-        self.phase = "recover" if record.layout else "list"
+    def __init__(self, cluster: Cluster, claim: Claim) -> None:
+        self._claim = claim
+        self.phase = "recover" if self.record.layout else "list"
         self.done: float | None = None
-        self.share: Share | None = None
-        """Goes into the record with the next write."""
         self._cluster = cluster
         self._writing = asyncio.Lock()
         self._undecided = False
@@ -92,6 +90,10 @@ class JobWriter:
         self._booked_at = now()
         self._unwritten: list[Phase] = []
         self._booked_until = cluster.host.wall_clock()
+
+    @property
+    def record(self) -> JobRecord:
+        return self._claim.record
 
     def enter(self, phase: str) -> None:
         self._book()
@@ -114,9 +116,6 @@ class JobWriter:
                 if record.epoch != mine.epoch or record.ended or record.term > self._cluster.term:
                     raise Superseded
                 record = functools.reduce(JobRecord.with_phase, phases, record)
-                if share := self.share:
-                    machines = tuple(sorted({node.machine for node in share.members}))
-                    record = replace(record, workers=tuple(n.id for n in share.workers), machines=machines)
                 return change(self._with_time(record, seconds))
 
             self._undecided = True
@@ -126,7 +125,7 @@ class JobWriter:
             taken_over = (written.term, written.run) != (self._cluster.term, mine.run)
             if written.deleted or (taken_over and written.epoch != mine.epoch):
                 raise Superseded
-            self.record, self._undecided = written, False
+            self._claim.record, self._undecided = written, False
         for event in written.events:
             if event not in mine.events:
                 log.info("job %s, epoch %d: %s", written.id, written.epoch, event.text)

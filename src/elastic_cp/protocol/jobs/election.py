@@ -161,7 +161,7 @@ class Election:
         was_silent = following.silent_s >= following.pulse.silence_s and following.lease != lease
         predecessor = following.lease.leader if following.lease and was_silent else None
         self.leader = self._make_leader(lease)
-        self.leader.renewal_due_at += self._slack_s()
+        self.leader.root.renewal_due_at += self._slack_s()
         following.follow(lease)
         following.leads = True
         following.hurry()
@@ -174,11 +174,11 @@ class Election:
         """Returns when another node has the lease."""
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
-            if leader.defends_lease() and (renewed := await self._registry.claim_lease(lease, revision)):
+            if leader.root.defends_lease() and (renewed := await self._registry.claim_lease(lease, revision)):
                 revision = renewed
             else:
                 found, revision = await self._registry.lease()
                 if found != lease:
                     self._following.follow(found)
                     return
-            leader.renewal_due_at = now() + self._slack_s()
+            leader.root.renewal_due_at = now() + self._slack_s()

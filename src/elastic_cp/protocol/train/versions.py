@@ -63,7 +63,6 @@ class Outdone(Exception):
 
 class Versions:
     def __init__(self, view: View, layout: Layout, steps: Steps, earned: State | None = None) -> None:
-        self.saved = Signal()
         self._earned = earned
         self._view = view
         self._layout = layout
@@ -109,7 +108,6 @@ class Versions:
             if pin.verdict in FINAL_STATES:
                 return await self._end(manifest, pin.verdict)
             await self._commit(manifest)
-            self.saved.notify()
             if self._pin is pin:
                 self._gap_s = _gap_s(now() - self._pinned_at, SHORTEST_GAP_S)
                 self._pin, self._steps.saved_at, self._steps.saving = None, now(), False

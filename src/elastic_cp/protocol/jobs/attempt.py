@@ -1,0 +1,158 @@
+"""The work of one epoch: from wherever the job stands to the end of its rank, if nothing goes wrong."""
+
+import asyncio
+import contextlib
+import logging
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from elastic_cp.model.control.controller import Controller
+from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.records import Inputs, Layout, State
+from elastic_cp.protocol.core.tasks import both, every, first, now
+from elastic_cp.protocol.epochs.view import (
+    Recover,
+    View,
+)
+from elastic_cp.protocol.load import copies, listing, loading
+from elastic_cp.protocol.search import searching
+from elastic_cp.protocol.train import ranks, restoring, resuming
+from elastic_cp.protocol.train.resuming import Start
+from elastic_cp.protocol.train.steps import Steps
+from elastic_cp.protocol.train.versions import Versions
+
+MOST_FRUITLESS_EPOCHS = 10
+
+log = logging.getLogger(__name__)
+
+
+class Training(NamedTuple):
+    controller: Controller
+    steps: Steps
+    versions: Versions
+
+
+class Attempt:
+    def __init__(self, view: View) -> None:
+        self.view, self._writer = view, view.writer
+        self.inputs: Inputs | None = None
+        """Of a job that is yet to be loaded."""
+        self.is_searching = False
+        self.training: Training | None = None
+
+    def roles(self) -> dict[str, set[str]]:
+        view, roles = self.view, defaultdict(set)
+        for node in view.blocks:
+            roles[node.id].add("worker")
+        for shard, node in enumerate(view.owners):
+            if view.sharding and not view.sharding.is_private(shard):
+                roles[node.id].add("owner")
+        return roles
+
+    async def look(self) -> None:
+        """Opens the epoch, and finds the job's input or its stored files."""
+        await self.view.open()
+        if layout := self._writer.record.layout:
+            return restoring.require_files(self.view, layout)
+        self._writer.enter("list")
+        async with self._past_blind_machines():
+            self.inputs = await listing.fixed_inputs(self.view)
+
+    async def fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
+        view, writer = self.view, self._writer
+        if ranks.are_fitted(writer.record):
+            return await ranks.conclude(writer)
+        async with self._past_blind_machines():
+            if self.inputs:
+                await loading.load(view, self.inputs)
+            layout = writer.record.layout
+            assert layout is not None
+            if not self.inputs:
+                copies.place_blocks(view, layout)
+            await self._search_and_train(layout.at_rank(writer.record.rank), earned, on_running)
+
+    @contextlib.asynccontextmanager
+    async def _past_blind_machines(self) -> AsyncIterator[None]:
+        """A machine that cannot see a file fails no job if another can. The next epoch reads it there."""
+        try:
+            yield
+        except Refused as refusal:
+            if refusal.code != "unseen":
+                raise
+            await listing.note_blind(self.view, (await listing.fixed_inputs(self.view)).sources, refusal)
+            raise Recover(str(refusal)) from None
+
+    async def _search_and_train(
+        self, layout: Layout, earned: State | None, on_running: Callable[[], None]
+    ) -> None:
+        """The owners need what a search finds. Neither they nor a search under way wait for lost blocks."""
+        view = self.view
+        is_due, blocks_back = searching.is_due(view, layout), asyncio.Event()
+        resumed: Start | None = None
+
+        async def resume() -> Start | None:
+            if is_due or layout.epoch == view.epoch.number:
+                return None
+            start = await restoring.serve(view, layout, await resuming.newest(view, layout))
+            await self._note_resumption(start)
+            return start
+
+        async def bring_back() -> None:
+            if layout.epoch != view.epoch.number:
+                await copies.bring_back(view, layout)
+
+        async def fit() -> None:
+            if is_due:
+                self.is_searching = True
+                await searching.search(view, layout, blocks_back)
+                self.is_searching = False
+            await blocks_back.wait()
+            start = resumed or await restoring.serve(
+                view, layout, resuming.from_the_ledger(self._writer.record, layout)
+            )
+            self._writer.enter("train")
+            await self._train(layout, start, earned)
+
+        async def tend_blocks() -> None:
+            nonlocal resumed
+            _, resumed = await both(bring_back(), resume())
+            view.go_on("running")
+            on_running()
+            if is_due:
+                self._writer.enter("search")
+            blocks_back.set()
+            await copies.copy_blocks(view, layout)
+            await asyncio.Future()
+
+        await first(fit(), tend_blocks())
+
+    async def _note_resumption(self, start: Start) -> None:
+        """Steps that outlive their epoch are progress. That is written down before the job would rest."""
+        record, snapshot = self._writer.record, start.snapshot
+        log.info(
+            "job %s, epoch %d: resuming at step %d from %s, with %d blocks to refit",
+            *(
+                record.id,
+                record.epoch,
+                snapshot.step,
+                "memory" if start.sources else "the ledger",
+                len(start.unfitted),
+            ),
+        )
+        if record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS // 2 and snapshot.sealed_in > record.waited_in:
+            await self._writer.write(lambda record: replace(record, waited_in=snapshot.sealed_in))
+
+    async def _train(self, layout: Layout, start: Start, earned: State | None) -> None:
+        view, record, memory = self.view, self._writer.record, start.snapshot.controller
+        controller = view.cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
+        if earned:
+            controller.finish()
+        if (limit_s := view.spec.time_limit_s) is not None:
+            controller.keep_to(limit_s, limit_s - self._writer.seconds(), now())
+        steps = Steps(view, layout, controller, start, resumable=not earned)
+        versions = Versions(view, layout, steps, earned)
+        self.training = Training(controller, steps, versions)
+        await first(versions.run(), every([steps.run(versions.wants_pin, versions.take), asyncio.Future()]))

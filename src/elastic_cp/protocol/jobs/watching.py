@@ -1,0 +1,102 @@
+"""Ends an epoch when another view would do better, and shows in the ledger whatever holds the job up."""
+
+import math
+from collections import Counter
+from collections.abc import Awaitable
+
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import UNSAVED
+from elastic_cp.protocol.core.tasks import first, now
+from elastic_cp.protocol.epochs.view import (
+    Recover,
+    View,
+    some,
+)
+from elastic_cp.protocol.jobs.attempt import Attempt
+from elastic_cp.protocol.nodes.heartbeats import TICK_S
+
+CUT_SHOWN_AFTER_S = 0.5
+
+
+class Watch:
+    def __init__(self) -> None:
+        self._shown: tuple[str, set[object]] | None = None
+        """What holds the job up, and the nodes or cuts that it names. It outlasts an epoch."""
+
+    async def over(self, attempt: Attempt, work: Awaitable[None]) -> None:
+        await first(work, _leave_for_a_better_view(attempt), self._show_state(attempt))
+
+    async def _show_state(self, attempt: Attempt) -> None:
+        view = attempt.view
+        while True:
+            reason = self.holdup(attempt)
+            if view.state == "queued" or (reason is None and view.state != "stalled"):
+                await view.writer.set_state(view.state)
+            elif reason is not None:
+                await view.writer.set_state("stalled", reason)
+            await view.changed.wait(TICK_S)
+
+    def holdup(self, attempt: Attempt) -> str | None:
+        """The reason stays as it is for as long as it is true, also when more nodes join in."""
+        view, members = attempt.view, attempt.view.cluster.members
+        late = [node for node in members.suspects() if node.id in view.by_id]
+        cuts = members.confirmed_cuts(CUT_SHOWN_AFTER_S)
+        cuts = [pair for pair in cuts if all(node.id in view.by_id for node in pair)]
+        if self._shown and self._shown[1] <= {*late, *cuts}:
+            return self._shown[0]
+        self._shown = None
+        if late:
+            self._shown = f"no answer from {_described(view, late)}", set(late)
+        elif cuts:
+            callers, callees = (list(dict.fromkeys(ends)) for ends in zip(*cuts, strict=True))
+            reason = f"{some([node.id for node in callers])} cannot reach {_described(view, callees)}"
+            self._shown = reason, set(cuts)
+        if self._shown:
+            return self._shown[0]
+        return view.obstacle or (attempt.training.versions.overdue() if attempt.training else None)
+
+
+async def _leave_for_a_better_view(attempt: Attempt) -> None:
+    """At once if this one is in trouble. For a mere gain, only when little is lost by it.
+
+    A search loses nothing, since its trials outlive the epoch. Training waits for a save. For new nodes that
+    is one that is due anyway, since a fit that ends sooner would gain nothing from them.
+    """
+    view, members, writer = attempt.view, attempt.view.cluster.members, attempt.view.writer
+    wanted_at = math.inf
+    while True:
+        if lost := [node for node in view.members if not members.is_alive(node)]:
+            raise Recover(f"lost {_described(view, lost)}")
+        if (usable := members.usable()) != view.usable:
+            training = attempt.training
+            if aside := list(filter(members.is_aside, view.members)):
+                raise Recover(f"set aside {_described(view, aside)}")
+            if training and view.obstacle:
+                raise Recover(view.obstacle)
+            is_drained = any(map(members.roster.is_drained, view.members))
+            if len({node.machine for node in usable}) >= 2 if is_drained else _gains(view, usable):
+                if attempt.is_searching or (training and training.steps.saved_at > wanted_at):
+                    await writer.write(lambda record: writer.noted(record, "moving work to other nodes"))
+                    raise Recover
+                if training:
+                    wanted_at = min(wanted_at, now())
+                    if is_drained:
+                        training.versions.hurry()
+        await members.changed.wait(TICK_S)
+
+
+def _gains(view: View, usable: list[Member]) -> bool:
+    """Whether new nodes could ease the busiest, or keep a third copy, so that no slow disk is waited for."""
+    layout = view.writer.record.layout
+    is_movable = layout is not None and layout.blocks is not None and UNSAVED not in layout.blocks.files
+    best = math.ceil(len(view.blocks) / max(1, sum(node.works for node in usable)))
+    eases = (
+        is_movable and len(usable) > len(view.usable) and best < max(Counter(view.blocks).values(), default=0)
+    )
+    return eases or placement.copy_count(usable) > placement.copy_count(view.usable)
+
+
+def _described(view: View, nodes: list[Member]) -> str:
+    shards = [shard for shard, owner in enumerate(view.owners) if owner in nodes]
+    return some([node.id for node in nodes]) + (f" (shard {some(shards)})" if shards else "")

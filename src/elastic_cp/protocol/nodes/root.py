@@ -1,0 +1,129 @@
+"""The root of the tree: hears heartbeats, probes nodes that are late, and tells each node its place."""
+
+import asyncio
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core import placement, tree
+from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.ports import Member, Unreachable
+from elastic_cp.protocol.core.records import Lease
+from elastic_cp.protocol.core.tasks import Scope, now
+from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, TICK_S, Heard, Heartbeat, Places, Pulse, Rouse
+from elastic_cp.protocol.nodes.membership import ROUND_S, Membership
+
+
+class Root:
+    def __init__(
+        self,
+        lease: Lease,
+        members: Membership,
+        peers: Peers,
+        all_stalled: Callable[[], bool],
+        catalog: Callable[[], str],
+    ) -> None:
+        self.renewal_due_at = now()
+        """When the ledger should next show that this node has the lease."""
+        self.tree, self._places, self._placed_generation = tree.Tree(), Places(), -1
+        self._lease, self._members, self._peers = lease, members, peers
+        self._all_stalled, self._catalog = all_stalled, catalog
+        self._scope = Scope()
+        self._complaints: set[str] = set()
+        """What heartbeats have reported as unreachable or missed since the last tick."""
+        self._probing: set[Member] = set()
+        self._heard = Heard()
+        self._direct: set[str] = set()
+        """The addresses that speak to the root."""
+
+    def defends_lease(self) -> bool:
+        """If not, the lease is open to the nodes that cannot reach this one: they may be better placed."""
+        members, me = self._members, self._lease.leader
+        return members.hears_most() and not (
+            members.is_aside(me) or self._all_stalled() or members.cannot_mend(me)
+        )
+
+    async def run(self) -> None:
+        """Gives up on silent nodes, and probes late ones: a process that is gone need not be waited for."""
+        members = self._members
+        self._direct = set(tree.grow(members.known(), members.known()).children(None))
+        members.tick(now())
+        try:
+            while True:
+                self._complaints.clear()
+                self._probe_the_doubtful()
+                await asyncio.sleep(TICK_S)
+                members.tick(now())
+                members.mend_cuts(self._lease.leader)
+                self._place_nodes()
+        finally:
+            self._scope.close()
+
+    def _probe_the_doubtful(self) -> None:
+        doubtful = self._members.worth_probing()
+        if self._members.clock < ROUND_S:  # Those who speak to the root will bring the rest.
+            doubtful = [
+                each for each in doubtful if each.address in self._direct or self._members.is_alive(each)
+            ]
+        for member in doubtful:
+            if member not in self._probing:
+                self._probing.add(member)
+                self._scope.spawn(self._probe(member))
+
+    async def _probe(self, member: Member) -> None:
+        try:
+            async with asyncio.timeout(self._members.patience_s):
+                rouse = Rouse(self._pulse(member, self._places.version), None)
+                heartbeat = await self._peers.call(member.address, rouse)
+            if heartbeat.lines and heartbeat.lines[0].member != member:
+                self._members.gone(member)
+            self.hear(heartbeat)
+        except Unreachable as error:
+            if error.gone:
+                self._members.gone(member)
+        finally:
+            await asyncio.sleep(INTERVAL_S)
+            self._probing.discard(member)
+
+    def hear(self, heartbeat: Heartbeat) -> Pulse:
+        _, before = self._heard.by_sender.get(heartbeat.address, (0, ()))
+        if not (lines := self._heard.take(heartbeat)):
+            return self._pulse(None, heartbeat.places)
+        self._members.hear_all(lines, before)
+        if lines is not before and (
+            news := {a for line in lines for a in (*line.unreachable, *line.missed)} - self._complaints
+        ):
+            self._complaints |= news
+            self._probe_the_doubtful()
+        return replace(self._pulse(lines[0].member, heartbeat.places), heard=heartbeat.serial)
+
+    def _pulse(self, receiver: Member | None, places: str) -> Pulse:
+        members, me = self._members, self._lease.leader
+        is_aside = receiver is not None and members.is_aside(receiver)
+        # A node that was set aside for a cut may hold what the stalled jobs need, and lead better.
+        may_hold_more = receiver is not None and self._all_stalled() and members.is_aside_for_cut(receiver)
+        is_few = len(members.nodes) <= tree.WIDEST
+        return Pulse(
+            lease=self._lease,
+            patience_s=members.patience_s,
+            silence_s=members.silence_s,
+            successor=is_few or is_aside or (receiver is not None and receiver.address in self._direct),
+            fit_to_lead=now() - self.renewal_due_at < members.patience_s
+            and not (members.is_aside(me) or may_hold_more),
+            catalog=self._catalog(),
+            places=self._places if self._places.version not in ("", places) else None,
+        )
+
+    def _place_nodes(self) -> None:
+        """Not before a new leader has heard who is there, so that the last one's tree brings it the news."""
+        members = self._members
+        if self._placed_generation != members.generation and (members.settled() or members.clock > ROUND_S):
+            self._placed_generation = members.generation
+            present = [
+                *members.usable(),
+                *(each.member for each in members.nodes.values() if each.alive is None),
+            ]
+            grown = tree.grow(members.known(), present)
+            mesh = None if placement.share_a_host(present) or not members.settled() else members.mesh()
+            self.tree, self._places = grown, Places.of(grown, mesh)
+            self._direct = set(grown.children(None))
