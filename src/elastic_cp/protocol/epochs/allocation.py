@@ -15,7 +15,7 @@ from elastic_cp.model.search.tournament import ENOUGH
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Source
-from elastic_cp.protocol.core.tasks import Signal, first
+from elastic_cp.protocol.core.tasks import Signal, first, now
 from elastic_cp.protocol.nodes.membership import Membership
 
 SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
@@ -27,6 +27,8 @@ LARGE_JOBS_PART = 0.8
 LARGE_JOBS_WEIGHT = 2
 """So small jobs double up on the other nodes before they slow it."""
 MOST_SMALL_JOBS_A_NODE = 3
+CROWDED_FOR_S = 30.0
+"""After jobs last ran side by side. A job cannot give nodes back, so in a lull it must not take them all."""
 
 
 @dataclass(frozen=True)
@@ -73,6 +75,7 @@ class Allocation:
         self._members, self._leader = members, leader
         self._line: dict[str, Claim] = {}
         self._freed = Signal()
+        self._crowded_until = -math.inf
         self.in_turn = asyncio.Lock()
         """Held while a share is written to the ledger."""
 
@@ -114,12 +117,12 @@ class Allocation:
         holders = {node for each in claim.sources if each.upload for node in each.upload.stored.holders}
         load[self._leader.id] += 1  # Every job's steps wait for it.
 
-        def busyness(node: Member) -> tuple[bool, int, bool, bool]:
+        def busyness(node: Member) -> tuple[bool, int, int, bool, bool]:
             jobs = LARGE_JOBS_WEIGHT * load[node.id] + small_jobs[node.id]
-            return node.id not in had, jobs, node == self._leader, node.id not in holders
+            return node.id not in had, jobs, load[node.id], node == self._leader, node.id not in holders
 
         company = [other for other in others if not (is_large and other.record.id in large)]
-        count = max(len(had), _wanted(claim, everyone, is_alone=not company))
+        count = max(len(had), _wanted(claim, everyone, is_alone=not company and now() > self._crowded_until))
         ranked = sorted(placement.spread(everyone.members), key=busyness)
         workers = [node for node in ranked if node.works][:count]
         if claim.share is None:
@@ -133,6 +136,8 @@ class Allocation:
             if (any(other.share for other in peers) if is_large else is_full) or not self._has_room(claim):
                 return None
             claim.waits = False
+            if any(other.share for other in company):
+                self._crowded_until = now() + CROWDED_FOR_S
             self._freed.notify()  # The next in line may fit too.
         claim.share = everyone if len(workers) == len(everyone.workers) else _around(workers, ranked, claim)
         claim.used.update(node.id for node in claim.share.members)
