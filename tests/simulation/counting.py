@@ -51,10 +51,13 @@ def numerics(witness, spend):
         make_controller=Controller,
         make_searcher=lambda *arguments: Searcher(*arguments, spend),
         objective=objective,
-        held_out=lambda problem, *_: HeldOut(
-            predictive_fit(problem.settings.seed, problem.settings.rank), 1.0
-        ),
+        held_out=held_out,
+        gain_afresh=held_out,
     )
+
+
+def held_out(problem, *_):
+    return HeldOut(predictive_fit(problem.settings.seed, problem.settings.rank), 1.0)
 
 
 def predictive_fit(seed, rank):

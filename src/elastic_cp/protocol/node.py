@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
@@ -38,6 +39,7 @@ from elastic_cp.protocol.storage.sweeping import Retentions
 from elastic_cp.protocol.train import messages as train
 from elastic_cp.protocol.train.announcing import Announcing
 from elastic_cp.protocol.train.owner import Rows
+from elastic_cp.protocol.train.predicting import gather_and_fit
 from elastic_cp.protocol.train.serving import Serving
 from elastic_cp.protocol.train.worker import Working
 
@@ -109,6 +111,7 @@ class Roles:
             train.SaveShards: (serving.save, ("step", "attempt")),
             train.ScoreBlock: (working.score, ("step", "block")),
             train.CrossValidate: (working.cross_validate, ("step", "block")),
+            train.FitAfresh: (functools.partial(gather_and_fit, session), ("block",)),
         }
 
     async def handle(self, request: Request[Any]) -> Any:

@@ -1,6 +1,7 @@
 """A whole fit in one thread, of a tensor that is one small block: a trial of the search, and training."""
 
 import itertools
+from collections.abc import Callable
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,19 +20,21 @@ EXCHANGES, MORE_EXCHANGES = 20, 8
 """From a trial's rows, and from those of a fit to nearly the same values."""
 
 
-def fitted(job: Problem, block: Block, seed: int, start: list[Array] | None = None) -> list[Array]:
+def fitted(
+    job: Problem, seed: int, stopped: Callable[[], bool], block: Block, start: list[Array] | None
+) -> list[Array]:
     """The factors, from random ones unless there is a `start`."""
     x, given = block.values.astype(np.float64), job.settings
     settings = Settings(rank=given.rank, loss=given.loss, ridge=given.ridge, seed=given.seed + seed + 1)
     totals = Totals(len(x), float(x.sum()), float(np.abs(x).sum()), float(x @ x), float(np.abs(x).max()))
     grid, margins = (1,) * len(block.sizes), margins_of(block)
     problem = replace(job, settings=settings, shape=block.sizes, grid=grid, totals=totals, warm=False)
-    factors = start or _first_rows(problem, block, margins)
+    factors = start or _first_rows(problem, block, margins, stopped)
     replica, controller = make_replica(problem, 0, block, margins), Controller(problem, None, 0)
     plan = controller.plan
     for step in itertools.count(1):
         proposals, report = replica.train(plan, factors, bool)
-        if step == (MORE_EXCHANGES if start else EXCHANGES):
+        if step == (MORE_EXCHANGES if start else EXCHANGES) or stopped():
             controller.stop()
         decision = controller.step({0: replace(report, seconds=1.0)}, float(step))
         if decision.verdict is not Verdict.DIVERGED:
@@ -45,13 +48,15 @@ def fitted(job: Problem, block: Block, seed: int, start: list[Array] | None = No
     return factors
 
 
-def _first_rows(problem: Problem, block: Block, margins: list[Array]) -> list[Array]:
+def _first_rows(
+    problem: Problem, block: Block, margins: list[Array], stopped: Callable[[], bool]
+) -> list[Array]:
     own, found = block.slice_mode, list[Array | None]([None] * len(margins))
     if samples.is_searched(problem):
         sample = samples.Sample(block, np.ones(block.sizes[own], np.float32))
         searcher = make_searcher(problem, sample, sample, margins[:own] + margins[own + 1 :])
         trial = tournament.Trial(problem.settings.seed % 2**32, None, float(np.mean(tournament.HEAT)))
-        rows = searcher.run(trial, None, bool)[1]
+        rows = searcher.run(trial, None, stopped)[1]
         problem, found = replace(problem, warm=True), [*rows[:own], None, *rows[own:]]
     return [
         initial_rows(problem, mode, margin, np.arange(len(margin), dtype=np.uint64), found[mode])

@@ -5,28 +5,17 @@ there, and the model is fitted again.
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import Loss, loss_of
-from elastic_cp.model.prediction import afresh
 from elastic_cp.model.prediction.smoothing import MARGINS_SHARE, smoothed_mix
-from elastic_cp.model.prediction.splitting import (
-    Held,
-    cells_of,
-    is_full,
-    is_sparse,
-    margins_of,
-    with_values,
-    without,
-)
+from elastic_cp.model.prediction.splitting import Fit, Held, cells_of, is_full, margins_of, with_values
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.scoring.baseline import null_loss
 from elastic_cp.model.scoring.zeros import ZERO, AllCells
-from elastic_cp.model.training import scoring
 from elastic_cp.model.training.general import GeneralReplica
 from elastic_cp.model.training.replica import refit_private
 
@@ -39,34 +28,23 @@ MANY_BLOCKS = 1 << 8
 TINY = 1e-300
 
 
-def gain_afresh(problem: Problem, tensor: Block, held: Held, seed: int) -> float:
+def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> float:
     """Of a new fit to the rest, scaled to the whole tensor."""
-    loss, margins, seen = loss_of(problem), margins_of(tensor), margins_of(without(tensor, held))
-    total, cells, x = problem.totals.absolute, cells_of(tensor), tensor.values.astype(np.float64)
-    null = np.zeros(len(x)) if loss.signed else loss.model_for(total * _product(margins, cells, total))
-    factors = _fitted(
-        loss,
-        tensor,
-        held,
-        null[held.entries],
-        lambda block, start: afresh.fitted(problem, block, seed, start),
-    )
+    loss, x, whole = loss_of(problem), tensor.values.astype(np.float64), margins_of(tensor)
+    null = _null(loss, whole, cells_of(tensor))
+    rest = _rest(loss, tensor, held, null[held.entries])
+    margins, factors = _margins(tensor, rest), _fitted(loss, tensor, held, rest, fit)
     sums = np.array([rows.sum(axis=0, dtype=np.float64) for rows in factors])
-    model = _smoothed(problem, factors, sums, margins, factors[tensor.slice_mode])
-    all_cells = AllCells(seed, 0, MANY_BLOCKS, margins, DRAWS)
-    gain = (
-        null_loss(loss, tensor, all_cells, margins, total)
-        - scoring.score(loss, tensor, all_cells, model).loss
-    )
+    model = _smoothed(problem, factors, sums)
+    gains = _gains(loss, tensor, held, model, margins)
 
-    # The nonzeros are to leave as large a part of their deviance as the held-out ones do.
-    least = np.zeros(len(x)) if loss.signed else loss.saturated(x)
-    deviances = loss.value(x, null) - least
-    left = deviances + _costs(loss, tensor, x, _at(model, cells)) - _costs(loss, tensor, x, null)
-    known = _product(seen, held.cells, total) > 0
-    parts = held.x / x[held.entries]
-    unseen = np.where(known, left[held.entries], deviances[held.entries]) @ parts
-    return float(gain + left.sum() - deviances.sum() * unseen / (deviances[held.entries] @ parts + TINY))
+    # Measured against the held entries' own deviance, it depends less on which those are.
+    deviances = loss.value(x, null) - (0 if loss.signed else np.where(x > 0, loss.saturated(x), 0))
+    gain = float(gains @ held.part * deviances.sum() / (deviances[held.entries] @ held.part + TINY))
+    if is_full(tensor):
+        return gain
+    null_cost = 0 if loss.signed else _sample(margins).null_cost(loss, margins[0].sum())
+    return gain + null_cost - _absent(loss, margins, model)
 
 
 def optimism(
@@ -81,51 +59,84 @@ def optimism(
     loss, own, alone = loss_of(problem), block.slice_mode, replace(problem, grid=(1,) * len(factors))
     sizes = margins[own] / (margins[own].mean() + TINY) if loss.nonnegative else np.ones(block.sizes[own])
     rows = np.outer(sizes, factors[own].mean(axis=0) * (not loss.signed)).astype(np.float32)
-    neutral = _with(factors, own, rows)
     # From a neutral row, the steps of a dense slice with large values would end far short of its optimum.
-    first = neutral if loss.nonnegative or is_sparse(len(block.values), block.sizes) else list(factors)
+    first = _with(factors, own, rows) if loss.nonnegative or not is_full(block) else list(factors)
 
-    def refit(filled: Block, start: list[Array] | None) -> list[Array]:
-        replica = GeneralReplica(alone, 0, filled, list(margins))
+    def refit(values: Block, start: list[Array] | None) -> list[Array]:
+        replica = GeneralReplica(alone, 0, values, list(margins))
         for _ in range(REFITS if loss.nonnegative else 1):
             start = _with(factors, own, refit_private(alone, replica, start or first, bool))
         return start or first
 
-    rows = _fitted(loss, block, held, _at(neutral, held.cells), refit)[own]
-    unseen, smoothed = (_smoothed(problem, factors, sums, margins, each) for each in (rows, factors[own]))
-    x = block.values[held.entries].astype(np.float64)
-    costs = [_costs(loss, block, x, _at(each, held.cells)) for each in (factors, smoothed, unseen)]
-    smoothing, fitting = np.diff(costs, axis=0) @ (held.stands_for * held.x / x)
+    def gain(model: Sequence[Array], of_slices: Array) -> float:
+        gains = _gains(loss, block, held, model, _with(margins, own, of_slices), problem)
+        return float(gains @ (held.stands_for * held.part))
+
+    rest = _rest(loss, block, held, _null(loss, margins, held.cells, problem))
+    smoothed = _smoothed(problem, factors, sums)
+    lost = gain(factors, margins[own]) - gain(smoothed, margins[own])
+    if loss.nonnegative and not is_full(block):
+        lost += _absent(loss, margins, smoothed) - _absent(loss, margins, factors)
+
+    # Where blocks share slices, the saved rows have seen more than this one can fit them to.
+    seen = factors if problem.has_private_slices else refit(with_values(block, held, held.whole), None)
+    fitting = gain(_smoothed(problem, seen, sums), margins[own]) - gain(
+        _smoothed(problem, _fitted(loss, block, held, rest, refit), sums),
+        margins[own] * _margins(block, rest)[own] / (margins_of(block)[own] + TINY),
+    )
     # A shared row cannot be fitted on one block. It is taken to gain as much from noise as a slice's row.
-    lost = float(smoothing + fitting * sum(problem.shape) / problem.shape[own])
-    if is_full(block) or not loss.nonnegative:
-        return lost
-    cells = AllCells(problem.settings.seed, 0, MANY_BLOCKS, margins, DRAWS)
-
-    def absent(model: Sequence[Array]) -> float:
-        return cells.cost(loss, model, np.ones(model[0].shape[1]), lambda at: _at(model, at)).loss
-
-    return lost + absent(smoothed) - absent(factors)
+    return lost + fitting * sum(problem.shape) / problem.shape[own] * problem.grid[own] / problem.blocks
 
 
-def _costs(loss: Loss, block: Block, x: Array, m: Array) -> Array:
-    """What these nonzeros add to the block's loss."""
-    return loss.value(x, m) - (0 if is_full(block) else loss.value(ZERO, m))
+def _gains(
+    loss: Loss,
+    block: Block,
+    held: Held,
+    model: Sequence[Array],
+    margins: Sequence[Array],
+    problem: Problem | None = None,
+) -> Array:
+    """At the held entries, beyond what they would gain if absent. None where a label is nowhere else."""
+
+    def costs(m: Array) -> Array:
+        return loss.value(held.whole, m) - (0 if is_full(block) else loss.value(ZERO, m))
+
+    gains = costs(_null(loss, margins, held.cells, problem)) - costs(_at(model, held.cells))
+    return np.where(loss.signed | (_product(margins, held.cells) > 0), gains, 0)
 
 
-def _fitted(
-    loss: Loss, block: Block, held: Held, m: Array, fit: Callable[[Block, list[Array] | None], list[Array]]
-) -> list[Array]:
-    """By turns, fills the held cells from the model, which is `m` there at first, and fits."""
-    if held.are_events:
-        return fit(without(block, held), None)
-    filling = _expected(loss, m)
-    factors = fit(with_values(block, held, filling), None)
-    for _ in range(MOST_FILLINGS - 1):
-        earlier, filling = filling, _expected(loss, _at(factors, held.cells))
-        if not np.abs(filling - earlier) @ np.abs(held.x) > SETTLED * (held.x @ held.x):
+def _null(loss: Loss, margins: Sequence[Array], cells: Sequence[Array], of: Problem | None = None) -> Array:
+    total = of.totals.absolute if of else margins[0].sum()
+    means = total * _product([margin / total for margin in margins], cells)
+    return np.zeros_like(means) if loss.signed else loss.model_for(means)
+
+
+def _margins(block: Block, rest: Block) -> list[Array]:
+    """For the null model. A dense block keeps its own, since that model would fill a missing cell badly."""
+    return margins_of(block if is_full(block) else rest)
+
+
+def _absent(loss: Loss, margins: Sequence[Array], model: Sequence[Array]) -> float:
+    return _sample(margins).cost(loss, model, np.ones(model[0].shape[1]), lambda at: _at(model, at)).loss
+
+
+def _sample(margins: Sequence[Array]) -> AllCells:
+    return AllCells(0, 0, MANY_BLOCKS, margins, DRAWS)
+
+
+def _rest(loss: Loss, block: Block, held: Held, m: Array) -> Block:
+    """The block without what is held. A missing cell gets what a model of `m` expects."""
+    return with_values(block, held, held.whole - held.x if held.are_events else _expected(loss, m))
+
+
+def _fitted(loss: Loss, block: Block, held: Held, rest: Block, fit: Fit) -> list[Array]:
+    """By turns, fits and fills the missing cells."""
+    factors, earlier = fit(rest, None), None
+    for _ in range(0 if held.are_events else MOST_FILLINGS - 1):
+        filling = _expected(loss, m := _at(factors, held.cells))
+        if earlier is not None and not np.abs(filling - earlier) @ np.abs(held.x) > SETTLED * held.x @ held.x:
             break
-        factors = fit(with_values(block, held, filling), factors)
+        factors, earlier = fit(_rest(loss, block, held, m), factors), filling
     return factors
 
 
@@ -137,37 +148,26 @@ def _expected(loss: Loss, m: Array) -> Array:
     return np.asarray(np.nan_to_num(at_zero / (at_zero - loss.derivative(ZERO + 1, m)), posinf=0))
 
 
-def _smoothed(
-    problem: Problem, factors: Sequence[Array], sums: Array, margins: Sequence[Array], rows: Array
-) -> list[Array]:
-    """The model with these `rows` of the slices. If it is smoothed, the null model is a last component.
-
-    Both know each slice's total.
-    """
-    loss, own, totals = loss_of(problem), problem.slice_mode, problem.totals
-    if not loss.nonnegative:
-        return _with(factors, own, rows)
+def _smoothed(problem: Problem, factors: Sequence[Array], sums: Array) -> list[Array]:
+    """The model of `predict_smoothed`, with the product of its own margins as a last component."""
+    own, totals = problem.slice_mode, problem.totals
+    if not loss_of(problem).nonnegative:
+        return list(factors)
+    columns = [rows / (each + 1e-30) for rows, each in zip(factors, sums, strict=True)]
     weights = (sums + 1e-30).prod(axis=0)
-    exposure, mean = (
-        weights / (sums[own] + 1e-30),
-        float(loss.model_for(np.array(totals.absolute / totals.nnz))),
-    )
-    sizes = margins[own] * (weights.sum() / totals.absolute)
-    rows = smoothed_mix(rows * exposure, weights / weights.sum(), mean) * sizes[:, None] / exposure
-    scale = float(MARGINS_SHARE * loss.model_for(np.array(totals.absolute))) ** (1 / len(factors))
-    return [
-        np.column_stack([each, scale * margin / totals.absolute]).astype(np.float32)
-        for each, margin in zip(_with(factors, own, (1 - MARGINS_SHARE) * rows), margins, strict=True)
-    ]
+    counts, shares = columns[own] * weights, weights / weights.sum()
+    mix = smoothed_mix(counts, shares, totals.absolute / totals.nnz)
+    mix = np.column_stack([(1 - MARGINS_SHARE) * mix, np.full(len(mix), MARGINS_SHARE)])
+    others = [np.column_stack([each, each @ shares]) for each in columns]
+    return _with(others, own, mix * counts.sum(axis=1, keepdims=True))
 
 
 def _at(factors: Sequence[Array], cells: Sequence[Array]) -> Array:
-    return np.asarray(_product(factors, cells, 1.0).sum(axis=1))
+    return np.asarray(_product(factors, cells).sum(axis=1))
 
 
-def _product(by_mode: Sequence[Array], cells: Sequence[Array], unit: float) -> Array:
-    pairs = zip(by_mode, cells, strict=True)
-    return np.asarray(math.prod(np.divide(rows[at], unit, dtype=np.float64) for rows, at in pairs))
+def _product(by_mode: Sequence[Array], cells: Sequence[Array]) -> Array:
+    return np.asarray(math.prod(rows[at].astype(np.float64) for rows, at in zip(by_mode, cells, strict=True)))
 
 
 def _with(by_mode: Sequence[Array], mode: int, rows: Array) -> list[Array]:

@@ -1,13 +1,15 @@
 """The predictive fit: the share of deviance explained on entries that the model was not fitted to.
 
 Where a shared row rests on few entries, each entry has shaped the whole model. The tensor is then fitted
-afresh without a tenth, which is scored. Otherwise only an entry's own slice need be fitted without it. What
-that loses, the *optimism*, is taken off `fit`, which is exact however unlike the slices are.
+afresh without a part, which is scored. Otherwise it is enough to take an entry out of its own rows. What that
+loses, the *optimism*, is taken off `fit`, which is exact however unlike the slices are.
 journal/predictive-fit.md has the measurements.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,12 +17,14 @@ import numpy as np
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction import general, poisson, splitting
+from elastic_cp.model.prediction.afresh import fitted
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.slice_rows import selected
 
-FEW_ENTRIES = 40
-"""For each number in the shared rows. With more, those rows' optimism was at most 0.02."""
-MOST_AFRESH = (2_000_000, 50_000)
+FEW_ENTRIES = (40, 100)
+"""For each number in the shared rows. With more, those rows' optimism can be estimated to within 0.02. The
+second is for a sparse tensor under another loss than Poisson, where that estimate is coarser."""
+MOST_AFRESH = (2_000_000, 500_000)
 """Nonzeros, under Poisson and under any other loss, whose steps cost far more."""
 MOST_FOLDS, FOLDED_ENTRIES = 4, 2000
 """The nodes that fit afresh, and the entries that they hold out between them if that many folds allow."""
@@ -57,30 +61,62 @@ class HeldOut(msgspec.Struct, frozen=True):
 
 def is_fitted_afresh(problem: Problem) -> bool:
     numbers = (sum(problem.shape) - problem.shape[problem.slice_mode]) * problem.settings.rank
-    most = min(FEW_ENTRIES * numbers, MOST_AFRESH[not problem.settings.is_poisson])
-    return splitting.FOLDS <= problem.totals.nnz <= most and not problem.assigning
+    is_other, nnz = not problem.settings.is_poisson, problem.totals.nnz
+    few = FEW_ENTRIES[is_other and splitting.is_sparse(nnz, problem.shape)]
+    return splitting.FOLDS <= nnz <= min(few * numbers, MOST_AFRESH[is_other]) and not problem.assigning
 
 
 def validated_blocks(problem: Problem) -> list[int]:
-    count = min(problem.blocks, MOST_FOLDS if is_fitted_afresh(problem) else MOST_BLOCKS)
+    count = min(problem.blocks, _folds(problem) if is_fitted_afresh(problem) else MOST_BLOCKS)
     return [(2 * place + 1) * problem.blocks // (2 * count) for place in range(count)]
 
 
-def held_out(
+def gain_afresh(
     problem: Problem,
     index: int,
-    block: Block,
-    margins: Sequence[Array],
-    factors: Sequence[Array],
-    whole: HoldingOut,
+    tensor: Block,
+    baseline: Baseline,
+    counts_rows: bool,
+    stopped: Callable[[], bool],
 ) -> HeldOut:
-    """Where the tensor is fitted afresh, `block` is all of it, and the margins and factors are not used."""
-    deviance = whole.baseline.null - whole.baseline.saturated
+    """Of the folds that fall to this block's node. Once `stopped()`, their fits end as a job's would."""
+    nodes, method = validated_blocks(problem), _method(problem, tensor, counts_rows)
+    tensor, gains = method.listed(tensor), list[float]()
+    for number in range(nodes.index(index), _folds(problem), len(nodes)):
+        if gains and stopped():
+            break
+        held, fit = (
+            splitting.fold(tensor, number, method.are_events),
+            partial(fitted, problem, number, stopped),
+        )
+        with np.errstate(all="ignore"):
+            gains.append((poisson if method.has_kernel else general).gain_afresh(problem, tensor, held, fit))
+    return HeldOut(sum(gains), (baseline.null - baseline.saturated) * len(gains))
+
+
+def held_out(
+    problem: Problem, block: Block, margins: Sequence[Array], factors: Sequence[Array], whole: HoldingOut
+) -> HeldOut:
+    """The whole tensor's optimism, as this block's leading slices show it."""
+    own, totals, method = problem.slice_mode, problem.totals, _method(problem, block, whole.counts_rows)
+    entries = math.prod(problem.shape) if method.holds_zeros else totals.nnz
+    wanted = np.clip(SAMPLED_PART * entries, *SAMPLED_ENTRIES[not method.has_kernel])
+    part = wanted / entries * problem.blocks / len(validated_blocks(problem))
+    part *= 1 if whole.final else PART_WHILE_RUNNING
+    slices = min(math.ceil(part * block.sizes[own]), block.sizes[own])
+    margins, factors = ([*each[:own], each[own][:slices], *each[own + 1 :]] for each in (margins, factors))
+    giants = margins[own] > totals.absolute * max(GIANT, 10 / problem.shape[own])
+    sample, deviance = run_of_slices(block, 0, slices), whole.baseline.null - whole.baseline.saturated
+    if giants.any() and not method.holds_zeros:
+        sample = selected(sample, np.repeat(~giants, np.diff(sample.starts)))
+    if not len(sample.values):
+        return HeldOut(0.0, deviance, beyond_fit=True)
+    sample, optimism = method.listed(sample), (poisson if method.has_kernel else general).optimism
+    draws = range(min(round(part), MOST_DRAWS) or 1)
+    helds = (splitting.one_of_each_slice(sample, draw, method.are_events) for draw in draws)
     with np.errstate(all="ignore"):
-        if is_fitted_afresh(problem):
-            gains = _gains_afresh(problem, index, block, whole)
-            return HeldOut(sum(gains), deviance * len(gains))
-        return HeldOut(-_optimism(problem, block, margins, factors, whole), deviance, beyond_fit=True)
+        mean = np.mean([optimism(problem, sample, held, margins, factors, whole.sums) for held in helds])
+    return HeldOut(-float(mean) * problem.blocks * block.sizes[own] / slices, deviance, beyond_fit=True)
 
 
 def predictive_fit(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> float:
@@ -92,45 +128,23 @@ def predictive_fit(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) ->
     return float(np.clip(np.nan_to_num(min(share, baseline.fit(loss)), nan=-1), -1, 1))
 
 
-def _method(problem: Problem, block: Block, whole: HoldingOut) -> tuple[bool, bool]:
-    """Whether the Poisson kernel serves, which knows no missing cell, and whether single events are held."""
+def _folds(problem: Problem) -> int:
+    return min(MOST_FOLDS, math.ceil(FOLDED_ENTRIES * splitting.FOLDS / problem.totals.nnz))
+
+
+class _Method(NamedTuple):
+    has_kernel: bool
+    """Whether the Poisson kernel serves, which knows no missing cell."""
+    are_events: bool
+    holds_zeros: bool
+
+    def listed(self, block: Block) -> Block:
+        return splitting.with_zeros(block) if self.holds_zeros else block
+
+
+def _method(problem: Problem, block: Block, counts_rows: bool) -> _Method:
     totals = problem.totals
     is_sparse = splitting.is_sparse(totals.nnz, problem.shape)
-    are_events = whole.counts_rows or (block.values.dtype.kind == "u" and totals.total < 2 * totals.nnz)
+    are_events = counts_rows or (block.values.dtype.kind == "u" and totals.total < 2 * totals.nnz)
     has_kernel = problem.settings.is_poisson and (are_events or is_sparse)
-    return has_kernel, are_events and (has_kernel or is_sparse)
-
-
-def _gains_afresh(problem: Problem, index: int, tensor: Block, whole: HoldingOut) -> list[float]:
-    nodes, (has_kernel, are_events) = validated_blocks(problem), _method(problem, tensor, whole)
-    wanted = min(MOST_FOLDS, math.ceil(FOLDED_ENTRIES * splitting.FOLDS / problem.totals.nnz))
-    gain = poisson.gain_afresh if has_kernel else general.gain_afresh
-    return [
-        gain(problem, tensor, splitting.fold(tensor, number, are_events), number)
-        for number in range(nodes.index(index), max(wanted, len(nodes)), len(nodes))
-    ]
-
-
-def _optimism(
-    problem: Problem, block: Block, margins: Sequence[Array], factors: Sequence[Array], whole: HoldingOut
-) -> float:
-    """The whole tensor's, as this block's leading slices show it."""
-    own, totals, (has_kernel, are_events) = problem.slice_mode, problem.totals, _method(problem, block, whole)
-    wanted = np.clip(SAMPLED_PART * totals.nnz, *SAMPLED_ENTRIES[not has_kernel])
-    part = wanted / totals.nnz * problem.blocks / len(validated_blocks(problem))
-    part *= 1 if whole.final else PART_WHILE_RUNNING
-    slices = min(math.ceil(part * block.sizes[own]), block.sizes[own])
-    margins, factors = ([*each[:own], each[own][:slices], *each[own + 1 :]] for each in (margins, factors))
-    giants = margins[own] > totals.absolute * max(GIANT, 10 / problem.shape[own])
-    sample = run_of_slices(block, 0, slices)
-    if giants.any():
-        sample = selected(sample, np.repeat(~giants, np.diff(sample.starts)))
-    if not len(sample.values):
-        return 0.0
-    optimism, draws = (
-        poisson.optimism if has_kernel else general.optimism,
-        range(min(round(part), MOST_DRAWS) or 1),
-    )
-    helds = (splitting.one_of_each_slice(sample, draw, are_events) for draw in draws)
-    mean = np.mean([optimism(problem, sample, held, margins, factors, whole.sums) for held in helds])
-    return float(mean) * problem.blocks * block.sizes[own] / slices
+    return _Method(has_kernel, are_events and (has_kernel or is_sparse), not (has_kernel or is_sparse))

@@ -1,24 +1,28 @@
 """What a Poisson model gains on the null model at held-out counts. Both are told each count's slice."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.prediction import afresh
 from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
-from elastic_cp.model.prediction.splitting import Held, margins_of, without
+from elastic_cp.model.prediction.splitting import Fit, Held, margins_of, without
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.slice_rows import expected_counts
 
 TINY = 1e-300
+INFLUENCE = (2, 1.5)
+"""A row is a sum of counts' parts, and each has drawn the row's other counts to its own components too. So a
+shared row, and a slice's, loses this many times a count's part without it. See journal/predictive-fit.md."""
 
 
-def gain_afresh(problem: Problem, tensor: Block, held: Held, seed: int) -> float:
+def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> float:
     """Of a new fit to the rest, scaled to the whole tensor."""
-    factors = afresh.fitted(problem, seen := without(tensor, held), seed)
-    model = _Model(problem, factors, np.array([rows.sum(axis=0, dtype=np.float64) for rows in factors]))
-    gains = model.smoothed_gains(held, margins_of(seen), model.counts, np.zeros(len(held.x)))
+    factors = fit(rest := without(tensor, held), None)
+    sums = np.array([rows.sum(axis=0, dtype=np.float64) for rows in factors])
+    rows, margins = _at(held, factors, sums), _at(held, margins_of(rest))
+    gains = _gains(problem, rows, sums.prod(axis=0), margins, rest.values.sum(dtype=np.float64))
     return float(gains @ held.x * problem.totals.total / held.x.sum())
 
 
@@ -31,49 +35,37 @@ def optimism(
     sums: Array,
 ) -> float:
     """How much more the block's counts gain for having been fitted. `sums` are the factors' column sums."""
-    model = _Model(problem, factors, sums)
-    counts = expected_counts(without(block, held), list(model.shared.values()), model.shares)
-    lost = model.gains(held, margins) - model.smoothed_gains(held, margins, counts, held.x)
-    return float(lost @ (held.x * held.stands_for))
+    own, total, weights = problem.slice_mode, problem.totals.total, sums.prod(axis=0)
+    rows, margins = _at(held, factors, sums), _at(held, margins)
+    chances = math.prod(rows)
+    model = chances @ weights + TINY
+    fitted = np.log(model / (total * math.prod(each / total for each in margins)) + 1e-30)
+    fitted -= np.log((rows[own] @ weights + TINY) / margins[own])
+
+    parts = chances * (held.x / model)[:, None]
+    for mode, each in enumerate(rows):
+        drawn = INFLUENCE[mode == own] * parts
+        rows[mode] = np.maximum(each - drawn, 0) / np.maximum(1 - drawn, each + TINY)
+    if problem.has_private_slices:  # Then the block has all of a slice, whose row can be fitted again.
+        shared = [each for mode, each in enumerate(factors) if mode != own]
+        counts = expected_counts(without(block, held), shared, weights / weights.sum())
+        rows[own] = counts[held.cells[own]] / (weights + TINY)
+    rest = [np.where(each > (1 + 1e-9) * held.x, each - held.x, 0) for each in margins]
+    return float((fitted - _gains(problem, rows, weights, rest, total - held.x)) @ (held.x * held.stands_for))
 
 
-class _Model:
-    """On one block, which may have only a layer of each mode."""
+def _gains(
+    problem: Problem, rows: list[Array], weights: Array, margins: list[Array], total: Array | float
+) -> Array:
+    """For each count, of the smoothed model. Neither model could expect a label that is nowhere else."""
+    own, totals = problem.slice_mode, problem.totals
+    lifts = smoothed_mix(rows[own] * weights, weights / weights.sum(), totals.total / totals.nnz)
+    for mode in set(range(len(rows))) - {own}:
+        lifts *= rows[mode] * (total / margins[mode])[:, None]
+    return np.where(np.min(margins, axis=0) > 0, np.log(blended(lifts.sum(axis=1), 1.0)), 0.0)
 
-    def __init__(self, problem: Problem, factors: Sequence[Array], sums: Array) -> None:
-        self._own, self._unit = problem.slice_mode, problem.totals.total / problem.totals.nnz
-        columns = [
-            (rows / (each + TINY)).astype(np.float32) for rows, each in zip(factors, sums, strict=True)
-        ]
-        self.shared = {mode: rows for mode, rows in enumerate(columns) if mode != self._own}
-        self._exposures = {mode: rows.sum(axis=0, dtype=np.float64) for mode, rows in self.shared.items()}
-        self._weights, self._rows = sums.prod(axis=0), columns[self._own]
-        in_block = self._weights * np.prod(list(self._exposures.values()), axis=0) + TINY
-        self.shares, self.counts = in_block / in_block.sum(), self._rows * in_block
 
-    def gains(self, held: Held, margins: Sequence[Array]) -> Array:
-        """For each count, as `fit` has it."""
-        lifts = self._chances(held) @ self._weights / (self.counts[held.cells[self._own]].sum(axis=1) + TINY)
-        for mode in self.shared:
-            lifts *= margins[mode].sum() / margins[mode][held.cells[mode]]
-        return np.asarray(np.log(lifts + 1e-30))
-
-    def smoothed_gains(self, held: Held, margins: Sequence[Array], counts: Array, seen: Array) -> Array:
-        """With these `counts` of the slices. Shared rows are sums of counts: `seen` is taken out of them."""
-        parts = self._chances(held)
-        parts *= (seen / (parts @ self._weights + TINY))[:, None]
-        counts = counts[held.cells[self._own]]
-        lifts, known = smoothed_mix(counts, self.shares, self._unit), counts.any(axis=1)
-        for mode, rows in self.shared.items():
-            rest = margins[mode][held.cells[mode]] - seen
-            known &= rest > 1e-9 * seen  # Neither model could expect a label that is nowhere else.
-            null = np.maximum(rest, TINY) / np.maximum(margins[mode].sum() - seen, TINY)
-            left = np.maximum(rows[held.cells[mode]] - parts, 0)
-            lifts *= left / (np.maximum(self._exposures[mode] - parts, left) * null[:, None] + TINY)
-        return np.asarray(np.where(known, np.log(blended(lifts.sum(axis=1), 1.0)), 0.0))
-
-    def _chances(self, held: Held) -> Array:
-        chances = self._rows[held.cells[self._own]].astype(np.float64)
-        for mode, rows in self.shared.items():
-            chances *= rows[held.cells[mode]]
-        return np.asarray(chances)
+def _at(held: Held, by_mode: Sequence[Array], sums: Array | None = None) -> list[Array]:
+    """Each mode's rows at the held entries, as parts of their columns' `sums`."""
+    units = np.ones(len(by_mode)) if sums is None else sums + TINY
+    return [rows[at] / unit for rows, at, unit in zip(by_mode, held.cells, units, strict=True)]

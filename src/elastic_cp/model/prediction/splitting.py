@@ -1,29 +1,40 @@
 """Which entries are held out. Where values count events, single events are."""
 
 import math
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.training.slice_rows import slice_of_entries
+from elastic_cp.model.training.slice_rows import selected, slice_of_entries
 
 FOLDS = 10
+ENOUGH_HELD = 15_000
+"""For a standard error of about 0.003. To hold out more would only make the fit worse."""
 ENTRIES_FOR_EACH_HELD = 100
-"""Zeros are never held out, so a slice that lost more of its nonzeros would have too small a row."""
+"""A sparse tensor's zeros are never held out, so a slice that lost more would have too small a row."""
 SPARSE = 0.05
+
+Fit: TypeAlias = Callable[[Block, list[Array] | None], list[Array]]
+"""The factors for a block, from those for nearly the same values if there are any."""
 
 
 class Held(NamedTuple):
     entries: Array
     cells: list[Array]
     """Their indices, by mode."""
+    whole: Array
     x: Array
-    """What is held out of each."""
+    """Each one's value, and what is held out of it."""
     stands_for: Array
     """How many such parts of the block."""
     are_events: bool
+
+    @property
+    def part(self) -> Array:
+        return self.x / self.whole if self.are_events else np.ones(len(self.x))
 
 
 def is_sparse(entries: int, shape: Sequence[int]) -> bool:
@@ -35,14 +46,24 @@ def is_full(block: Block) -> bool:
     return len(block.values) == math.prod(block.sizes)
 
 
+def with_zeros(block: Block) -> Block:
+    """With an entry for every cell, so that zeros are held out too."""
+    sizes = list(block.sizes)
+    slices, values = sizes.pop(block.slice_mode), np.zeros(block.sizes, block.values.dtype)
+    values[tuple(cells_of(block))] = block.values
+    indices = np.indices(sizes, block.indices.dtype).reshape(len(sizes), -1).T
+    starts, values = np.arange(slices + 1) * len(indices), np.moveaxis(values, block.slice_mode, 0)
+    return Block(block.sizes, block.slice_mode, starts, np.tile(indices, (slices, 1)), values.ravel())
+
+
 def fold(block: Block, number: int, are_events: bool) -> Held:
-    """A tenth. Folds of whole entries do not overlap."""
+    """A tenth, or less of a block that is large. Folds of whole entries do not overlap."""
+    folds, x = max(FOLDS, len(block.values) // ENOUGH_HELD), block.values
     if are_events:
-        x = np.random.default_rng(number).binomial(block.values.astype(np.int64), 1 / FOLDS)
+        entries = np.flatnonzero(x := np.random.default_rng(number).binomial(x.astype(np.int64), 1 / folds))
     else:
-        x = block.values * (np.random.default_rng(0).permutation(len(block.values)) % FOLDS == number)
-    entries = np.flatnonzero(x)
-    return _held(block, entries, x[entries], np.full(len(entries), float(FOLDS)), are_events)
+        entries = np.flatnonzero(np.random.default_rng(0).permutation(len(x)) % folds == number)
+    return _held(block, entries, x[entries], np.full(len(entries), float(folds)), are_events)
 
 
 def one_of_each_slice(block: Block, draw: int, are_events: bool) -> Held:
@@ -65,12 +86,11 @@ def with_values(block: Block, held: Held, values: Array) -> Block:
     """The block with other values at the held entries, which it lacks where those are zero."""
     x = block.values.astype(np.result_type(block.values, np.float32))
     x[held.entries] = values
-    starts = block.starts - np.searchsorted(held.entries[x[held.entries] == 0], block.starts)
-    return Block(block.sizes, block.slice_mode, starts, block.indices.compress(x != 0, axis=0), x[x != 0])
+    return selected(replace(block, values=x), x != 0)
 
 
 def without(block: Block, held: Held) -> Block:
-    return with_values(block, held, block.values[held.entries] - held.x)
+    return with_values(block, held, held.whole - held.x)
 
 
 def cells_of(block: Block, entries: Array | slice = slice(None)) -> list[Array]:
@@ -85,4 +105,5 @@ def margins_of(block: Block) -> list[Array]:
 
 
 def _held(block: Block, entries: Array, x: Array, stands_for: Array, are_events: bool) -> Held:
-    return Held(entries, cells_of(block, entries), x.astype(np.float64), stands_for, are_events)
+    whole = block.values[entries].astype(np.float64)
+    return Held(entries, cells_of(block, entries), whole, x.astype(np.float64), stands_for, are_events)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.exchange import Baseline, Proposal, Rule
-from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut, held_out
+from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut, gain_afresh, held_out
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring import baseline, objective
 from elastic_cp.model.search import searcher
@@ -26,7 +26,8 @@ class Numerics:
     make_controller: Callable[[Problem, bytes | None, int], Controller]
     make_searcher: Callable[[Problem, Sample, Sample, list[Array]], searcher.Searcher]
     objective: Callable[[Problem, float, Sequence[Array], Sequence[Array]], float]
-    held_out: Callable[[Problem, int, Block, Sequence[Array], Sequence[Array], HoldingOut], HeldOut]
+    held_out: Callable[[Problem, Block, Sequence[Array], Sequence[Array], HoldingOut], HeldOut]
+    gain_afresh: Callable[[Problem, int, Block, Baseline, bool, Callable[[], bool]], HeldOut]
 
 
 GENERALIZED_CP = Numerics(
@@ -40,4 +41,5 @@ GENERALIZED_CP = Numerics(
     searcher.make_searcher,
     objective.objective,
     held_out,
+    gain_afresh,
 )

@@ -19,7 +19,7 @@ from elastic_cp.protocol.epochs.view import (
 )
 from elastic_cp.protocol.load import copies, listing, loading
 from elastic_cp.protocol.search import searching
-from elastic_cp.protocol.train import ranks, restoring, resuming
+from elastic_cp.protocol.train import predicting, ranks, restoring, resuming
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.steps import Steps
 from elastic_cp.protocol.train.versions import Versions
@@ -124,7 +124,7 @@ class Attempt:
             if is_due:
                 self._writer.enter("search")
             blocks_back.set()
-            await copies.copy_blocks(view, layout)
+            await both(copies.copy_blocks(view, layout), predicting.fit_afresh(view, layout))
             await asyncio.Future()
 
         await first(fit(), tend_blocks())

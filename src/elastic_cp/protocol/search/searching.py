@@ -71,7 +71,7 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
         found = await _continue(view, layout, searchers)
     while not found.standings.done:
         found = await _generation(view, layout, searchers, quorum, blocks_back, found)
-        if found.standings.done or _time_left_s(view) == 0:
+        if found.standings.done or time_left_s(view) == 0:
             break
         await view.writer.write(commit)
     with_samples = [*nodes, *(node for node, opened in view.opened.items() if rank in opened.trials)]
@@ -116,7 +116,7 @@ def _found(view: View, rank: int) -> Found:
     return found if all(map(view.inventory.can_read, found.models)) else Found()
 
 
-def _time_left_s(view: View) -> float | None:
+def time_left_s(view: View) -> float | None:
     limit_s = view.spec.time_limit_s
     return None if limit_s is None else max(0.0, (1 - REFIT_SHARE) * limit_s - view.writer.seconds())
 
@@ -157,7 +157,7 @@ async def _generation(
         located = view.inventory.locate(parent, 0) if parent else None
         own = samples.training_cuts(layout.problem, layout.alike, block)
         setting = _setting(view, layout, block, own, samples.validation_cuts(layout.problem, layout.alike))
-        request = m.RunTrial(view.epoch, standings.generations, trial, located, setting, _time_left_s(view))
+        request = m.RunTrial(view.epoch, standings.generations, trial, located, setting, time_left_s(view))
         return await view.call(view.blocks[block], request)
 
     running = [run(block, trial) for block, trial in zip(searchers, trials, strict=True)]

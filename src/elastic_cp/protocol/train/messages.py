@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 import msgspec
 import numpy as np
 
-from elastic_cp.model.exchange import Plan, Proposal, Report, Rule, Score
+from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Score
 from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut
 from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core import packing
@@ -164,9 +164,18 @@ class CrossValidate(Request[HeldOut], frozen=True):
     step: int
     block: int
     whole: HoldingOut
+
+
+class FitAfresh(Request[HeldOut], frozen=True):
+    epoch: Epoch
+    block: int
+    problem: Problem
+    baseline: Baseline
+    counts_rows: bool
     layer_sizes: tuple[tuple[int, ...], ...]
     addresses: tuple[str, ...]
-    """Of every block, if the whole tensor is to be gathered."""
+    """Of every block."""
+    time_left_s: float | None
 
 
 class Stage(Request[None], frozen=True):

@@ -17,7 +17,6 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Score, Verdict
 from elastic_cp.model.prediction import held_out
 from elastic_cp.protocol.core import packing, placement
@@ -26,7 +25,7 @@ from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest,
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train import ranks
+from elastic_cp.protocol.train import predicting, ranks
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 
 FIRST_SAVE_AFTER_S = 0.5
@@ -139,7 +138,7 @@ class Versions:
             if not np.isfinite(squares).all():
                 raise Diverged
             shards = view.folder(path, [saved.stored])
-            validated = await self._cross_validate(pin, sums)
+            validated = await predicting.terms(view, layout, pin.step, sums, pin.verdict in FINAL_STATES)
             score = await scoring
         finally:
             abandon(scoring)
@@ -193,17 +192,6 @@ class Versions:
                 for block, node in enumerate(view.blocks)
             ]
         )
-
-    async def _cross_validate(self, pin: Pin, sums: Array) -> list[held_out.HeldOut]:
-        view, layout = self._view, self._layout
-        is_final, counts_rows = pin.verdict in FINAL_STATES, layout.schema.value is None
-        whole = held_out.HoldingOut(sums, layout.baseline, counts_rows, is_final)
-        sources = tuple(node.address for node in view.blocks if held_out.is_fitted_afresh(layout.problem))
-        requests = (
-            m.CrossValidate(view.epoch, pin.step, block, whole, layout.layer_sizes, sources)
-            for block in held_out.validated_blocks(layout.problem)
-        )
-        return await view.calls([(view.blocks[request.block], request) for request in requests])
 
     async def _end(self, manifest: Manifest, verdict: Verdict) -> None:
         """Commits the final version, unless a better one is yet to be refitted or trained on."""

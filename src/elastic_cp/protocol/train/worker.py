@@ -1,19 +1,15 @@
 """A node's blocks in one epoch: training on them, exchanging with the center, and scoring versions."""
 
-from itertools import starmap
-
-from elastic_cp.model.block import Array, Block
+from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.prediction.held_out import HeldOut, validated_blocks
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.search import samples
 from elastic_cp.model.training.replica import Replica
 from elastic_cp.protocol.core.records import Stored
-from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import HeldBlock, Session
 from elastic_cp.protocol.load.messages import FetchBlocks, SaveBlock
-from elastic_cp.protocol.search.messages import GetExcerpt
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.link import Link
 from elastic_cp.protocol.train.owner import Rows
@@ -89,30 +85,11 @@ class Working:
         await self._scored.until(lambda: self._to_validate.get(request.block, (None,))[0] == request.step)
         session, link = self._session, self._links[request.block]
         held, (_, factors) = session.blocks[request.block], self._to_validate.pop(request.block)
-        problem = link.work.problem
-
-        async def validate(block: Block) -> HeldOut:
-            return await session.threads.compute(
-                lambda: session.numerics.held_out(
-                    problem, request.block, block, held.margins, factors, request.whole
-                )
+        return await session.threads.compute(
+            lambda: session.numerics.held_out(
+                link.work.problem, held.block, held.margins, factors, request.whole
             )
-
-        async def fetch(block: int, address: str) -> tuple[samples.Cut, samples.Sample]:
-            cut = samples.Cut(block, 1.0, 0, whole=True)
-            return cut, await session.peers.insist(address, GetExcerpt(session.epoch, problem, cut))
-
-        async def afresh() -> HeldOut:
-            parts = await every(starmap(fetch, enumerate(request.addresses)))
-            tensor = await session.threads.compute(
-                lambda: samples.assemble(problem, request.layer_sizes, False, parts)
-            )
-            return await validate(tensor.block)
-
-        with span("cross-validate", block=request.block):
-            if request.addresses:
-                return await session.scope.once(("fit afresh", request.block), afresh)
-            return await validate(held.block)
+        )
 
     async def _replica(self, problem: Problem, index: int) -> Replica:
         session = self._session

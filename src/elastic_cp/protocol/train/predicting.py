@@ -1,0 +1,67 @@
+"""Has the nodes measure a version's predictive fit.
+
+A fit afresh needs nothing of the job's model, so it begins with the search, and a version only collects it.
+"""
+
+import asyncio
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.prediction import held_out
+from elastic_cp.model.prediction.held_out import HeldOut
+from elastic_cp.model.search import samples
+from elastic_cp.protocol.core.records import Layout
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.search.messages import GetExcerpt
+from elastic_cp.protocol.search.searching import time_left_s
+from elastic_cp.protocol.train import messages as m
+
+
+async def terms(view: View, layout: Layout, step: int, sums: Array, is_final: bool) -> list[HeldOut]:
+    """For the version of a pinned step, whose factors have these column sums."""
+    if held_out.is_fitted_afresh(layout.problem):
+        return await fit_afresh(view, layout)
+    whole = held_out.HoldingOut(sums, layout.baseline, layout.schema.value is None, is_final)
+    blocks = held_out.validated_blocks(layout.problem)
+    return await view.calls([(view.blocks[b], m.CrossValidate(view.epoch, step, b, whole)) for b in blocks])
+
+
+async def fit_afresh(view: View, layout: Layout) -> list[HeldOut]:
+    """If the tensor calls for that. Asked again in an epoch, the nodes repeat their answers."""
+    problem, addresses = layout.problem, tuple(node.address for node in view.blocks)
+    blocks = held_out.validated_blocks(problem) if held_out.is_fitted_afresh(problem) else []
+    whole = problem, layout.baseline, layout.schema.value is None, layout.layer_sizes, addresses
+    return await view.calls(
+        [(view.blocks[b], m.FitAfresh(view.epoch, b, *whole, time_left_s(view))) for b in blocks]
+    )
+
+
+async def gather_and_fit(session: Session, request: m.FitAfresh) -> HeldOut:
+    """A node's side."""
+    problem, is_out_of_time = request.problem, False
+    cuts = [samples.Cut(block, 1.0, 0, whole=True) for block in range(problem.blocks)]
+
+    async def keep_time(left_s: float) -> None:
+        nonlocal is_out_of_time
+        await asyncio.sleep(left_s)
+        is_out_of_time = True
+
+    def fit() -> HeldOut:
+        tensor = samples.assemble(problem, request.layer_sizes, False, list(zip(cuts, parts, strict=True)))
+        return session.numerics.gain_afresh(
+            problem,
+            request.block,
+            tensor.block,
+            request.baseline,
+            request.counts_rows,
+            lambda: is_out_of_time or session.scope.closed,
+        )
+
+    if request.time_left_s is not None:
+        session.scope.spawn(keep_time(request.time_left_s))
+    parts = await every(
+        session.peers.insist(request.addresses[cut.block], GetExcerpt(session.epoch, problem, cut))
+        for cut in cuts
+    )
+    return await session.threads.compute(fit)
