@@ -161,7 +161,7 @@ def test_modes_that_cannot_be_compared_are_refused(result, by, cause):
         anomalies(result, week(RATES, 0), by)
 
 
-def test_a_day_with_three_fifths_of_its_taps_is_listed_and_one_with_four_fifths_is_not(result):
+def test_a_day_with_three_fifths_of_its_taps_is_listed_and_one_with_three_quarters_is_not(result):
     """As 26 December is on real trips, against a wet Friday."""
-    levels = np.repeat([1, 0.8, 1, 1, 0.6, 1, 1], 24)
+    levels = np.repeat([1, 0.75, 1, 1, 0.6, 1, 1], 24)
     assert listed(result, RATES * levels) == {(None, 4)}

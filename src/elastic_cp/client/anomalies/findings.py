@@ -10,7 +10,14 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.client.anomalies.days import covered
-from elastic_cp.client.anomalies.scores import DAYS, LEAST_SCORE, cell_scores, day_levels, least_score, scores
+from elastic_cp.client.anomalies.scores import (
+    DAYS,
+    LEAST_DAY_SCORE,
+    cell_scores,
+    day_levels,
+    least_score,
+    scores,
+)
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import HOURS_A_WEEK, kind_of
@@ -88,7 +95,7 @@ def findings(results: Sequence[ResultFolder], by: Sequence[str], margin: Margin)
     seen, model = seen * is_covered, model * is_covered
     daily = seen.sum(axis=2, keepdims=True), model.sum(axis=2, keepdims=True)
     levels, of_days = day_levels(daily[0][..., 0], daily[1][..., 0])
-    is_unusual = of_days >= least_score(DAYS)
+    is_unusual = of_days >= LEAST_DAY_SCORE
     anomalies = [
         Anomaly(
             dict.fromkeys(by) | ({} if week is None else {WEEKDAY: day}),
@@ -123,7 +130,7 @@ def findings(results: Sequence[ResultFolder], by: Sequence[str], margin: Margin)
             float(model[cell]),
             float(found[cell]),
         )
-        for cell in map(tuple, np.argwhere(found >= max(LEAST_SCORE, least_score(found.size))))
+        for cell in map(tuple, np.argwhere(found >= least_score(found.size)))
     ]
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 

@@ -13,10 +13,10 @@ import numpy as np
 from elastic_cp.model.block import Array
 
 DAYS, WORKDAYS = 7, 5
-LEAST_SCORE = 5.0
-"""For a cell, whose score has the model's errors in its tails. A day's total is fitted exactly."""
+LEAST_SCORE, LEAST_DAY_SCORE = 5.0, 4.0
+"""A cell's score has the model's errors in its tails. A day's total is fitted exactly."""
 FALSE_ALARMS = 0.01
-"""In a whole margin, and among its days."""
+"""In a whole margin, if its scores were normal."""
 VARIATIONS = np.geomspace(0.1, 1.0, 25)
 """The coefficients of variation, on top of Poisson noise, that an ordinary cell may have."""
 BULK, TAIL = 0.75, 0.99
@@ -73,9 +73,8 @@ def scores(observed: Array, usual: Array, *guides: Array) -> Array:
     return np.asarray(np.abs(_deviations(observed, nearest, _variation(observed, usual))))
 
 
-def least_score(count: int) -> float:
-    """Among so many scores, if they were normal."""
-    return NormalDist().inv_cdf(1 - FALSE_ALARMS / 2 / count)
+def least_score(cells: int) -> float:
+    return max(LEAST_SCORE, NormalDist().inv_cdf(1 - FALSE_ALARMS / 2 / cells))
 
 
 def _deviations(observed: Array, expected: Array, variation: float) -> Array:
