@@ -132,16 +132,31 @@ def test_a_search_goes_on_while_it_gains_and_never_loses_its_best(monkeypatch):
     monkeypatch.setattr(tournament, "ENOUGH", (6, 96))
     standings, winners = judged([1.1] + [0.1] * 7, judged([1.0, 0.9])[0])
     assert not standings.done and winners == [(0, None), (None, 0), (None, 1), (1, None)]
-    standings, _ = judged([1.0] * 32, standings)
+    standings, winners = judged([1.0] * 32, standings)
+    assert not standings.done and winners[0] == (None, 0)
+    standings, _ = judged([1.1, 1.1], standings)
     assert not standings.done
-    standings, winners = judged([1.0] * 8, standings)
+    standings, winners = judged([1.0, 1.1], standings)
     assert standings.done and winners[0] == (None, 0)
 
 
-@pytest.mark.parametrize(("score", "kept"), [(1.0001, False), (1.02, True)])
+@pytest.mark.parametrize(("score", "kept"), [(1.0001, False), (1.004, False), (1.006, True), (1.02, True)])
 def test_an_earlier_result_stands_unless_it_is_clearly_beaten(score, kept):
-    standings, winners = judged([score] * 8, earlier=1.0)
+    standings, winners = judged([score] + [1.0] * 7, earlier=1.0)
     assert bool(winners) == kept == (not standings.done)
+
+
+@pytest.mark.parametrize("searchers", [1, 2, 3, 4, 8])
+def test_any_number_of_searchers_follows_four_lineages_at_heats_of_both_sides(searchers):
+    totals, standings, trials = Totals(9, 9.0, 9.0, 9.0, 1.0), tournament.Standings(), []
+    problem = Problem(settings=Settings(rank=32), shape=(9, 9), grid=(1, 1), slice_mode=0, totals=totals)
+    while not standings.done:
+        trials += (chosen := tournament.choose_trials(problem, standings, searchers))
+        scored = {place: (trial, 1 / trial.heat) for place, trial in enumerate(chosen)}
+        standings, _ = tournament.judge(32, standings, scored, None)
+    assert len({kept.lineage for kept in standings.kept}) == 4
+    assert {trial.parent for trial in trials} == {None, 0, 1, 2, 3}
+    assert standings.kept[0].heat < 0.05 < 0.3 < max(trial.heat for trial in trials)
 
 
 def test_the_children_of_one_model_take_one_place():

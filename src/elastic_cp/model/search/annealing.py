@@ -16,27 +16,28 @@ import numpy as np
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.search.agglomeration import COMPARED_ROWS, merged_down
+from elastic_cp.model.search.agglomeration import merged_down
 from elastic_cp.model.search.grouping import Grouping
 from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.tournament import Trial
-from elastic_cp.model.training.scoring import poisson_null_losses
 from elastic_cp.model.training.slice_rows import slice_totals
 
-INNER = Inner(8, 0.05, floor=0.0)
+INNER = Inner(8, 0.05)
 MEMORY_PER_ROW, MEMORY_SLICES_PER_COMPONENT = 5, 16
 LEAST_MEMORY, MOST_MEMORY = 30_000, 800_000
-"""The running average's memory is in nonzeros. A trial's phases are in memories:"""
-FROM_RANDOM, SPLIT, MERGED, COOLING = 24, 20, 6, 2
+"""The running average's memory is in nonzeros."""
+MOST_EFFORT = 4
+"""Its slices grow by half with each generation, to so many times the first. Less noise keeps finer gains."""
+MEMORIES = 12
+"""For which a random or a split model trains. A merged one takes half as many."""
 PRIOR = 0.8
 """Mean values that every row is taken to have had in a memory, evenly among the components."""
+ROUNDS = (1, 0.5)
+"""Of splitting and merging, as parts of the trial's heat. The hot one finds patterns, and the cool one keeps
+those that the model itself prefers."""
 COOL = 0.15
-"""The heat at which trials are compared, and at which a sample's model is handed on."""
+"""The most heat at which trials are compared, and at which a sample's model is handed on."""
 MOST_SPLITS = 64
-CUT = (0.15, 0.85)
-"""The range of the part of an entry that a split gives to the new component."""
-PARTING = 0.04
-"""Components that have melted together are moved apart by up to this part of each entry."""
 COMPARED_SLICES = 3000
 MISFITS = 0.005
 """The part of the slices from which a trial starts one new component."""
@@ -49,15 +50,19 @@ class AnnealingSearcher:
         training, validation = own_sample.weighed(unit=unit), common.weighed(unit=unit)
         margins = [margin / unit for margin in margins]
         self._problem, self._whole = problem, validation.values.sum() > 0.99 * problem.totals.nnz
-        self._plain = _Oven(problem, Grouping(training, margins, None))
-        self._common = _Oven(problem, Grouping(validation, margins, None))
+        self._common = _Oven(problem, Grouping(validation, margins, None), 1.0)
         self._null = float(self._common.null_losses(validation).sum())
+        x = validation.values[validation.values > 0].astype(np.float64)
+        unexplained = (self._null - x @ (1 - np.log(x))) / (x.sum() + 1e-30)
+        self._common.contrast = self._contrast = float(np.clip(unexplained, 1e-9, 1))
+        self._plain = _Oven(problem, Grouping(training, margins, None), self._contrast)
+        self._scoring_memory = 2 * self._plain.memory
 
     @functools.cached_property
     def _grouped(self) -> "_Oven":
         plain = self._plain.rows
         random = np.random.default_rng([self._problem.settings.seed, len(plain.sample.values)])
-        return _Oven(self._problem, Grouping(plain.sample, plain.margins, random))
+        return _Oven(self._problem, Grouping(plain.sample, plain.margins, random), self._contrast)
 
     def run(
         self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
@@ -65,44 +70,35 @@ class AnnealingSearcher:
         """The gain over the null model on the common sample, and the rows, whose columns sum to 1."""
         oven = self._grouped if trial.grouped else self._plain
         random, rank = np.random.default_rng(trial.seed), self._problem.settings.rank
+        cool, oven.effort = min(trial.heat or COOL, COOL), min(1 + trial.generation / 2, MOST_EFFORT)
         if parent is None:
-            noise = [0.05 + random.standard_exponential((len(s), rank), np.float32) for s in oven.shares]
-            counts = [share * each for share, each in zip(oven.shares, noise, strict=True)]
-            counts = oven.train(counts, FROM_RANDOM, trial.heat, stopped)
+            counts = oven.train(oven.random_counts(rank, random), MEMORIES, trial.heat, stopped)
         else:
             pairs = zip(parent, self._plain.shares, strict=True)
             counts = oven.rows.summed([np.where(np.isnan(rows), share, rows) for rows, share in pairs])
-            mass = column_sums(oven.slice_rows(counts)).astype(np.float32)
-            counts = [rows * (mass + np.float32(1e-3) * mass.mean()) for rows in counts]
+        counts, misfits = oven.surveyed(counts)
         if not trial.heat:
             # Training adapts them to a change, but its short memory also forgets what they knew.
-            return max(
-                map(self._score, (counts, oven.train(counts, SPLIT, COOL, stopped))), key=itemgetter(0)
-            )
-        # On groups, two rounds take no longer than another searcher's one.
-        for _ in range(2 if parent and oven.rows.ties_any else 1):
-            splits = min(
-                rank if parent is None or random.random() < 0.5 else math.ceil(rank / 2), MOST_SPLITS
-            )
-            counts = oven.with_misfits(_split(counts, splits - 1, random), random)
-            counts = oven.train(counts, SPLIT, trial.heat, stopped)
-            for size in dict.fromkeys((rank + splits // 2, rank)):
-                counts = merged_down(oven.slice_rows(counts), counts, size)
-                counts = oven.train(counts, MERGED, trial.heat, stopped)
-        counts = oven.train(counts, COOLING, min(trial.heat, COOL), stopped)
-        score, rows = self._score(oven.rows.spread(counts))
-        return score, _without_twins(rows, random)
+            both = counts, oven.train(counts, MEMORIES, cool, stopped)
+            return max((self._score(each, cool) for each in both), key=itemgetter(0))
+        counts = list(map(np.hstack, zip(counts, misfits, strict=True)))
+        for part in ROUNDS:
+            counts = oven.split(counts, rank + min(math.ceil(rank / 2), MOST_SPLITS), random)
+            counts = oven.train(counts, MEMORIES, part * trial.heat, stopped)
+            counts = merged_down(oven.gauged(counts, COMPARED_SLICES, cool)[0], counts, rank)
+            counts = oven.train(counts, MEMORIES // 2, part * trial.heat, stopped)
+        return self._score(oven.rows.spread(counts), cool)
 
-    def _score(self, counts: list[Array]) -> tuple[float, list[Array]]:
+    def _score(self, counts: list[Array], heat: float) -> tuple[float, list[Array]]:
         """After one step on the common sample, so that what is compared is not the noise of the others."""
         common, sample = self._common, self._common.rows.sample
         entries = max(1, len(sample.values))
-        kernel = common.kernel(sample, counts, COOL, 2 * self._plain.memory)
+        kernel = common.kernel(sample, counts, heat, self._scoring_memory)
         kernel.set_steps(batch=entries + 1, memory=1e-9)
         kernel.advance(entries)
         counts = kernel.finish().averages
         losses = common.kernel(sample, counts, 0.0, entries).gauge(len(sample.starts) - 1)
-        rows = common.kernel(sample, counts, 0.0 if self._whole else COOL, entries / 4).replica()
+        rows = common.kernel(sample, counts, 0.0 if self._whole else heat, entries / 4).replica()
         return self._null - float(losses.sum()), [
             each / column_sums(each).astype(np.float32) for each in rows
         ]
@@ -111,28 +107,34 @@ class AnnealingSearcher:
 class _Oven:
     """Trains softened models on one sample, whose values are in mean values."""
 
-    def __init__(self, problem: Problem, rows: Grouping) -> None:
+    def __init__(self, problem: Problem, rows: Grouping, contrast: float) -> None:
         settings, sample = problem.settings, rows.sample
+        self.contrast = contrast
+        """The most that a model could gain for each count, up to 1. Patterns differ by about its root, melt
+        at a heat of about as much, and take EM as many steps as its reciprocal. So it scales all three."""
         self.rows, self._sample, self._cursor, self._threads = rows, sample, 0, problem.threads
         self._ridge = settings.ridge * problem.totals.absolute / problem.totals.nnz * settings.is_poisson
         self.shares = [(margin / margin.sum()).astype(np.float32)[:, None] for margin in rows.margins]
         self._sizes = sizes = np.array([len(margin) for margin in rows.margins])
         # A mode with few rows has many counts for each, and softening it only blurs what it tells apart.
         self._softness = np.sqrt(sizes / sizes.max())
-        per_slice = len(sample.values) / max(1, len(sample.starts) - 1)
-        wanted = max(
-            MEMORY_PER_ROW * sizes.sum(),
-            MEMORY_SLICES_PER_COMPONENT * min(settings.rank, MOST_SPLITS) * per_slice,
-        )
-        self.memory = max(1.0, min(max(wanted, LEAST_MEMORY), MOST_MEMORY, len(sample.values)))
+        self._rank, self.effort = min(settings.rank, MOST_SPLITS), 1.0
+
+    @property
+    def memory(self) -> float:
+        entries, slices = len(self._sample.values), max(1, len(self._sample.starts) - 1)
+        by_slices = self.effort * MEMORY_SLICES_PER_COMPONENT * self._rank * entries / slices
+        wanted = max(MEMORY_PER_ROW * int(self._sizes.sum()), by_slices, LEAST_MEMORY)
+        return max(1.0, min(wanted, MOST_MEMORY, entries))
 
     def kernel(self, sample: Block, counts: list[Array], heat: float, memory: float) -> Kernel:
         kernel = Kernel(sample, counts[0].shape[1], threads=self._threads)
         kernel.forget_slices()
-        kernel.set_inner(INNER, self._ridge)
+        kernel.set_inner(INNER._replace(tolerance=INNER.tolerance * self.contrast), self._ridge)
         # Two mini-batches make a memory.
         kernel.set_steps(batch=math.ceil(memory / 2), memory=memory / max(1, len(sample.values)))
-        kernel.start_annealing(counts, 1 - heat * self._softness, PRIOR * self._sizes / memory * (heat > 0))
+        smoothing = self.contrast * PRIOR * self._sizes / memory * (heat > 0)
+        kernel.start_annealing(counts, 1 - self.contrast * heat * self._softness, smoothing)
         return kernel
 
     def train(
@@ -142,62 +144,54 @@ class _Oven:
         kernel.seek(self._cursor)
         for _ in range(memories):
             if not stopped():
-                kernel.advance(math.ceil(self.memory))
+                kernel.advance(math.ceil(max(self.memory, min(self.memory / self.contrast, LEAST_MEMORY))))
         self._cursor = kernel.cursor
         return kernel.finish().averages
 
-    def slice_rows(self, counts: list[Array]) -> Array:
-        """The counts of some slices."""
-        starts = self._sample.starts
-        slices = min(max(COMPARED_SLICES, int(np.searchsorted(starts, self.memory / 4))), len(starts) - 1)
-        own = np.ones((slices, counts[0].shape[1]), np.float32)
-        kernel = self.kernel(self._sample, counts, COOL, self.memory)
+    def gauged(self, counts: list[Array], slices: int, heat: float) -> tuple[Array, Array]:
+        """The counts and the losses of at most so many leading slices."""
+        own = np.ones((min(slices, len(self._sample.starts) - 1), counts[0].shape[1]), np.float32)
+        kernel = self.kernel(self._sample, counts, heat, self.memory)
         kernel.set_slices(own, np.full(own.shape[1], 1.0), own)
-        kernel.gauge(slices)
-        return own
-
-    def with_misfits(self, counts: list[Array], random: np.random.Generator) -> list[Array]:
-        """One more component, from the slices that fit worst. No split leads to a small, separate group."""
-        sample, slices = self._sample, len(self._sample.starts) - 1
-        first = int(random.integers(max(1, slices - 4 * COMPARED_SLICES)))
-        some = run_of_slices(sample, first, min(slices, first + 4 * COMPARED_SLICES))
-        gains = self.null_losses(some) - self.kernel(some, counts, 0.0, self.memory).gauge(
-            len(some.starts) - 1
-        )
-        totals = slice_totals(some)
-        shortfalls = (totals * gains.sum() / (totals.sum() + 1e-30) - gains) / np.sqrt(totals + 1e-30)
-        worst = np.repeat(shortfalls >= np.quantile(shortfalls, 1 - MISFITS), np.diff(some.starts))
-        mass, found = MISFITS * float(column_sums(counts[0]).sum()), []
-        for rows, indices, share in zip(counts, some.indices[worst].T, self.shares, strict=True):
-            column = np.bincount(indices, some.values[worst], len(rows)) + share[:, 0]
-            found.append(np.column_stack([rows, column * (mass / column.sum())]).astype(np.float32))
-        return found
+        return own, kernel.gauge(len(own))
 
     def null_losses(self, sample: Block) -> Array:
-        mode, margins = sample.slice_mode, self.rows.margins
-        all_margins = [*margins[:mode], own := slice_totals(sample), *margins[mode:]]
-        return poisson_null_losses(sample, all_margins, len(own), margins[0].sum(), 1.0)
+        return self.kernel(sample, self.shares, 0.0, self.memory).gauge(len(sample.starts) - 1)
 
+    @functools.cached_property
+    def _watched(self) -> tuple[Block, Array, Array]:
+        """The slices among which misfits are sought, with their totals and the null model's losses."""
+        some = run_of_slices(self._sample, 0, min(3 * COMPARED_SLICES, len(self._sample.starts) - 1))
+        return some, slice_totals(some), self.null_losses(some)
 
-def _without_twins(factors: list[Array], random: np.random.Generator) -> list[Array]:
-    """Heat melts faint patterns into equal components: a saddle, at which training would stop at once."""
-    roots = [np.sqrt(rows[:COMPARED_ROWS], dtype=np.float64) for rows in factors]
-    roots = [each / np.linalg.norm(each, axis=0) for each in roots]
-    overlaps = np.prod([each.T @ each for each in roots], axis=0)
-    twins = (overlaps > 1 - (PARTING / 4) ** 2).sum(axis=0) > 1
-    for rows in factors:
-        rows[:, twins] *= random.uniform(1 - PARTING, 1 + PARTING, (len(rows), twins.sum()))
-        rows[:, twins] /= rows[:, twins].sum(axis=0, dtype=np.float64)
-    return factors
+    def surveyed(self, counts: list[Array]) -> tuple[list[Array], list[Array]]:
+        """The components at the sizes that the sample gives them, and one more from the slices that fit
+        worst. No split leads to a small, separate group.
+        """
+        some, totals, nulls = self._watched
+        own, losses = self.gauged(counts, len(totals), 0.0)
+        gains, mass, misfits = nulls - losses, column_sums(own) + 1e-30, []
+        shortfalls = (totals * gains.sum() / (totals.sum() + 1e-30) - gains) / np.sqrt(totals + 1e-30)
+        worst = np.repeat(shortfalls >= np.quantile(shortfalls, 1 - MISFITS), np.diff(some.starts))
+        for indices, share in zip(some.indices[worst].T, self.shares, strict=True):
+            column = np.bincount(indices, some.values[worst], len(share))[:, None] + share
+            misfits.append((column * (MISFITS * mass.sum() / column.sum())).astype(np.float32))
+        mass += 1e-3 * mass.mean()
+        return [rows * (mass / (column_sums(rows) + 1e-30)).astype(np.float32) for rows in counts], misfits
 
+    def random_counts(self, rank: int, random: np.random.Generator) -> list[Array]:
+        return [share * self._noise((len(share), rank), random) for share in self.shares]
 
-def _split(counts: list[Array], splits: int, random: np.random.Generator) -> list[Array]:
-    """Cuts each row of some components at random. The heavier ones are likelier to be chosen."""
-    mass = column_sums(counts[0]) + 1e-30
-    chosen = np.argsort(random.standard_exponential(len(mass)) / mass)[:splits]
-    found = []
-    for rows in counts:
-        halves = rows[:, chosen] * random.uniform(*CUT, (len(rows), splits)).astype(np.float32)
-        found.append(np.hstack([rows, halves]))
-        found[-1][:, chosen] -= halves
-    return found
+    def split(self, counts: list[Array], size: int, random: np.random.Generator) -> list[Array]:
+        """Cuts each row of some components at random. The heavier ones are likelier to be chosen."""
+        mass, found = column_sums(counts[0]) + 1e-30, []
+        chosen = np.argsort(random.standard_exponential(len(mass)) / mass)[: size - len(mass)]
+        for rows in counts:
+            halves = rows[:, chosen] * self._noise((len(rows), len(chosen)), random) / 2
+            found.append(np.hstack([rows, halves]))
+            found[-1][:, chosen] -= halves
+        return found
+
+    def _noise(self, shape: tuple[int, int], random: np.random.Generator) -> Array:
+        """Around 1, and well within 0 and 2."""
+        return 1 + 1.4 * math.sqrt(self.contrast) * (random.random(shape, np.float32) - 0.5)

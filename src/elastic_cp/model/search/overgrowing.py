@@ -23,7 +23,6 @@ LEAST_FRESH = 8
 """Components. At the highest ranks, old ones make room for so many."""
 GROWN_SWEEPS, PRUNED_SWEEPS = 5, 2
 ROUNDS = 2
-DAMPING = 1e-4
 
 
 class OvergrowingSearcher:
@@ -94,7 +93,7 @@ class _Sample:
         cells, x = self._by_mode[mode]
         target = cells.sum_into_slices(x, others)
         gram = np.prod([rows.T @ rows for rows in others], axis=0, dtype=np.float64)
-        hessian = Hessian(gram, np.diag(gram), self._ridge / 2, DAMPING)
+        hessian = Hessian(gram, np.diag(gram), self._ridge / 2, sparing.DAMPING)
         return hessian.solve(target, np.ones(1, np.float32)), target
 
     def _sorted_by(self, mode: int) -> tuple[Cells, Array]:

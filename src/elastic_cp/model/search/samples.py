@@ -17,7 +17,7 @@ from elastic_cp.model.search.tournament import MOST_SEARCHERS
 
 TRAINING = (16, 2_000_000, 6_000_000)
 SIGNED_TRAINING = (10, 500_000, 4_000_000)
-VALIDATION = (4, 1_000_000, 1_500_000)
+VALIDATION = (4, 400_000, 1_500_000)
 """A sample's nonzeros: for each entry of the shared rows, at least, and at most."""
 COUNTED = 64_000_000
 """The nonzeros, over all searchers, on which an earlier result's patterns are counted."""

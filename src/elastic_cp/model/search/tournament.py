@@ -16,29 +16,23 @@ MOST_SEARCHERS = 32
 KEPT = 4
 """Models, of different lineages. Siblings would crowd out the rest, the best of the first trials is often not
 the best in the end, and only independent models show which components are stable."""
-HEAT = (0.15, 0.5)
-HEAT_CHANGE = 0.1
-"""A trial has the best model's heat, give or take this much. What suits the tensor suits every lineage, and
-one that kept a poor heat would never catch up."""
-REGROUPING = 1 / 4
-"""The chance that a trial groups the rows although the best model's did not, or the reverse."""
+HEAT = (0.33, 0.65)
+"""The usual, and the most."""
+HEAT_CHANGE = 3
+"""A generation's heats are spread within this factor of the best model's, or at first of the usual. What
+suits the tensor suits every lineage, and one that kept a poor heat would never catch up."""
 GAIN = 5e-4
 """Of what the best model explains. Models that differ by less are as good as each other."""
 RENAMING_GAIN = 0.01
-"""Analysts follow an earlier result's patterns, so only a model that is this much better replaces them."""
-CONFIRMATIONS, AMONG = 4, 10
-"""The search ends once so many trials from random starts have come to the best score. Among more trials it
-takes as large a part of them, since the few best of many are close on any tensor."""
-IDLE_TRIAL = 1 / 4
-"""Or once enough have failed to pass it, in two generations or more. They start near it, so count less."""
+"""Analysts follow an earlier result's patterns, so they stay unless a cold fit would be this much better.
+A single trial ends up to half of it below a whole search, so it need only gain the other half."""
 ENOUGH = (3, 20)
-"""It also ends after this many generations and trials. Above the usual rank they cost more, and are fewer."""
+"""The generations and the trials of a whole search. Above the usual rank they cost more, and are fewer."""
 USUAL_RANK = 32
 LEAST_COST = 1 / 2
 """Below it they cost less, down to this, and a few searchers get more of them. Many never need to."""
 MOST_COSTLY_THREADS = 8
 """So do those that need several threads. Up to this many, the budget stays the same for each core."""
-MOST_GENERATIONS = 24
 
 
 class Trial(msgspec.Struct, frozen=True, array_like=True):
@@ -66,6 +60,7 @@ class Standings(msgspec.Struct, frozen=True):
     generations: int = 0
     trials: int = 0
     confirmations: float = 0.0
+    """Trials that have come to the best score, or passed their turn. Enough of them end a search."""
     kept: tuple[Kept, ...] = ()
     """The best first. None, once a search is done, means that the earlier result has not been beaten."""
     done: bool = False
@@ -80,15 +75,15 @@ class Winner(NamedTuple):
 
 def choose_trials(problem: Problem, standings: Standings, searchers: int) -> list[Trial]:
     draws = random.Random(f"{problem.settings.seed} {standings.generations}")
-    trials = []
+    best, trials = standings.kept[0] if standings.kept else Kept(0.0, HEAT[0]), []
     for searcher in range(searchers):
-        heat = HEAT[1] - (HEAT[1] - HEAT[0]) * ((searcher + draws.random()) / searchers) ** 2
-        parent = searcher % len(standings.kept) if standings.kept else None
-        grouped = (standings.trials + searcher) % 2 == 1
-        if parent is not None:
-            heat = min(max(draws.gauss(standings.kept[0].heat, HEAT_CHANGE), HEAT[0] / 2), HEAT[1])
-        if parent is not None and standings.trials > 1:  # Both ways have been tried.
-            grouped = standings.kept[0].grouped != (draws.random() < REGROUPING)
+        heat = min(best.heat * HEAT_CHANGE ** (1 - 2 * (searcher + draws.random()) / searchers), HEAT[1])
+        # However few the searchers, there are `KEPT` lineages, which take turns.
+        is_new = len(standings.kept) + searcher < KEPT and not problem.warm
+        turn = standings.trials + standings.generations * (searchers % KEPT == 0) + searcher
+        parent = turn % len(standings.kept) if standings.kept and not is_new else None
+        both_tried = standings.kept and standings.trials > 1
+        grouped = best.grouped if both_tried else (standings.trials + searcher) % 2 == 1
         trials.append(Trial(draws.getrandbits(32), parent, heat, standings.generations, grouped))
     return trials
 
@@ -110,23 +105,17 @@ def judge(
     best_of_lineage = {each[0].lineage: each for each in reversed(field)}
     field = [each for each in field if each is best_of_lineage[each[0].lineage]][:KEPT]
     best = field[0][0].score if field else -math.inf
-    before = standings.kept[0].score if standings.kept else earlier
-    margin = GAIN * abs(best)
-
-    if before is None:
-        confirmations = sum(score >= best - margin for _, score in scored.values()) / max(
-            1, len(trials) / AMONG
-        )
-    elif best > before + (margin if standings.kept else RENAMING_GAIN * abs(best)):
-        confirmations = 0.0
-    elif standings.kept:
-        confirmations = standings.confirmations + min(len(trials) * IDLE_TRIAL, CONFIRMATIONS / 2)
+    margin, confirmations = GAIN * abs(best), standings.confirmations
+    if earlier is not None and not standings.kept and not best > earlier + RENAMING_GAIN / 2 * abs(best):
+        confirmations, field = confirmations + len(trials) / 2, []
     else:
-        confirmations, field = standings.confirmations + len(trials) * 2 * IDLE_TRIAL, []
+        stands = bool(standings.kept) and best <= standings.kept[0].score + margin
+        confirmations = (confirmations + len(trials) - len(scored)) * stands
+        confirmations += sum(score >= best - margin for _, score in scored.values())
     generations, count = standings.generations + 1, standings.trials + len(trials)
-    cost = max(1.0, rank / USUAL_RANK) * min(threads, MOST_COSTLY_THREADS)
-    work = count * cost * min(max(rank / USUAL_RANK, LEAST_COST), 1)
-    spent = generations * cost >= (ENOUGH[0] if work >= ENOUGH[1] else MOST_GENERATIONS)
-    done = spent or confirmations >= CONFIRMATIONS
+    cost = max(rank / USUAL_RANK, LEAST_COST) * min(threads, MOST_COSTLY_THREADS)
+    spent = generations * max(cost, 1) >= ENOUGH[0] and count * cost >= ENOUGH[1]
+    # The few best of many trials are close on any tensor.
+    done = spent or confirmations >= max(KEPT, len(trials) / 2)
     kept = tuple(each for each, _ in field)
     return Standings(generations, count, confirmations, kept, done), [winner for _, winner in field]

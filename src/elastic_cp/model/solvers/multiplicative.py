@@ -28,7 +28,7 @@ DRAWS_PER_ENTRY = (1 / 32, 2)
 MANY_DRAWS_PER_ENTRY = 0.2
 """Beyond this the zeros matter enough for shorter steps, and for taking the nonzeros out of their sample."""
 LEAST_SLICE_STEP = 0.4
-SLICE_PRIOR, OTHERS_PRIOR = 0.02, 0.005
+PRIOR = 0.01
 """The weight of "no discount" against the sample, which decides where no drawn cell touches an entry."""
 LEAST_ABSENT = 1e-3
 """Of an entry's cells. Taking the nonzeros from a closed form in float32 cannot resolve much less."""
@@ -92,7 +92,7 @@ class MultiplicativeSteps(Steps):
         if self._anchored:
             seen = self._drawn.sum_into_slices(self._stands_for, self._other_guides)
             present = chunk.nonzeros.sum_into_slices(chunk.x, self.others) if self._absent_only else None
-            rise = self._discount(rise, seen, rows, product, present, SLICE_PRIOR)
+            rise = self._discount(rise, seen, rows, product, present)
         elif not self.listed:
             fall, rise = self._steadied(fall, rise, rows, product)
         if self._ridge:
@@ -119,7 +119,7 @@ class MultiplicativeSteps(Steps):
                 present = chunk.nonzeros.sum_into_others(chunk.x, rows, self.others)
             for mode, product in enumerate(products):
                 rises[mode] = self._discount(
-                    rises[mode], seen[mode], self.others[mode], product, present[mode], OTHERS_PRIOR
+                    rises[mode], seen[mode], self.others[mode], product, present[mode]
                 )
         elif not self.listed:
             for mode, other in enumerate(self.others):
@@ -201,7 +201,6 @@ class MultiplicativeSteps(Steps):
         rows: Array,
         product: Array,
         present: Array | None,
-        prior_share: float,
     ) -> Array:
         """The closed form times the sample's mean slope. Unlike a difference, this cannot fall below zero.
 
@@ -211,7 +210,7 @@ class MultiplicativeSteps(Steps):
         mass = _narrow(product)
         if present is not None:
             mass = np.maximum(mass - present, LEAST_ABSENT * mass)
-        prior = prior_share * mass + TINY
+        prior = PRIOR * mass + TINY
         sampled += prior * (self._slope_at_zero if self._discounted else rows ** (self._power - 1))
         seen += prior
         sampled /= seen

@@ -27,9 +27,8 @@ POOL_DRAWS_PER_ENTRY = 48
 LEAST_POOL_DRAWS = 256
 MOST_POOL_NUMBERS = 1 << 21
 """Bounds draws times rank."""
-SLICE_ITERATIONS, OTHERS_ITERATIONS = 3, 3
-OTHERS_PRIOR = 1.0
-"""The weight of the Hessian that all rows share, which covers the directions that the nonzeros do not."""
+ITERATIONS = 3
+"""Of conjugate gradients."""
 SHORTER_STEPS = (0.3, 0.09, 0.0)
 LEAST_SLICE_STEP = 1 / 8
 FULL_REFIT_POOLS, FULL_REFIT_STEP = (1, 1, 1, 2, 2, 4, 8, 8), 0.5
@@ -134,7 +133,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
             return np.asarray(own + hessian.times(move, self.slice_prior * curvatures))
 
         return conjugate_gradients(
-            times_hessian, lambda rest: hessian.solve(rest, curvatures), gradient, SLICE_ITERATIONS, row_dots
+            times_hessian, lambda rest: hessian.solve(rest, curvatures), gradient, ITERATIONS, row_dots
         )
 
     def _backtracked(
@@ -174,9 +173,8 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
 
         def times_hessian(stacked: Array) -> Array:
             moves = np.split(stacked, cuts)
-            parts = [
-                s.hessian.times(m, OTHERS_PRIOR * s.curvatures) for s, m in zip(systems, moves, strict=True)
-            ]
+            # The Hessian that all rows share covers the directions that the nonzeros do not.
+            parts = [s.hessian.times(m, s.curvatures) for s, m in zip(systems, moves, strict=True)]
             for chunk, rows in self._added:
                 moved_alone = ([*others[:n], move, *others[n + 1 :]] for n, move in enumerate(moves))
                 change = sum(chunk.nonzeros.predict(rows, each) for each in moved_alone)
@@ -191,7 +189,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         descent = np.vstack([system.descent for system in systems])
         if self.tilts:
             descent -= np.vstack(self.tilts[1:])
-        move = conjugate_gradients(times_hessian, precondition, descent, OTHERS_ITERATIONS, _whole_dot)
+        move = conjugate_gradients(times_hessian, precondition, descent, ITERATIONS, _whole_dot)
         return np.split(move, cuts)
 
 

@@ -123,7 +123,7 @@ def time_left_s(view: View) -> float | None:
 
 def _trials(view: View, layout: Layout, searchers: list[int], standings: Standings) -> list[Trial]:
     """A searcher that began a trial of this generation in an earlier epoch goes on with it."""
-    begun, parents = {}, range(len(standings.kept)) or [None]
+    begun, parents = {}, (None, *range(len(standings.kept)))
     for block in searchers:
         trial = view.opened[view.blocks[block]].trials.get(layout.problem.settings.rank)
         if trial and trial.generation == standings.generations and trial.parent in parents:
@@ -153,7 +153,7 @@ async def _generation(
     async def run(block: int, trial: Trial) -> float:
         if layout.problem.settings.rank not in view.opened[view.blocks[block]].trials:
             await blocks_back.wait()
-        parent = found.models[trial.parent or 0] if found.models else None
+        parent = found.models[trial.parent or 0] if warm or trial.parent is not None else None
         located = view.inventory.locate(parent, 0) if parent else None
         own = samples.training_cuts(layout.problem, layout.alike, block)
         setting = _setting(view, layout, block, own, samples.validation_cuts(layout.problem, layout.alike))
