@@ -3,44 +3,79 @@
     PYTHONPATH=. python benchmarks/control_traffic.py MACHINES [CORES] [--no-fit]
 
 A request counts for its caller and its callee, with its reply's bytes. Every node has a block, but the
-tensor has 160 rows, so the bytes are nearly all control traffic. The grid and the search's samples are those
-of the weekly fit. Prints two JSON lines.
+tensor has 160 rows, so the bytes are nearly all control traffic. The grid, the samples, the reports
+and the steps are like the weekly fit's. Prints two JSON lines.
 """
 
 import argparse
 import asyncio
 import gc
+import itertools
 import json
 import resource
 from collections import Counter, defaultdict
 from unittest import mock
 
 import numpy as np
+from msgspec.structs import replace
 
-from elastic_cp.model.exchange import Proposal, Report
+from elastic_cp.model.control.controller import GRACE
+from elastic_cp.model.control.quorum import Quorum
+from elastic_cp.model.exchange import Gauge, Proposal, Report, Rule
 from elastic_cp.model.search import samples
-from elastic_cp.protocol.core import packing
+from elastic_cp.model.training.groups import GROUPS, REPORTED_GROUPS
+from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.forwarding import Forward
 from elastic_cp.protocol.load import loading
 from tests.simulation import counting, users
-from tests.simulation.scenarios import finished
 from tests.simulation.world import World
 
 SETTLING_S = 3
 IDLE_S = 4
 EXCHANGES = 6
 FULL_SIZE = 3e9
+RANK = 32
 
 
 class Idle(counting.Replica):
     """Proposes no change. The counting model has a column for each block, and so only a few blocks."""
 
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._periods = itertools.count()
+
     def train(self, plan, factors, stopped):
-        self._spend(self._problem.settings.batch / 1000)
-        return [Proposal(np.zeros_like(rows), np.ones(1)) for rows in factors], Report()
+        self._spend(seconds := self._problem.settings.batch / 1000)
+        draw = np.random.default_rng([self._index, next(self._periods)])
+        groups = min(max(REPORTED_GROUPS // self._problem.blocks, GROUPS[0]), GROUPS[1])
+        return [Proposal(np.zeros_like(rows), np.ones(1)) for rows in factors], Report(
+            seconds=seconds,
+            entries=int(FULL_SIZE / self._problem.blocks * draw.uniform(0.9, 1.1)),
+            gauge=Gauge(*draw.random(2), draw.random((2, groups), np.float32)),
+            mass=draw.random(RANK),
+        )
 
     def refit(self, factors):
         return factors[self._problem.slice_mode]
+
+
+class Controller(counting.Controller):
+    """Seals steps as the real one does, and has a memory and rules of that one's size."""
+
+    def __init__(self, problem, memory, setbacks):
+        super().__init__(problem, None, setbacks)
+        self._quorum = Quorum(problem.blocks, GRACE)
+
+    def seal_at(self, ready, now):
+        return super().seal_at(ready, now) if self.plan.barrier else self._quorum.close_at(ready, now)
+
+    def step(self, reports, now):
+        self._quorum.close(dict.fromkeys(reports, 1), now)
+        mass = np.random.default_rng(self._steps).random((2, RANK))
+        return replace(super().step(reports, now), rule=Rule(mass=mass))
+
+    def memory(self):
+        return np.random.default_rng(self._steps).bytes(100)
 
 
 class Searcher(counting.Searcher):
@@ -106,15 +141,19 @@ def main():
         if args.fit:
             busy, began = Traffic(world, args.kinds), world.now
             job = await users.submit(world, exchanges=EXCHANGES, grid=(len(world.places), 1, 1))
-            record = await finished(world, job, within_s=600)
-            figures = {"state": record.state, "seconds": round(world.now - began, 1)}
+            await users.until(world, lambda: world.records[job].ended)
+            record = world.records[job]
+            assert record.state == "converged", record.reason
+            figures = {"seconds": round(world.now - began, 1)}
             figures["simulator_gb"] = round(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6, 1)
             show("a fit", figures | {"blocks": record.layout.grid.blocks} | busy.summary(world.leader))
 
     world = World(args.seed, args.machines, args.cores)
     world.checker = mock.Mock()  # It expects the counting model's numbers.
     world.limits += [
+        (placement, "block_count", lambda workers, rows: workers),
         (counting, "Replica", Idle),
+        (counting, "Controller", Controller),
         (counting, "Searcher", Searcher),
         (loading, "are_alike", lambda *_: True),
         (samples, "_part", lambda problem, *sizes: sizes[-1] / FULL_SIZE),
