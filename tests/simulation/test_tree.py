@@ -107,6 +107,48 @@ def test_an_inner_node_that_fails_is_gone_around_and_takes_nobody_with_it(fault,
     play(story, World(0, 9, width=3))
 
 
+def fail_in_a_sum(fault, kind):
+    """When the first term has reached an inner node, and another is late. The checkers add all up again."""
+
+    async def story(world):
+        job, inner = await training(world, exchanges=12, grid=(BLOCKS, 1, 1)), inner_node(world)
+        late = next(
+            place for place in followers(world) if place.node._following.parent == inner.member.address
+        )
+        world.wires.delays.append(lambda flight: flight.kind == kind and flight.callee is late and 0.3)
+        await world.when(
+            lambda seen: (seen.what, seen.name) == ("reply", kind) and seen.detail.caller.place is inner
+        )
+        if "cut" in fault:
+            mend = world.wires.cut([inner], [world.leader if fault == "cut above" else late])
+        else:
+            mend = getattr(inner, fault)() or inner.start
+        await asyncio.sleep(3.5)
+        mend()
+        assert (await finished(world, job, within_s=90)).state == "converged"
+
+    play(story, World(0, 9, width=3))
+
+
+@pytest.mark.parametrize("kind", ["ScoreBlock", "SaveShards"])
+@pytest.mark.parametrize("fault", ["kill", "pause", "cut above", "cut below"])
+def test_a_sum_holds_each_term_once_when_an_inner_node_fails_in_the_middle(fault, kind):
+    fail_in_a_sum(fault, kind)
+
+
+@pytest.mark.parametrize(
+    "misname",
+    [
+        pytest.param(lambda replies: [reply or None for reply in replies], id="counted twice"),
+        pytest.param(lambda replies: [reply or forwarding.ADDED for reply in replies], id="left out"),
+    ],
+)
+def test_a_sum_that_misnames_its_terms_is_caught(plant, misname):
+    plant(forwarding, "_added")(lambda added, request, replies: misname(added(request, replies)))
+    with pytest.raises(Violation):
+        fail_in_a_sum("cut below", "ScoreBlock")
+
+
 @scenario(machines=9, width=3)
 async def test_a_takeover_moves_no_owner(world):
     async def owners():
