@@ -23,7 +23,7 @@ def fit(data: object, out: object, rank: int) -> str:
     def processor_s() -> float:
         return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
 
-    words = [*COMMAND, "fit", data, "--rank", rank, "--out", out, "--overwrite", "--json", "--quiet"]
+    words = [*COMMAND, "fit", data, "--rank", rank, "--out", out, "--overwrite", "--json"]
     began, used_s = time.monotonic(), processor_s()
     summary = json.loads(subprocess.run(list(map(str, words)), stdout=subprocess.PIPE, check=True).stdout)
     took_s, seconds = time.monotonic() - began, summary["seconds"]

@@ -64,7 +64,12 @@ commit, which a client may have been told of, so `commit_all` first appends a re
 `tests/cluster/test_restart_rules.py` drives the real rule through every order of faults: 695 states for three hosts, and 5,907 for five, with at most two lengths of whole log and one newcomer.
 It catches three planted bugs. It does not model Raft's terms, or a crash in the middle of `resume`.
 
-The restart code went from 712 lines to 666, and the protocol lost its hooks. The cost: with one host down, the restart of another stops a ledger of three until someone acts. And for the
+**Nobody left to wait for.** The six stories were run again as written, on five machines with two users submitting fits. None lost a job. But stories 3 and 4 ended waiting for an operator although every host answered: a `resume` had left
+two members, one of which then came back old or empty, and the third host could not join without a majority. The model's check of liveness had left resumptions out. Now, if all answer and one host alone has a log of the latest generation,
+it begins the next one itself. It does not where most disks are empty, since they may only be unmounted. A timer ("all answer, and nothing has served for 10 s") would be more general, but would take a slow start for a loss and set sound logs aside.
+With five hosts, 20 of the model's states still need `resume`; in those we looked at, one host has not rejoined and another has lost its disk.
+
+The restart code went from 712 lines to 668, and the protocol lost its hooks. The cost: with one host down, the restart of another stops a ledger of three until someone acts. And for the
 seconds after `resume`, the ledger is on one disk.
 
 ### A long log
@@ -87,6 +92,9 @@ The first look after a start still parses everything, about 4 s for a full file 
 etcd 3.6 exits if it is given both names of the option that skips the check of peers' addresses (read in its `server/embed/config.go`, not run). Three such exits
 counted as damaged data. Any failure of the program looked the same, so the rule is general: data is set aside only if this release, with these
 settings, has served on some ledger host. A trial on an empty folder was the alternative; it passes when a release is skipped, where the new member then cannot join.
+
+The documented steps were run under the same two users: one host to 3.5.16 and back to 3.4.23, all to 3.5.16, all to 3.5.30, and then a power cut. Every member kept its identity, and all 17 jobs their versions.
+The programs were Debian's. No build of 3.6 was to be had.
 
 ## Reads and lost answers
 

@@ -20,4 +20,4 @@ The cost is one fit's time, once, even for a job that was nearly done.
 ## Testing it
 
 Stored fixtures would hold a machine's paths, addresses and keys, and an etcd member's files. Building the release from history takes about 20 s, and lets it write everything afresh. The price is that a copy
-without history skips these tests. Nothing else that the release stored or documented was found to break.
+without history skips these tests. 3c045e6 runs small jobs side by side, so it is patched to queue them. Examples that releases share word for word are run once. Nothing else that the release stored or documented was found to break.

@@ -37,6 +37,7 @@ usual_patience_s = STALL_TIMEOUT_S
 has_answered = False
 """Until then, a client takes a server that is away for a wrong setting."""
 _patience_s: ContextVar[float] = ContextVar("patience")
+_heads: dict[str, Any] = {}
 _connecting = threading.Lock()
 
 
@@ -104,7 +105,7 @@ class Object(io.RawIOBase):
     """Each read is a request."""
 
     def __init__(self, url: str) -> None:
-        self._url, self._position, head = url, 0, ask("head_object", url)
+        self._url, self._position, head = url, 0, _heads.get(url) or ask("head_object", url)
         self.size: int = head["ContentLength"]
         self.tag: bytes = head["ETag"].encode()
 
@@ -127,6 +128,17 @@ class Object(io.RawIOBase):
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         self._position = offset + (0, self._position, self.size)[whence]
         return self._position
+
+
+@contextlib.contextmanager
+def held(path: str) -> Iterator[None]:
+    """Meanwhile, opening the object costs no request. Each read still notices a replacement."""
+    if is_url(path):
+        _heads[path] = ask("head_object", path)
+    try:
+        yield
+    finally:
+        _heads.pop(path, None)
 
 
 def open_object(url: str) -> "pa.NativeFile":

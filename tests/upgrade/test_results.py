@@ -90,7 +90,7 @@ def test_results_and_parts_keep_every_figure(stored, tmp_path):
     assert warm["converged"] and min(warm["similarities"]) > 0.95
 
 
-FILLED_IN = (("members", None), ("heavy", None))
+FILLED_IN = (("members", None), ("heavy", None), ("member_share", None))
 
 
 def _holds(new, old):

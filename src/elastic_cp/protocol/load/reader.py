@@ -3,6 +3,7 @@
 import contextlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -15,6 +16,7 @@ from elastic_cp.protocol.core.ports import Host, Refused
 from elastic_cp.protocol.core.records import Source, Stored
 from elastic_cp.protocol.core.watchdog import OnStep, Overdue, Watchdog
 from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load.object_listing import ListShare
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor.input import files, reading, search, small_files
@@ -64,6 +66,11 @@ class Reader:
         if hung := search.matching(patterns, self.hung()):
             raise self._hangs(hung[0])
         return await self.watched("the input", lambda on_step: files.list_files(patterns, allowed, on_step))
+
+    async def list_share(self, request: ListShare) -> tuple[int, list[InputFile]]:
+        listing = partial(files.list_share, request.patterns, self._host.data_folders)
+        share = slice(request.first, None, request.step)
+        return await self.watched("the input", lambda on_step: listing(on_step, share))
 
     async def describe(self, request: m.Describe) -> list[Schema | None]:
         def schema_of(source: Source, on_step: OnStep) -> Schema | None:

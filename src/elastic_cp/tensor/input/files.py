@@ -52,6 +52,18 @@ def list_files(
 
     `on_step` is told which pattern or file is waited for next.
     """
+    return list_share(patterns, allowed, on_step, slice(None), by_suffix=by_suffix)[1]
+
+
+def list_share(
+    patterns: Sequence[str],
+    allowed: Sequence[str] | None,
+    on_step: Callable[[str], None],
+    share: slice,
+    *,
+    by_suffix: bool = False,
+) -> tuple[int, list[InputFile]]:
+    """A hash of the names of all the files, and some of those files."""
     found, search = set(), Search(allowed, by_suffix=by_suffix)
     patterns = list(map(objects.absolute, patterns))
     for pattern in patterns:
@@ -63,12 +75,12 @@ def list_files(
     if not by_suffix:
         lakes.refuse_by_names(paths)
     describe = partial(_describe, root=common_root(patterns), check=allowed_checker(allowed))
-    described = _in_threads_if_slow(describe, paths)
+    described = _in_threads_if_slow(describe, paths[share])
     with closing(described):
-        for path in paths:
+        for path in paths[share]:
             on_step(path)
             listed.append(next(described))
-    return listed
+    return xxhash.xxh3_64_intdigest(os.fsencode("\0".join(paths))), listed
 
 
 def _in_threads_if_slow(read: Callable[[A], B], files: Sequence[A]) -> Generator[B, None, None]:
@@ -143,9 +155,9 @@ def refuse_twins(hashes: Mapping[InputFile, str]) -> None:
 @contextmanager
 def unchanged(file: InputFile) -> Iterator[None]:
     """Checks the file before and after reading. A change explains any other error, so it comes first."""
-    _check_unchanged(file)
     try:
-        with readable(file.path):
+        with readable(file.path), objects.held(file.path):
+            _check_unchanged(file)
             yield
     except InputError:
         _check_unchanged(file)
@@ -190,7 +202,7 @@ def _changed(file: InputFile) -> InputError:
 def _describe(path: str, root: str, check: Callable[[str], None]) -> InputFile:
     check(path)
     require_utf8(path)
-    with readable(path):
+    with readable(path), objects.held(path):
         size, mtime_ns, fingerprint, content = _identify(path)
         rows, pieces = extent(path, _ANY_OPTIONS, content)
         return InputFile(
