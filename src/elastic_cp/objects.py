@@ -85,7 +85,10 @@ def sizes_under(prefix: str) -> dict[str, int]:
 
 
 def is_object(url: str) -> bool:
-    return bool(_split(url)[1]) and written_at(url) is not None
+    """By a listing, since some servers answer a HEAD for a prefix that once had objects."""
+    key = _split(url)[1]
+    first = ask("list_objects_v2", url, Prefix=key, MaxKeys=1).get("Contents", ())
+    return any(each["Key"] == key for each in first)
 
 
 def is_prefix(url: str) -> bool:
