@@ -110,3 +110,9 @@ def test_a_client_with_few_open_files_exports_from_more_nodes_than_that(taps_csv
 def test_a_forked_process_opens_its_own_cluster_and_leaves_its_parents_working(cluster, jobs, tmp_path):
     assert run_script(FORKED_EXPORT, cluster.config.path, jobs["new"].id, tmp_path / "out") == 0
     assert Result(tmp_path / "out").converged
+
+
+def test_a_script_that_never_closes_its_cluster_ends_quietly(cluster):
+    script = "import sys, elastic_cp; cluster = elastic_cp.Cluster(sys.argv[1]); cluster.jobs()"
+    ended = subprocess.run([sys.executable, "-c", script, cluster.config.path], capture_output=True)
+    assert (ended.returncode, ended.stderr) == (0, b"")

@@ -21,9 +21,10 @@ import pytest
 
 from elastic_cp import Cluster, ElasticError, InputError, Result, Stalled, fit, inspect, objects, verify
 from elastic_cp.client import scratch
+from elastic_cp.client.api import exporting
 from elastic_cp.client.results import remote
 from elastic_cp.cluster.setup import init
-from elastic_cp.protocol.access import drafts, rendering
+from elastic_cp.protocol.access import drafts
 from elastic_cp.tensor.input.files import list_files, whole_content
 from tests.cli.buckets import loopback_bucket, proxy
 from tests.cli.running import MODES, TAP_MODES, run, run_json, taps
@@ -53,8 +54,8 @@ def site(bucket, tmp_path_factory):
 @pytest.fixture
 def through_client(monkeypatch):
     """The files of exports that nodes sent to this process instead of writing them."""
-    paths, write = [], rendering.write_staged
-    monkeypatch.setattr(rendering, "write_staged", lambda *given: (paths.append(given[1]), write(*given)))
+    paths, write = [], exporting.write_part
+    monkeypatch.setattr(exporting, "write_part", lambda *given: (paths.append(given[0]), write(*given)))
     return paths
 
 

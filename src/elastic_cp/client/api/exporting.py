@@ -1,7 +1,9 @@
 """Fills a staging folder with one version's factors and its `result.json`."""
 
 import asyncio
+import contextlib
 import datetime
+import os
 import statistics
 import time
 from collections.abc import Callable, Collection
@@ -59,7 +61,7 @@ async def export_into(
         (staging / rendering.UNFINISHED).mkdir()
 
     async def write(path: str, data: memoryview) -> None:
-        await asyncio.to_thread(rendering.write_staged, staging, path, data)
+        await asyncio.to_thread(write_part, folder / path, data)
 
     async def describe(exported: Exported) -> None:
         nonlocal summary
@@ -96,6 +98,14 @@ async def export_into(
     seconds |= {"wait": max(0.0, total_s - worked_s), "total": total_s}
     assert summary is not None
     msgspec.structs.replace(summary, seconds=seconds).write(folder)
+
+
+def write_part(path: Path, data: memoryview) -> None:
+    """In place, since a failed export is thrown away whole. A file that is there is a node's, and whole."""
+    with contextlib.suppress(FileExistsError), path.open("xb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def history_of(record: JobRecord) -> list[SavedVersion]:

@@ -65,7 +65,8 @@ class SqliteLedger:
         return await self._off_loop(lambda: self._swap(key, revision, value))
 
     async def close(self) -> None:
-        await self._off_loop(self._disconnect)
+        with contextlib.suppress(RuntimeError):  # An interpreter that exits has ended the thread already.
+            await self._off_loop(self._disconnect)
         self._thread.shutdown(wait=False)
 
     async def _off_loop(self, work: Callable[[], T]) -> T:

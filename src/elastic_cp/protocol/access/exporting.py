@@ -29,7 +29,7 @@ from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 
-SHARDS_AT_ONCE = 64
+SHARDS_AT_ONCE = 128
 INVENTORY_TIMEOUT_S = 5.0
 GREETINGS_AT_ONCE = 16
 GREET_EVERY_S = 45.0

@@ -77,13 +77,15 @@ class Parts:
             holder.address, Render(rows, dictionary, modes, self.order, staging)
         )
         try:
-            return await first(call, calls.until_lost(holder.incarnation))
+            files = await first(call, calls.until_lost(holder.incarnation))
         except Unreachable:
             return None
         except Refused as refusal:
             if refusal.code == "internal":
                 raise ElasticError(f"{holder.id} could not export shard {shard}: {refusal}") from None
             return None
+        asked = {column.path for column in modes.values()}
+        return None if files is None else {path: files[path] for path in asked & files.keys()}
 
 
 def _normalise(layout: Layout, sums: Sequence[Norms]) -> tuple[Array, Array, tuple[int, ...]]:
