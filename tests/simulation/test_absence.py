@@ -6,9 +6,10 @@ import itertools
 import pytest
 
 from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.load import loading
 from elastic_cp.protocol.storage import inventory
 from tests.simulation import inputs, users
-from tests.simulation.scenarios import finished, followers, holders, play, request, role, written
+from tests.simulation.scenarios import finished, followers, holders, play, request, role, training, written
 from tests.simulation.test_checkers import assert_caught
 from tests.simulation.test_loading import requests
 from tests.simulation.world import World
@@ -72,6 +73,28 @@ def test_four_failures_in_six_seconds_are_mended_without_the_lost_machines(seed)
             place.start()
 
     play(story, World(seed, 12, width=3))
+
+
+def test_lost_blocks_go_to_spare_nodes_of_which_the_leader_is_one():
+    async def story(world):
+        async def workers():
+            return [node.member.id for node in await world.control.nodes() if "worker" in node.roles]
+
+        job = await training(world, exchanges=60)
+        await users.until(world, lambda: world.records[job].layout.loaded)
+        before, epoch = await workers(), world.records[job].epoch
+        assert world.records[job].layout.grid.blocks == len(before) == 6 and world.leader.id not in before
+        lost = [world.place(node) for node in before[::3]]
+        for place in lost:
+            place.lose_power()
+        await world.when(written(lambda record: record.latest.epoch > epoch))
+        assert len(await workers()) == len(before)
+        for place in lost:
+            place.start()
+
+    world = World(0, 8)
+    world.limits += [(loading, "NODES_A_SPARE", 4), (placement, "ROWS_PER_SMALLEST_BLOCK", 1)]
+    play(story, world)
 
 
 async def lose_the_warm_starts_first_holders(world):

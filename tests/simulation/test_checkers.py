@@ -164,7 +164,7 @@ def test_acknowledgements_that_outlive_a_restart(plant):
 def test_a_recovery_from_an_older_version(plant):
     @plant(View, "__init__")
     def from_the_oldest(init, view, cluster, writer, *rest):
-        writer.record = replace(writer.record, manifests=writer.record.manifests[:1])
+        writer._claim.record = replace(writer.record, manifests=writer.record.manifests[:1])
         init(view, cluster, writer, *rest)
 
     @plant(View, "go_on")

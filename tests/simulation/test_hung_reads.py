@@ -119,6 +119,34 @@ async def test_a_read_that_never_ends_is_tried_again_ever_more_rarely(world):
     mend()
 
 
+@scenario(machines=3)
+async def test_a_file_is_not_taken_for_deleted_while_the_machines_that_may_have_it_hang(world):
+    blind, *hung = world.places
+    mend = hang_at(world, "Prepare", hung)
+    job = await users.submit(world)
+    await world.when(request("Prepare"))
+    world.scheduler.after(reader.FIRST_PATIENCE_S / 2, world.unmounted.append, blind.machine)
+    await stalled(world, job, "no usable node can read", within_s=3 * NOTICED_S)
+    mend()
+    await finished(world, job, within_s=75)
+    world.unmounted.clear()
+
+
+@pytest.mark.parametrize("hung", ["m0", "m1"])
+def test_a_job_that_has_met_a_hung_mount_does_not_read_there_through_another_node(hung):
+    """It lists its input on one node of each machine, and then gets a share with others."""
+
+    async def story(world):
+        mend = world.mounts.hang([hung])
+        jobs = [await users.submit(world) for _ in range(3)]
+        await users.until(world, lambda: all(world.records[job].ended for job in jobs), NOTICED_S + 15)
+        mend()
+
+    world = World(0, 5, 2)
+    world.rows_a_node = 10**6
+    play(story, world)
+
+
 @scenario(machines=2)
 async def test_work_that_keeps_moving_is_never_overdue_and_a_raised_patience_lapses(world):
     watchdog = Watchdog(10.0)

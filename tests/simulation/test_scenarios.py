@@ -143,7 +143,8 @@ async def test_steps_do_not_wait_for_a_straggler(world):
 async def test_an_owner_paused_for_30_s_is_named_replaced_and_harmless_when_it_wakes(world):
     job, owner = await training(world, exchanges=120), await role(world, "owner")
     resume, paused_at = owner.pause(), world.now
-    record = await stalled(world, job, f"{owner.id} (shard", STALL_SHOWN_WITHIN_S)
+    shown = world.when(written(lambda new: new.state == "stalled" and f"{owner.id} (shard" in new.reason))
+    record = (await asyncio.wait_for(shown, STALL_SHOWN_WITHIN_S)).detail
     await asyncio.sleep(paused_at + 30 - world.now)
     assert world.records[job].state == "running"
     assert world.records[job].version > record.version

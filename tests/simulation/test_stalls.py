@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from elastic_cp.client.api.job import look_at, status_of
+from elastic_cp.protocol.core.records import JobRecord
 from tests.simulation import users
 from tests.simulation.scenarios import (
     finished,
     followers,
     lose_every_holder_of_a_shard,
     play,
+    request,
     role,
     scenario,
     stalled,
@@ -144,6 +146,19 @@ def test_a_client_hears_of_a_paused_leader_in_4_seconds_although_the_ledger_is_h
         resume()
 
     play(story, World(0))
+
+
+@scenario()
+async def test_a_job_that_is_deleted_behind_its_coordinators_back_is_no_internal_error(world):
+    job = await users.submit(world)
+    await world.when(request("Prepare"))
+    world.wires.delays.append(lambda flight: {"Nudge": 10.0, "Open": 2.5}.get(flight.kind))
+    (lost := followers(world)[0]).kill()
+    await stalled(world, job, "lost")
+    await world.control.registry.erase_inputs(await world.control.registry.update_job(job, JobRecord.erased))
+    await asyncio.sleep(5)
+    world.wires.delays.clear()
+    lost.start()
 
 
 @scenario()

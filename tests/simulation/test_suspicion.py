@@ -6,10 +6,11 @@ from collections import defaultdict
 import pytest
 
 from elastic_cp.client.api.job import status_of
+from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.nodes import membership
 from elastic_cp.protocol.storage.messages import Scrub
 from tests.simulation import users
-from tests.simulation.scenarios import followers, play, scenario, training, written
+from tests.simulation.scenarios import finished, followers, play, request, role, scenario, training, written
 from tests.simulation.world import World
 
 MACHINES = 40
@@ -41,17 +42,59 @@ def plain_followers(world):
 
 
 @scenario(machines=MACHINES)
-async def test_a_paused_node_is_given_up_within_3_and_a_half_seconds(world):
-    job, paused = await long_job(world), plain_followers(world)[0]
-    epoch, resume = world.records[job].epoch, paused.pause()
-    assert await seconds_until(world, lambda record: record.epoch > epoch) < 3.5
-    assert all(paused.id in text for text in failures(world, job))
+async def test_survivors_step_again_within_2_and_a_half_seconds_of_an_owners_pause(world):
+    job, paused = await long_job(world), await role(world, "owner")
+    before, began, resume = world.records[job], world.now, paused.pause()
+    await world.when(lambda seen: request("Stage")(seen) and seen.detail.request.epoch.number > before.epoch)
+    assert world.now - began < 2.5 + 0.3  # With a period and a refit.
+    assert [paused.id in text and "shard" in text for text in failures(world, job)] == [True]
     await world.control.cancel(job)
     resume()
 
 
+async def freeze_a_node_for_2_seconds_of_a_load(world):
+    await asyncio.sleep(3)
+    world.when(request("Prepare"), lambda _: world.scheduler.after(2.2, plain_followers(world)[0].pause()))
+    job = await users.submit(world, exchanges=2, grid=(8, 1, 1))
+    assert not failures(world, (await finished(world, job)).id), "the input was read again"
+
+
+@scenario(machines=MACHINES)
+async def test_a_load_waits_longer_for_a_silent_node(world):
+    await freeze_a_node_for_2_seconds_of_a_load(world)
+
+
+def test_a_leader_that_spares_a_node_in_a_load(plant):
+    plant(Leader, "_can_spare")(lambda *_: True)
+    with pytest.raises(AssertionError, match="read again"):
+        play(freeze_a_node_for_2_seconds_of_a_load, World(0, MACHINES))
+
+
+@scenario(machines=4, one_host=True)
+async def test_status_shows_a_stall_in_the_search_while_the_coordinator_cannot_write_it(world):
+    job = await users.submit(world, period_ms=5000)
+    await world.when(written(lambda record: record.state == "running"))
+    resume = (paused := followers(world)[0]).pause()
+    world.ledger.stranded.extend(world.places)
+    await asyncio.sleep(3.5)
+    assert paused.id in (await status_of(world.control, world.records[job])).reason
+    world.ledger.stranded.clear()
+    resume()
+
+
+@scenario(machines=12, nodes_a_machine=3)
+async def test_the_nodes_of_a_paused_machine_are_given_up_together(world):
+    job = await long_job(world)
+    far = next(each.machine for each in followers(world) if each.machine != world.leader.machine)
+    epoch, resumes = world.records[job].epoch, [place.pause() for place in world.on(far)]
+    assert await seconds_until(world, lambda new: new.epoch > epoch and new.state == "running") < 4
+    await world.control.cancel(job)
+    for resume in resumes:
+        resume()
+
+
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize(("fault", "limit_s"), [("kill", 2.5), ("lose_power", 4.5)])
+@pytest.mark.parametrize(("fault", "limit_s"), [("kill", 1.0), ("lose_power", 4.5)])
 def test_a_lost_coordinator_is_replaced_and_the_job_runs_again(fault, limit_s, seed):
     async def story(world):
         job, lost = await long_job(world), world.leader
@@ -95,7 +138,7 @@ async def test_a_leader_that_stands_still_for_a_moment_blames_nobody(world):
 async def test_a_silence_that_proved_harmless_buys_the_next_more_time(world):
     job, (one, other, *_) = await long_job(world), plain_followers(world)
     epoch = world.records[job].epoch
-    for place, seconds in ((one, 2.3), (other, 3.3)):
+    for place, seconds in ((one, 1.2), (other, 2.1)):
         await world.when(
             lambda seen, place=place: (
                 seen.what == "reply"

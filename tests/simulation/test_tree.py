@@ -233,12 +233,12 @@ async def test_status_shows_a_stall_that_the_coordinator_has_yet_to_write(world)
     paused = followers(world)[0]
     resume = paused.pause()
     await asyncio.sleep(2)
-    world.ledger.stranded.append(world.leader)
+    world.ledger.landings.append(lambda *_: 5.0)
     await asyncio.sleep(1.4)
     assert world.records[job].state == "running"
     status = await status_of(world.control, world.records[job])
     assert (status.state, paused.id in status.reason) == ("stalled", True)
-    world.ledger.stranded.clear()
+    world.ledger.landings.clear()
     resume()
 
 

@@ -73,6 +73,8 @@ class Blind:
     machines: dict[str, set[str]] = field(default_factory=dict)
     """By file."""
     false_alarms: int = 0
+    hung: dict[str, set[str]] = field(default_factory=dict)
+    """By machine: the job's files and patterns whose reads hang there."""
 
 
 class JobWriter:
@@ -178,9 +180,7 @@ class View:
         self.down = Downward(cluster.forwarder, tree.grow(cluster.members.known(), self.members))
         self.mesh = arrange(cluster.members.known(), self.workers)
         self.by_id = {member.id: member for member in self.members}
-        self.blind = blind
-        self.hung: dict[str, set[str]] = {}
-        """By machine: the job's files and patterns whose reads hang there."""
+        self.blind, self.hung = blind, blind.hung
         self.opened: dict[Member, m.Opened] = {}
         self.inventory = Inventory({})
         self.blocks: list[Member] = []

@@ -93,7 +93,8 @@ class Coordinator:
         if writer.phase == QUEUE_PHASE:
             return replace(progress, queue_place=self._cluster.allocation.place(self._claim))
         if attempt is None or attempt.training is None:
-            return replace(progress, failure=self._failure if writer.phase == "recover" else None)
+            holdup = self._watch.holdup(attempt) if attempt else None
+            return replace(progress, failure=(self._failure if writer.phase == "recover" else None) or holdup)
         controller, steps, _ = attempt.training
         return replace(
             progress,

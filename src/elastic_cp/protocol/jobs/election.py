@@ -158,8 +158,9 @@ class Election:
 
     async def _lead(self, lease: Lease, revision: int) -> None:
         following = self._following
-        was_silent = following.silent_s >= following.pulse.silence_s and following.lease != lease
-        predecessor = following.lease.leader if following.lease and was_silent else None
+        has_ended = isinstance(following.failure, Unreachable) and following.failure.gone
+        is_lost = (has_ended or following.silent_s >= following.pulse.silence_s) and following.lease != lease
+        predecessor = following.lease.leader if following.lease and is_lost else None
         self.leader = self._make_leader(lease)
         self.leader.root.renewal_due_at += self._slack_s()
         following.follow(lease)

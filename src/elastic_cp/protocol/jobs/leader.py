@@ -43,7 +43,7 @@ class Leader:
         timelines: Timelines,
     ) -> None:
         self._timelines = timelines
-        self._members = members = Membership(now())
+        self._members = members = Membership(now(), self._can_spare)
         self._catalog = catalog = Catalog(registry, members, term)
         allocation = Allocation(members, host.me)
         self._cluster = Cluster(
@@ -54,11 +54,11 @@ class Leader:
         self._scope = Scope()
         self._coordinators: dict[str, Coordinator] = {}
 
-    async def run(self, silent_predecessor: Member | None) -> None:
+    async def run(self, lost_predecessor: Member | None) -> None:
         try:
             self._members.adopt(await self._cluster.registry.roster())
-            if silent_predecessor is not None:
-                self._members.stop_expecting(silent_predecessor)
+            if lost_predecessor is not None:
+                self._members.stop_expecting(lost_predecessor)
             duties = (self._keep_roster(), self._catalog.rescan(self._learn), self._schedule())
             await every([self.root.run(), *duties, self._upkeep.repair(), self._upkeep.scrub()])
         finally:
@@ -89,6 +89,12 @@ class Leader:
                     await asyncio.sleep(TICK_S / 4)
                 coordinator = self._coordinators.get(request.job)
                 return coordinator.progress() if coordinator else None
+
+    def _can_spare(self, node: Member) -> bool:
+        """A load would have to read the input again."""
+        records = [self._catalog.records[job] for job in self._coordinators]
+        own = [record for record in records if record.state in ACTIVE and node.id in record.workers]
+        return bool(own) and all(record.layout for record in own)
 
     def _all_stalled(self) -> bool:
         return bool(self._coordinators) and self._cluster.allocation.is_empty()

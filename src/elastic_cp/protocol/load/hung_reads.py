@@ -1,7 +1,8 @@
 """The coordinator's side of reads of the input that hang: on which machines they do, and who reads instead.
 
 A node refuses with the code `hung` when a read is overdue, which ends the epoch. It names the file again
-whenever an epoch opens, so nothing has to be remembered from one to the next.
+whenever an epoch opens. The job also remembers the machine until it runs or stalls, since its next view may
+have another node there.
 """
 
 import contextlib

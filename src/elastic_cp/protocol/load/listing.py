@@ -12,7 +12,7 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
-from elastic_cp.protocol.epochs.view import Hindrance, Stall, View, some
+from elastic_cp.protocol.epochs.view import Hindrance, Stall, Superseded, View, some
 from elastic_cp.protocol.load import hung_reads
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.tensor.input import files, reading, search
@@ -25,6 +25,8 @@ MOST_FALSE_ALARMS = 3
 async def fixed_inputs(view: View) -> Inputs:
     record, registry = view.writer.record, view.cluster.registry
     if inputs := await registry.inputs(record):
+        if not inputs.sources:  # The job has been deleted.
+            raise Superseded
         return inputs
     hung_reads.note_reported(view)
     sources = [Source(upload.file, upload=upload) for upload in record.uploads] or await _list(view)
@@ -106,7 +108,7 @@ async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) ->
     seen = dict(zip((node.machine for node in asked), await every(map(look, asked)), strict=True))
     blind, learned = view.blind, False
     for source in sources:
-        path, expected = source.file.path, set(source.machines or seen)
+        path, expected = source.file.path, set(source.machines or [*seen, *view.hung])
         found = {machine: seen[machine].get(path) for machine in expected & seen.keys()}
         without = {machine for machine, file in found.items() if file is None}
         changed = any(file not in (None, source.seen_from(machine)) for machine, file in found.items())

@@ -29,6 +29,8 @@ SURVEYED_PIECES = 32
 KEPT_GRID_SHARE = 0.75
 """A load goes on with its grid unless that has less than this share of the blocks it could have now."""
 TWINS_AFTER_FAILURES = 3
+NODES_A_SPARE = 64
+"""One in so many gets no block, the leader first. A lost block would else halve some survivor's speed."""
 
 
 async def load(view: View, inputs: Inputs) -> None:
@@ -176,12 +178,20 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     by_host, threads = list(Counter(node.host for node in view.workers).values()), 1
     if spec.grid is None and spec.assigns is None:
         threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
-    blocks = placement.block_count(sum(nodes // threads for nodes in by_host), rows)
+    places = sum(nodes // threads for nodes in by_host)
+    blocks = placement.block_count(places, rows)
     grid = choose_grid(merged, rows, inputs.schema, blocks, spec.grid, spec.partition, threads)
+    # Other grids need a number with many factors.
+    if spec.grid is None and len(by_host) > 1 and grid.counts[grid.slice_mode] == blocks:
+        blocks = min(blocks, places - places // NODES_A_SPARE)
+        counts = tuple(min(count, blocks) for count in grid.counts)
+        grid = choose_grid(merged, rows, inputs.schema, blocks, counts, spec.partition, threads)
     if spec.assigns is not None:
         is_assigned = [mode.name == spec.assigns for mode in inputs.schema.modes]
         grid = Grid(tuple(blocks if each else 1 for each in is_assigned), is_assigned.index(True))
-    view.blocks = placement.place_blocks(grid.blocks, view.workers, {}, {})
+    others = [node for node in view.workers if node != view.cluster.host.me]
+    has_spares = places >= NODES_A_SPARE and grid.blocks <= len(others)
+    view.blocks = placement.place_blocks(grid.blocks, others if has_spares else view.workers, {}, {})
     # Only the labels that were seen are certain. The check is repeated once all are counted.
     sizes = estimate_sizes(merged, merged.rows)
     memory = needs.block_memory(needs.average_extent(merged, sizes, rows, grid), grid, spec.settings)

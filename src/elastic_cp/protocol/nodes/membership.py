@@ -8,7 +8,7 @@ A wrong verdict costs time, never safety.
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from elastic_cp.protocol.core.mesh import Mesh, arrange
@@ -18,10 +18,13 @@ from elastic_cp.protocol.core.tasks import Signal
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, TICK_S, Line
 
 SUSPECT_AFTER_S = 3.0
-UNCONFIRMED_AFTER_S = 4.25
-"""A node that only the leader misses holds a job up as well, which must show within 5 s."""
+"""A silence then shows as a stall, which is due within 5 s."""
+SPARE_AFTER_S = LATE_S + INTERVAL_S
+SILENCES_S = {1: SUSPECT_AFTER_S, 2: SPARE_AFTER_S}
+"""After which a node is given up, by how many of these hold: a neighbour misses it, and its jobs can go on
+without it at once. With neither, it gets the whole patience."""
 MARGIN = 1.5
-"""A confirmed silence is a failure when it is this many times the longest that has lately proved harmless."""
+"""Each is at least this many times the longest silence that has lately proved harmless."""
 HARMLESS_REMEMBERED_S = 30.0
 ASLEEP_AFTER_S = 2.0
 """A leader that stood still for so long vouches for no node until it hears from it again."""
@@ -65,7 +68,8 @@ class Presence:
 
 
 class Membership:
-    def __init__(self, now: float) -> None:
+    def __init__(self, now: float, can_spare: Callable[[Member], bool] = lambda _: False) -> None:
+        self._can_spare = can_spare
         self.nodes: dict[str, Presence] = {}
         self.roster = Roster()
         self.changed = Signal()
@@ -77,8 +81,6 @@ class Membership:
         self._set_aside_at = 0.0
         self._harmless = (0.0, 0.0)
         """The longest silence that a node has lately come back from, and when."""
-        self._missed: set[str] = set()
-        """Addresses that a neighbour on another host misses."""
         self._one_host = True
         self._suspects: list[Member] = []
         self._mesh = (-1, arrange((), ()))
@@ -89,10 +91,8 @@ class Membership:
 
     @property
     def silence_s(self) -> float:
-        """After which a node is given up if a neighbour misses it too."""
-        if self._one_host:
-            return self.patience_s
-        return min(max(SUSPECT_AFTER_S, MARGIN * self._harmless_s()), self.patience_s)
+        """After which any node is given up if a neighbour misses it too."""
+        return self._allowed_s(SUSPECT_AFTER_S)
 
     def adopt(self, roster: Roster) -> None:
         """Takes in the ledger's roster: nodes to expect, to forget and to drain."""
@@ -157,7 +157,7 @@ class Membership:
         """The leader had waited for it in vain before it began to lead."""
         presence = self.nodes.get(member.id)
         if presence is not None and presence.member == member and presence.alive is None:
-            self._lose(presence, "it fell silent as the leader")
+            self._lose(presence, "it was lost as the leader")
 
     def tick(self, now: float) -> None:
         passed_s, self._ticked_at = now - self._ticked_at, now
@@ -166,22 +166,20 @@ class Membership:
         if passed_s > ASLEEP_AFTER_S:
             log.info("the leader stood still for %.1f s", passed_s)
             self._awake_from = self.clock + TICK_S / 2  # Heartbeats read before the next tick may be old.
-        self._gather_opinions()
-        late = self.silent_for(SUSPECT_AFTER_S)
-        congested = len(late) > max(2, CONGESTED_SHARE * len(self.nodes))
-        patience_s, silence_s = self.patience_s * (CONGESTED_PATIENCE if congested else 1), self.silence_s
+        hosts = {each.member.address: each.member.host for each in self.nodes.values()}
+        self._one_host, missed = len(set(hosts.values())) <= 1, self._missed_from_other_hosts(hosts)
+        congested = len(self.silent_for(SPARE_AFTER_S)) > max(2, CONGESTED_SHARE * len(self.nodes))
+        patience_s = self.patience_s * (CONGESTED_PATIENCE if congested else 1)
         for presence in self.nodes.values():
-            if presence.alive is not False:
-                silent_s = self.clock - presence.heard_at
-                if silent_s > patience_s:
-                    self._lose(presence, f"silent for {silent_s:.1f} s")
-                # One that this leader has never heard was silent before it began.
-                elif (
-                    (silent_s >= silence_s or not presence.alive)
-                    and not congested
-                    and presence.member.address in self._missed
-                ):
-                    self._lose(presence, f"silent for {silent_s:.1f} s, also to a neighbour")
+            silent_s, is_missed = self.clock - presence.heard_at, presence.member.address in missed
+            if is_missed and presence.alive is None and not congested:
+                self._lose(presence, "it fell silent before this leader began")
+            elif presence.alive is not False and silent_s >= SPARE_AFTER_S:
+                # Behind a silent node of another host, it may yet be finding its way to the leader.
+                is_at_fault = is_missed or hosts.get(presence.voucher) == presence.member.host
+                grounds = 0 if congested else is_missed + (is_at_fault and self._can_spare(presence.member))
+                if silent_s >= (self._allowed_s(SILENCES_S[grounds]) if grounds else patience_s):
+                    self._lose(presence, f"silent for {silent_s:.1f} s" + ", also to a neighbour" * is_missed)
             if 0 < presence.aside_until <= self.clock:
                 presence.aside_until = 0.0
                 self._change()
@@ -196,14 +194,7 @@ class Membership:
 
     def suspects(self) -> list[Member]:
         """Nodes that are silent and not given up yet."""
-        late = self.silent_for(min(SUSPECT_AFTER_S, max(self.clock - self._awake_from, ROUND_S)))
-        # Where the leader alone misses many nodes, the cause may be one that speaks for them.
-        direct = [
-            each
-            for each in late
-            if self.nodes[each.id].voucher in ("", each.address) or each.address in self._missed
-        ]
-        return list(dict.fromkeys([*direct, *self.silent_for(UNCONFIRMED_AFTER_S)]))
+        return self.silent_for(min(SUSPECT_AFTER_S, max(self.clock - self._awake_from, ROUND_S)))
 
     def may_be_down(self) -> bool:
         """Whether a node has missed a heartbeat."""
@@ -310,17 +301,20 @@ class Membership:
         needed = set(filter(self.is_aside_for_cut, self.usable()))
         return bool(needed) and any(leader in cut and needed.intersection(cut) for cut in self.cuts(0.0))
 
-    def _gather_opinions(self) -> None:
+    def _missed_from_other_hosts(self, hosts: dict[str, str]) -> set[str]:
         """A neighbour on the same host shares the load that may be the cause."""
-        hosts = {each.member.address: each.member.host for each in self.nodes.values()}
-        self._one_host = len(set(hosts.values())) <= 1
-        self._missed = {
+        return {
             address
             for each in self.nodes.values()
             if each.missed and self.clock - each.heard_at < SUSPECT_AFTER_S
             for address in each.missed
             if hosts.get(address) != each.member.host
         }
+
+    def _allowed_s(self, least_s: float) -> float:
+        if self._one_host:
+            return self.patience_s
+        return min(max(least_s, MARGIN * self._harmless_s()), self.patience_s)
 
     def _harmless_s(self) -> float:
         silent_s, noted_at = self._harmless

@@ -33,6 +33,8 @@ class Root:
         """What heartbeats have reported as unreachable or missed since the last tick."""
         self._probing: set[Member] = set()
         self._heard = Heard()
+        self._inherited = tree.Tree()
+        """The last leader's."""
         self._direct: set[str] = set()
         """The addresses that speak to the root."""
 
@@ -46,7 +48,9 @@ class Root:
     async def run(self) -> None:
         """Gives up on silent nodes, and probes late ones: a process that is gone need not be waited for."""
         members = self._members
-        self._direct = set(tree.grow(members.known(), members.known()).children(None))
+        present = [member for member in members.known() if member.id not in members.roster.absent]
+        self._inherited = tree.grow(members.known(), present)
+        self._direct = set(self._inherited.children(None))
         members.tick(now())
         try:
             while True:
@@ -60,11 +64,11 @@ class Root:
             self._scope.close()
 
     def _probe_the_doubtful(self) -> None:
-        doubtful = self._members.worth_probing()
-        if self._members.clock < ROUND_S:  # Those who speak to the root will bring the rest.
-            doubtful = [
-                each for each in doubtful if each.address in self._direct or self._members.is_alive(each)
-            ]
+        members, parents = self._members, self._inherited.parents
+        doubtful = members.worth_probing()
+        if members.clock < ROUND_S:  # Those who speak to the root will bring the rest, unless they are lost.
+            nobody = {None, *(members.nodes[node].member.address for node in members.absent())}
+            doubtful = [e for e in doubtful if parents.get(e.address) in nobody or members.is_alive(e)]
         for member in doubtful:
             if member not in self._probing:
                 self._probing.add(member)
