@@ -1,6 +1,7 @@
 """Where a fit on one machine spends its time and memory: its phases, and its nodes' spans added up by name.
 
 python benchmarks/spans.py INPUT [--nodes N] [--seed N] [--warm-start RESULT] [--out RESULT]
+    [--cold] [--only-load]
 """
 
 import argparse
@@ -12,7 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import psutil
-from job import resident_bytes
+from job import evict, resident_bytes
 
 import elastic_cp
 from elastic_cp import resources
@@ -53,6 +54,22 @@ def print_spans(bars: list[dict]) -> None:
         print(f"{name} {len(named)} {nodes} {start:.2f} {end:.2f} {seconds:.2f} {cpu_s:.2f}")
 
 
+def load(job: elastic_cp.Job) -> str:
+    began = time.monotonic()
+    while not ((status := job.status()).nnz or status.ended):
+        time.sleep(0.02)
+    return f"load {time.monotonic() - began:.2f}, {status.nnz:,} nonzeros"
+
+
+def fit(job: elastic_cp.Job, out: Path) -> str:
+    began = time.monotonic()
+    job.wait()
+    ended = time.monotonic()
+    summary = job.export(out, overwrite=True).summary
+    times = f"job {ended - began:.2f}, export {time.monotonic() - ended:.2f}"
+    return f"{times}, fit {summary.fit:.5f}, {summary.exchanges:.0f} exchanges"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("input", type=Path)
@@ -60,7 +77,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--warm-start", type=Path)
     parser.add_argument("--out", type=Path, help="keep the result here")
+    parser.add_argument("--cold", action="store_true", help="read the input from the disk")
+    parser.add_argument("--only-load", action="store_true", help="cancel the job once it is loaded")
     args = parser.parse_args()
+    if args.cold:
+        evict(args.input)
     samples, stop = [], threading.Event()
     with (
         tempfile.TemporaryDirectory() as scratch,
@@ -72,15 +93,15 @@ def main() -> None:
         called = time.monotonic()
         job = cluster.submit(args.input, 32, seed=args.seed, warm_start=args.warm_start)
         began = time.monotonic()
-        job.wait()
-        ended = time.monotonic()
-        summary = job.export(args.out or Path(scratch, "result"), overwrite=True).summary
-        exported = time.monotonic()
+        print(
+            f"submit {began - called:.2f}",
+            load(job) if args.only_load else fit(job, args.out or Path(scratch, "result")),
+        )
         stop.set()
         job.trace(Path(scratch, "trace.json"))
         events = json.loads(Path(scratch, "trace.json").read_text())["traceEvents"]
-    print(f"submit {began - called:.2f}, job {ended - began:.2f}, export {exported - ended:.2f}", end=", ")
-    print(f"fit {summary.fit:.5f}, {summary.exchanges:.0f} exchanges")
+        if args.only_load:
+            job.cancel()
     bars = [event for event in events if event["ph"] == "X"]
     print_phases([bar for bar in bars if bar["pid"] == 1], samples, began)
     print_spans([bar for bar in bars if bar["pid"] > 1])

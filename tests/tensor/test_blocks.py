@@ -24,8 +24,8 @@ from tests.tensor.samples import batch_of, colliding_texts, schema_of
 
 def builders_for(calls, schema, grid, binary=False):
     builders = [BlockBuilder(schema, grid, block, binary) for block in range(grid.blocks)]
-    for batches in calls:
-        for block, chunk in split(batches, schema, grid).items():
+    for turn, batches in enumerate(calls):
+        for block, chunk in split(batches, schema, grid, squeeze=turn % 2 == 0).items():
             builders[block].add(chunk)
     return builders
 

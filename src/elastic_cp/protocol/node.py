@@ -25,6 +25,7 @@ from elastic_cp.protocol.jobs.election import Election
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.load import messages as load
 from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.load.keeping import Keeping
 from elastic_cp.protocol.load.labeller import Labeller
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.shuffler import Shuffler
@@ -64,7 +65,7 @@ class Roles:
         self.session, self.drafts, self.searches = session, drafts, searches
         shuffler = Shuffler(session, reader, drafts)
         labeller = Labeller(session, shuffler, drafts)
-        serving, working = Serving(session), Working(session)
+        serving, working, keeping = Serving(session), Working(session), Keeping(session)
         searching = Searching(session, searches)
         self._repeatable: dict[type, Handler] = {
             search.GetExcerpt: searching.excerpt,
@@ -101,8 +102,8 @@ class Roles:
             load.Rebuild: (labeller.rebuild, ()),
             load.EndLoading: (labeller.end_loading, ()),
             load.MeasureBaseline: (labeller.measure_baseline, ()),
-            load.FetchBlocks: (working.fetch_blocks, ()),
-            load.SaveBlock: (working.save_block, ("block", "attempt")),
+            load.FetchBlocks: (keeping.fetch_blocks, ()),
+            load.SaveBlock: (keeping.save_block, ("block", "attempt")),
             search.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
             search.Continue: (searching.continue_from, ()),
             search.KeepTrial: (searching.keep_trial, ("file",)),

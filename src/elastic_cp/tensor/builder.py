@@ -86,7 +86,7 @@ class BlockBuilder:
             (plain(chunk.records), None if chunk.texts is None else plain(chunk.texts)) for chunk in chunks
         ]
         described = [
-            (chunk.groups, chunk.rows, *_extent(records), *_extent(texts))
+            (chunk.groups, chunk.rows, chunk.is_squeezed, *_extent(records), *_extent(texts))
             for chunk, (records, texts) in zip(chunks, buffers, strict=True)
         ]
         with self._lock:

@@ -17,9 +17,9 @@ from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.labels import Labels, offsets_of
 from elastic_cp.tensor.source import Batch, Schema
+from elastic_cp.tensor.squeezing import PADDING_BYTES, squeezed
 from elastic_cp.tensor.values import VALUE_TYPES, value_bytes
 
-_PADDING_BYTES = 8
 _TRIAL_LABELS = 1 << 15
 
 
@@ -39,6 +39,7 @@ class Chunk(msgspec.Struct, frozen=True, eq=False, array_like=True):
     texts: np.ndarray | None = None
     """uint8: each text mode's list. A uint32 count, then each label after its length, which is one byte, or
     255 and a uint32."""
+    is_squeezed: bool = False
 
     @property
     def nbytes(self) -> int:
@@ -66,7 +67,12 @@ class _Groups(NamedTuple):
 
 
 def split(
-    batches: Iterable[Batch], schema: Schema, grid: Grid, wanted: Sequence[int] | None = None
+    batches: Iterable[Batch],
+    schema: Schema,
+    grid: Grid,
+    wanted: Sequence[int] | None = None,
+    *,
+    squeeze: bool = False,
 ) -> dict[int, Chunk]:
     """The chunks by block. They are views of shared buffers, which are freed with the last of them.
 
@@ -89,7 +95,7 @@ def split(
     if wanted is not None:
         blocks = blocks[np.isin(blocks, wanted)]
     counts = counts[blocks]
-    bounds = offsets_of((counts * strides + _PADDING_BYTES).ravel())
+    bounds = offsets_of((counts * strides + PADDING_BYTES).ravel())
     records = np.zeros(bounds[-1], np.uint8)
     starts = bounds[:-1].reshape(-1, 2) + address(records)
     cursors = np.zeros((grid.blocks, 2), np.int64)
@@ -100,11 +106,15 @@ def split(
         call("records_scatter", fields, len(each.blocks), *heads, bodies, int(strides[1]), cursors)
 
     texts = _list_texts(modes, grid.slice_mode, fields, starts, counts)
-    layout, cuts = fields.tobytes(), itertools.pairwise(bounds[::2].tolist())
+    if squeeze:
+        by_block = squeezed([fields[:2], fields[2:]], starts, counts)
+    else:
+        by_block = [records[start:stop] for start, stop in itertools.pairwise(bounds[::2].tolist())]
+    layout = fields.tobytes()
     return {
-        block: Chunk(group_count, rows, layout, records[start:stop], text)
-        for block, (group_count, rows), (start, stop), text in zip(
-            blocks.tolist(), counts.tolist(), cuts, texts, strict=True
+        block: Chunk(groups, rows, layout, own, text, squeeze)
+        for block, (groups, rows), own, text in zip(
+            blocks.tolist(), counts.tolist(), by_block, texts, strict=True
         )
     }
 
@@ -121,7 +131,7 @@ def _described(arrays: Sequence[Array]) -> Array:
 
 
 def _packed(arrays: Sequence[Array], fields: Array, stride: int) -> Array:
-    records = np.empty(len(arrays[0]) * stride + _PADDING_BYTES, np.uint8)
+    records = np.empty(len(arrays[0]) * stride + PADDING_BYTES, np.uint8)
     call("records_pack", _described(arrays), fields, len(arrays), len(arrays[0]), records)
     return records
 

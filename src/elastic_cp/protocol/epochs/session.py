@@ -31,7 +31,7 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
 
 
 class HeldBlock(msgspec.Struct, frozen=True):
-    """A block with all that its worker needs, as it is kept in memory and stored."""
+    """A block with all that its worker needs."""
 
     block: Block
     margins: list[np.ndarray]

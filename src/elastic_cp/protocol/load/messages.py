@@ -54,6 +54,8 @@ class Prepare(Request[None], frozen=True):
     mesh: Mesh
     read_patience_s: float
     """The longest of any node's, so that a slow server does not cost a load for each node that uses it."""
+    squeeze: bool
+    """Within one host, that would cost more than the bytes do."""
 
 
 class ReadOrder(msgspec.Struct, frozen=True, array_like=True):

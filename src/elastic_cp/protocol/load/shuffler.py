@@ -77,7 +77,8 @@ class Shuffler:
         def split_next(on_step: OnStep) -> list[m.Parcel]:
             noted: dict[int, Stretch] = {}
             batches = bundle.take(SPLIT_ROWS, noted, on_step)
-            chunks = shuffle.split(batches, plan.schema, plan.grid, [max(b, ~b) for b in blocks])
+            wanted = [max(block, ~block) for block in blocks]
+            chunks = shuffle.split(batches, plan.schema, plan.grid, wanted, squeeze=plan.squeeze)
             stretches = tuple(noted.values())
             return [m.Parcel(block, stretches, chunks.get(max(block, ~block))) for block in blocks]
 

@@ -81,6 +81,7 @@ async def shuffle(
         {name: node.address for name, node in placed.items()},
         view.mesh,
         max(opened.read_patience_s for opened in view.opened.values()),
+        squeeze=not placement.share_a_host(view.members),
     )
     await view.each(view.members, lambda _: prepare)
 

@@ -5,11 +5,9 @@ from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.prediction.held_out import HeldOut, validated_blocks
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.replica import Replica
-from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.core.timeline import span
-from elastic_cp.protocol.epochs.session import HeldBlock, Session
-from elastic_cp.protocol.load.messages import FetchBlocks, SaveBlock
+from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.link import Link
 from elastic_cp.protocol.train.owner import Rows
@@ -23,18 +21,6 @@ class Working:
         self._scored = session.scope.signal()
         self._links: dict[int, Link] = {}
         self._started = session.scope.signal()
-
-    async def fetch_blocks(self, request: FetchBlocks) -> None:
-        blocks = self._session.blocks
-        for index in blocks.keys() - request.blocks.keys():
-            del blocks[index]
-        for index, file in request.blocks.items():
-            if file is not None:
-                blocks[index] = await self._session.store.load(file, HeldBlock)
-
-    async def save_block(self, request: SaveBlock) -> Stored:
-        held = self._session.blocks[request.block]
-        return await self._session.save(f"{request.folder}/{request.block}", held)
 
     async def work(self, request: m.Work) -> None:
         session, block = self._session, request.block

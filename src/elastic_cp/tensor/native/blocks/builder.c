@@ -2,7 +2,7 @@
 #include "builder.h"
 
 typedef struct {
-    int64_t groups, rows;
+    int64_t groups, rows, is_squeezed;
     const uint8_t *records;
     int64_t record_bytes;
     const uint8_t *texts;
@@ -15,6 +15,7 @@ static void free_intake(Builder *builder) {
         buffer_free(&builder->chunk_codes[mode]);
     }
     buffer_free(&builder->chunk_buckets);
+    buffer_free(&builder->expanded);
     buffer_free(&builder->pending.slices);
     buffer_free(&builder->pending.lengths);
     buffer_free(&builder->pending.buckets);
@@ -283,7 +284,7 @@ static void keep_nonzeros(Builder *builder, int64_t groups) {
     }
 }
 
-VECTORISED static Status add_chunk(Builder *builder, const Chunk *chunk, const Field *fields) {
+VECTORISED static Status add_chunk(Builder *builder, Chunk *chunk, const Field *fields) {
     int modes = builder->modes;
     for (int f = 0; f < HEAD_FIELDS + modes; f++)
         if (fields[f].bits < 0 || fields[f].bits > 64) return MALFORMED;
@@ -292,7 +293,15 @@ VECTORISED static Status add_chunk(Builder *builder, const Chunk *chunk, const F
     if (chunk->groups < 0 || chunk->groups > chunk->rows || chunk->rows > INT32_MAX) return MALFORMED;
     Packing head = packing_of(fields, HEAD_FIELDS), body = packing_of(fields + HEAD_FIELDS, modes);
     int64_t head_bytes = chunk->groups * head.stride + PADDING;
-    if (chunk->record_bytes != head_bytes + chunk->rows * body.stride + PADDING) return MALFORMED;
+    int64_t bytes = head_bytes + chunk->rows * body.stride + PADDING;
+    if (chunk->is_squeezed) {
+        TRY(buffer_reserve(&builder->expanded, bytes, 0));
+        TRY(records_expand(fields, (int64_t[]){HEAD_FIELDS, modes}, 2, (int64_t[]){chunk->groups, chunk->rows},
+                           chunk->records, chunk->record_bytes, builder->expanded.data));
+        chunk->records = builder->expanded.data;
+    } else if (chunk->record_bytes != bytes) {
+        return MALFORMED;
+    }
 
     int64_t listed[MAX_MODES] = {0};
     const uint8_t *texts = chunk->texts;
@@ -314,7 +323,7 @@ VECTORISED static Status add_chunk(Builder *builder, const Chunk *chunk, const F
 }
 
 /* `fields` has each chunk's, one after another. */
-Status builder_add(Builder *builder, const Chunk *chunks, const Field *fields, int64_t count) {
+Status builder_add(Builder *builder, Chunk *chunks, const Field *fields, int64_t count) {
     for (int64_t i = 0; i < count; i++)
         TRY(add_chunk(builder, &chunks[i], fields + i * (HEAD_FIELDS + builder->modes)));
     return OK;

@@ -42,6 +42,7 @@ typedef struct {
     Table tables[MAX_MODES];
     Buffer chunk_codes[MAX_MODES]; /* for a text mode, the code of each label that the current chunk lists */
     Buffer chunk_buckets;          /* and for the slice mode, its bucket */
+    Buffer expanded;               /* the records of the current chunk, if it came squeezed */
     Pending pending;
     int value_type; /* holds every value so far, and is the type of the pending ones */
     Run *runs;

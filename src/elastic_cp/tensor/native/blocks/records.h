@@ -95,6 +95,10 @@ Status records_scatter(const Field *head_fields, int64_t groups, const int64_t *
                        const uint32_t *destinations, const uint8_t *bodies, int64_t body_stride,
                        Cursor *cursors);
 
+/* Undoes `records_squeeze` for `together` lists, each of which is followed by PADDING in `records`. */
+Status records_expand(const Field *fields, const int64_t *field_counts, int64_t together, const int64_t *rows,
+                      const uint8_t *squeezed, int64_t bytes, uint8_t *records);
+
 typedef union {
     uint64_t bits;
     float float32;
