@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.access.rendering import Render
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
+from elastic_cp.protocol.load import loading
+from elastic_cp.protocol.load.messages import Deliver
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.storage.messages import Located, Put
 from elastic_cp.protocol.train import messages as m
@@ -80,6 +82,24 @@ class StaleRecall(WithoutVersions):
             self._first = next(iter(kept.values()), None)
         if isinstance(request, m.Recall) and request.shard == 0 and self._first:
             return self._first.of_shard(0)
+        return await super().handle(request)
+
+
+class WithTwins(Node):
+    """Collects twins from the first epoch on."""
+
+    def __init__(self, host):
+        loading.TWINS_AFTER_FAILURES = 0
+        super().__init__(host)
+
+
+class EmptyTwins(WithTwins):
+    """A twin gets its receipts without their rows."""
+
+    async def handle(self, request):
+        if isinstance(request, Deliver):
+            parcels = (replace(each, chunk=None) if each.block < 0 else each for each in request.parcels)
+            request = replace(request, parcels=tuple(parcels))
         return await super().handle(request)
 
 

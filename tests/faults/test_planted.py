@@ -49,3 +49,13 @@ def test_a_planted_bug_in_the_recovery_is_caught(tmp_path, bug, rule):
         played.bed.kill_nodes([played.node("worker", but=["coordinator"])["id"]])
         played.finish(job)
     assert rule in played.findings.broken
+
+
+@pytest.mark.parametrize("node", ["WithTwins", "EmptyTwins"])
+def test_a_twin_takes_a_lost_blocks_place_and_one_without_its_rows_is_caught(tmp_path, node):
+    options = {"entry": planted_node.ENTRY, "environment": {"FAULTS_PLANT": node}}
+    with scenario(tmp_path, 4, planted=node == "EmptyTwins", **options) as played:
+        played.bed.set_trap("Build", "kill")
+        played.finish(played.submit())
+    assert "kill at Build" in played.findings.faults
+    assert ("a partial tensor is never fitted" in played.findings.broken) == (node == "EmptyTwins")
