@@ -61,6 +61,7 @@ def test_labels_can_be_kept_as_written(tmp_path):
         (["6,03712E+15"], "rounded"),
         (["4120.10", "J", "4120.1"], "'4120.10' and '4120.1' may be the same ids"),
         (["K1", "NULL"], r"(line 3|row 2), column 'a': the label is missing \(NULL\).*--missing"),
+        (["K1", "#REF!"], r"(line 3|row 2), column 'a': the label is missing \(#REF!\)"),
     ],
 )
 def test_spoilt_ids_are_refused(tmp_path, cells, message):

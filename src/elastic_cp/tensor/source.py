@@ -18,6 +18,7 @@ Partitions = tuple[tuple[str, str], ...]
 MOST_MODES = 8
 MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "null", "None", "\\N")
 """What R, spreadsheets, pandas and databases write for a missing cell."""
+FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
 
 RANGES_KEY = b"elastic_cp.ranges"
 """Parquet schema metadata that keeps unused indices: JSON of `{column: [first label, count]}`."""
@@ -62,7 +63,7 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             for mode, labels in (values.get("leave_out") or {}).items()
             if labels
         ]
-        return msgspec.convert({**values, "leave_out": lists, "reader_edition": 3}, InputOptions)
+        return msgspec.convert({**values, "leave_out": lists, "reader_edition": 4}, InputOptions)
 
     @property
     def first_edition(self) -> bool:
@@ -75,7 +76,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def markers(self) -> tuple[str, ...]:
         """The texts that stand for a missing cell."""
-        return self.missing if self.missing is not None else () if self.first_edition else MISSING
+        usual = () if self.first_edition else MISSING + FORMULA_ERRORS * (self.reader_edition >= 4)
+        return usual if self.missing is None else self.missing
 
 
 class InputFile(msgspec.Struct, frozen=True, kw_only=True):
