@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from elastic_cp import InputError, fit, verify
+from elastic_cp.model.search.stability import matched
 from tests.cli.running import MODES, TAP_MODES, run, run_json
 from tests.model.planted import events
 
@@ -49,12 +50,12 @@ def test_planted_components_recur_and_those_fitted_to_noise_do_not(cluster):
     assert (shuffled.stability, shuffled.ranks[0].stability) == ([], None)
 
 
-def test_without_independent_searches_there_is_no_stability(cluster, taps_csv):
+def test_one_node_gives_a_stability_and_a_warm_start_none(cluster, taps_csv):
     alone = fit(taps_csv, np.array([3]), cluster=cluster, modes=TAP_MODES, grid=(1, 1, 1, 1))
     warm = fit(taps_csv, 3, cluster=cluster, modes=TAP_MODES, warm_start=alone)
-    for result in (alone, warm):
-        assert (result.summary.stability, result.summary.ranks[0].stability) == ([], None)
-        assert "Stability" not in result.report().read_text()
+    assert len(alone.summary.stability) == 3 and min(alone.summary.stability) > 0.95
+    assert (warm.summary.stability, warm.summary.ranks[0].stability) == ([], None)
+    assert "Stability" not in warm.report().read_text()
     with pytest.raises(InputError, match="cannot try several"):
         cluster.submit(taps_csv, [2, 3], modes=TAP_MODES, warm_start=alone)
 
@@ -78,3 +79,19 @@ def test_a_warm_start_gives_the_rank_the_loss_and_the_modes_with_their_values(cl
     assert {name: warm.summary.options[name] for name in ("rank", *given)} == {"rank": 2, **given}
     other = fit(table, cluster=cluster, time_limit=1, warm_start=earlier, loss="gaussian", count_rows=True)
     assert (other.summary.loss_name, other.summary.value) == ("gaussian", None)
+
+
+def test_components_that_another_seed_draws_differently_have_a_low_stability(cluster):
+    """Twelve equal districts and a far larger one, with room for five components."""
+    random = np.random.default_rng(0)
+    district = np.maximum(random.integers(-12, 13, 40_000), 0)
+    rows = np.column_stack([district * size + random.integers(size, size=40_000) for size in (100, 4, 4)])
+    results = [fit((rows, np.ones(len(rows))), 5, cluster=cluster, seed=seed) for seed in range(4)]
+    own, *others = (
+        [each.matrix(mode)[np.argsort(each.labels(mode).to_numpy())] for mode in each.modes[1:]]
+        for each in results
+    )
+    recurs = np.mean([matched(own, other)[1] for other in others], axis=0)
+    figures = results[0].summary.stability
+    assert recurs[0] > 0.99 and figures[0] > 0.99
+    assert max(recurs[1:]) < 0.8 and max(figures[1:]) < 0.8

@@ -20,8 +20,8 @@ def test_a_component_that_was_split_in_two_recurs_only_once():
     assert matched(model, other)[1].tolist() == [1, 0, 1]
 
 
-def test_one_lineage_that_lags_does_not_make_a_component_unstable_and_two_of_three_do():
-    assert stability([np.array([0.9, 0.0]), np.array([0.0, 0.2]), np.array([1.0, 1.0])]) == (0.95, 0.6)
+def test_every_lineage_counts_alike():
+    assert stability([np.array([0.9, 0.0]), np.array([0.0, 0.2]), np.array([1.0, 1.0])]) == (0.633, 0.4)
     assert stability([np.array([0.9, 0.1])]) == (0.9, 0.1)
 
 

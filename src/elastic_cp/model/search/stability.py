@@ -24,12 +24,8 @@ def matched(model: Sequence[Array], other: Sequence[Array]) -> tuple[Array, Arra
 
 
 def stability(likenesses: Sequence[Array]) -> tuple[float, ...]:
-    """By component, from its likeness in the best model of each other lineage.
-
-    Only the closer half count: another seed would also end on the best of several lineages, not on any one.
-    """
-    closer_half = np.sort(likenesses, axis=0)[len(likenesses) // 2 :]
-    return tuple(closer_half.mean(axis=0).round(3).tolist())
+    """By component, from its likeness in the best model of each other lineage."""
+    return tuple(np.mean(likenesses, axis=0).round(3).tolist())
 
 
 def _of_length_one(rows: Array) -> Array:
