@@ -1,5 +1,9 @@
-"""python -m experiments.predictive_truth SEED [LOSS...]: `fit`, `predictive_fit` and the true figure."""
+"""python -m experiments.predictive_truth SEED...: `predictive_fit` less the gain on new draws.
 
+A line has a loss, a shape and a rank, and that error for each seed. The planted rank is 4.
+"""
+
+import itertools
 import sys
 import tempfile
 
@@ -8,24 +12,23 @@ import numpy as np
 from elastic_cp import Cluster, fit
 from tests.model.second_draw import LOSSES, draws, true_fit
 
-DENSE = [((100, 15, 12), 1.0), ((30, 10, 8), 1.0)]
-SPARSE = [((3000, 40, 30), 0.012), ((300, 40, 30), 0.012)]
+DENSE = [((300, 24, 20), 1.0), ((100, 15, 12), 1.0), ((30, 10, 8), 1.0)]
+SPARSE = [((2000, 30, 20), 0.03), ((300, 40, 30), 0.012), ((600, 400, 6), 0.02)]
 
 
-def compare(cluster, loss, seed):
-    random = np.random.default_rng(seed)
-    for shape, mean in DENSE if loss in ("gamma", "rayleigh") else DENSE + SPARSE:
-        seen, unseen = draws(random, loss, shape, mean)
-        for rank in (4, 8):
-            result = fit((np.argwhere(seen), seen[seen != 0]), rank, loss=loss, cluster=cluster, time_limit=5)
-            figures = result.fit, result.predictive_fit, true_fit(result, loss, seen, unseen)
-            print(loss, shape, rank, np.round(figures, 3), flush=True)
+def error(cluster, loss, shape, mean, rank, seed):
+    count = 2 + min(10, 2_000_000 // np.prod(shape))
+    seen, *unseen = draws(np.random.default_rng(seed), loss, shape, mean, count)
+    result = fit((np.argwhere(seen), seen[seen != 0]), rank, loss=loss, cluster=cluster, time_limit=5)
+    return result.predictive_fit - max(true_fit(result, loss, seen, *unseen), -1)
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder, Cluster.up(folder, 2) as running:
         try:
-            for name in sys.argv[2:] or LOSSES:
-                compare(running, name, int(sys.argv[1]))
+            for name, case, rank in itertools.product(LOSSES, DENSE + SPARSE, (4, 8)):
+                if case in DENSE or name not in ("gamma", "rayleigh"):
+                    errors = [error(running, name, *case, rank, int(seed)) for seed in sys.argv[1:]]
+                    print(name, "x".join(map(str, case[0])), rank, *np.round(errors, 3), flush=True)
         finally:
             running.down()

@@ -79,6 +79,13 @@ def test_it_is_what_the_model_gains_on_a_second_draw(cluster, loss, shape, mean)
     assert result.predictive_fit == pytest.approx(true_fit(result, loss, seen, unseen), abs=0.02)
 
 
+def test_the_zeros_of_a_dense_tensor_are_held_out_too(cluster):
+    loss = "bernoulli-odds"
+    seen, *unseen = draws(np.random.default_rng(2), loss, (300, 24, 20), 1.0, 4)
+    result = fit((np.argwhere(seen), seen[seen != 0]), 8, loss=loss, cluster=cluster)
+    assert result.predictive_fit == pytest.approx(true_fit(result, loss, seen, *unseen), abs=0.02)
+
+
 def test_a_rank_that_learns_the_stations_by_heart_predicts_worse_than_none(cluster):
     """With two trips for each number in the shared rows. One week is too few to tell to 0.02."""
     errors = []

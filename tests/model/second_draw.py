@@ -17,13 +17,13 @@ LOSSES = {
 SIGNED, LOG_LINKS = ("gaussian", "huber"), ("poisson-log", "bernoulli-logit")
 
 
-def draws(random, loss, shape, mean):
-    """Two tensors from one model of rank 4, with this mean value."""
+def draws(random, loss, shape, mean, count=2):
+    """Tensors from one model of rank 4, with this mean value."""
     rows = [random.dirichlet(np.full(4, 0.3), shape[0])]
     rows += [random.dirichlet(np.full(size, 0.3), 4).T for size in shape[1:]]
     means = np.einsum("ir,jr,kr->ijk", *rows)
     means *= mean / means.mean()
-    for _ in range(2):
+    for _ in range(count):
         if loss in ("gamma", "rayleigh"):
             yield (means + 0.3) * random.rayleigh(0.8, shape)
         elif loss in SIGNED and mean >= 1:
@@ -32,13 +32,13 @@ def draws(random, loss, shape, mean):
             yield np.minimum(random.poisson(means), 1 if "bernoulli" in loss else np.inf)
 
 
-def true_fit(result, loss, seen, unseen):
+def true_fit(result, loss, seen, *unseen):
     cells = dict(zip(result.modes, np.indices(seen.shape).reshape(3, -1), strict=True))
     is_smoothed = loss not in SIGNED + LOG_LINKS
     model = result.predict_smoothed(cells) if is_smoothed else result.predict(cells)
     margins = [seen.sum(axis=others) for others in ((1, 2), (0, 2), (0, 1))]
     null = np.einsum("i,j,k->ijk", *margins).ravel() / seen.sum() ** 2 * (loss not in SIGNED)
     known = np.isfinite(model) & ((null > 0) | (loss in SIGNED))
-    x, model, null = unseen.ravel()[known], model[known], null[known]
+    x, model, null = np.reshape(unseen, (len(unseen), -1))[:, known], model[known], null[known]
     gain = LOSSES[loss](x, np.log(null) if loss in LOG_LINKS else null) - LOSSES[loss](x, model)
-    return gain.sum() / (result.summary.null_loss - result.summary.saturated_loss)
+    return gain.sum() / len(x) / (result.summary.null_loss - result.summary.saturated_loss)

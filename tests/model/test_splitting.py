@@ -18,6 +18,11 @@ def dense(block):
     return values
 
 
+def test_a_block_with_its_zeros_lists_every_cell_once(block):
+    listed = splitting.with_zeros(block)
+    assert splitting.is_full(listed) and np.array_equal(dense(listed), dense(block))
+
+
 @pytest.mark.parametrize("are_events", [False, True])
 def test_a_fold_is_a_tenth_and_is_gone_from_the_rest(block, are_events):
     held_once = np.zeros(block.sizes)

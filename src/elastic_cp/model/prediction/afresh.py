@@ -55,7 +55,7 @@ def _first_rows(
     if samples.is_searched(problem):
         sample = samples.Sample(block, np.ones(block.sizes[own], np.float32))
         searcher = make_searcher(problem, sample, sample, margins[:own] + margins[own + 1 :])
-        trial = tournament.Trial(problem.settings.seed % 2**32, None, float(np.mean(tournament.HEAT)))
+        trial = tournament.Trial(problem.settings.seed % 2**32, None, tournament.HEAT[0])
         rows = searcher.run(trial, None, stopped)[1]
         problem, found = replace(problem, warm=True), [*rows[:own], None, *rows[own:]]
     return [

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import Loss, loss_of
-from elastic_cp.model.prediction.smoothing import MARGINS_SHARE, smoothed_mix
+from elastic_cp.model.prediction.smoothing import MARGINS_SHARE, TINY, smoothed_mix
 from elastic_cp.model.prediction.splitting import Fit, Held, cells_of, is_full, margins_of, with_values
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.scoring.zeros import ZERO, AllCells
+from elastic_cp.model.scoring.zeros import TENSOR_SAMPLE, ZERO, AllCells
 from elastic_cp.model.training.general import GeneralReplica
 from elastic_cp.model.training.replica import refit_private
 
@@ -23,9 +23,7 @@ MOST_FILLINGS, SETTLED = 12, 0.002
 """A filling has settled when it moves by less than this part of the held values."""
 REFITS = 2
 DRAWS = 1 << 13
-MANY_BLOCKS = 1 << 8
-"""Sharing a score's sample of zeros among so many leaves only DRAWS."""
-TINY = 1e-300
+"""Of cells, for what the absent ones cost."""
 
 
 def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> float:
@@ -121,7 +119,7 @@ def _absent(loss: Loss, margins: Sequence[Array], model: Sequence[Array]) -> flo
 
 
 def _sample(margins: Sequence[Array]) -> AllCells:
-    return AllCells(0, 0, MANY_BLOCKS, margins, DRAWS)
+    return AllCells(0, 0, TENSOR_SAMPLE // DRAWS, margins, DRAWS)
 
 
 def _rest(loss: Loss, block: Block, held: Held, m: Array) -> Block:

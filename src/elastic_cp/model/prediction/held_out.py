@@ -21,19 +21,15 @@ from elastic_cp.model.prediction.afresh import fitted
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.slice_rows import selected
 
-FEW_ENTRIES = (40, 100)
-"""For each number in the shared rows. With more, those rows' optimism can be estimated to within 0.02. The
-second is for a sparse tensor under another loss than Poisson, where that estimate is coarser."""
-MOST_AFRESH = (2_000_000, 500_000)
-"""Nonzeros, under Poisson and under any other loss, whose steps cost far more."""
+MOST_AFRESH = {"dense": (40, 50_000), "poisson": (40, 2_000_000), "other": (100, 500_000)}
+"""Nonzeros for each number in the shared rows, above which their optimism can be estimated to within 0.02;
+and nonzeros in all, above which one node's fit would outlast the job."""
 MOST_FOLDS, FOLDED_ENTRIES = 4, 2000
 """The nodes that fit afresh, and the entries that they hold out between them if that many folds allow."""
 MOST_BLOCKS = 16
 """The cost is mostly a block's, whatever its sample, and a save waits for the slowest."""
-SAMPLED_PART = 0.01
-SAMPLED_ENTRIES = ((240_000, 2_400_000), (30_000, 240_000))
-"""The least and the most over all blocks, under Poisson and under any other loss."""
-PART_WHILE_RUNNING = 1 / 8
+SAMPLED_ENTRIES = (240_000, 60_000)
+"""Over all blocks, with the Poisson kernel and without. The standard error is then about 0.002."""
 MOST_DRAWS = 4
 GIANT = 0.01
 """A slice with this part of the tensor's values, and ten times the mean slice's, stands for no other."""
@@ -47,7 +43,6 @@ class HoldingOut(msgspec.Struct, frozen=True, eq=False):
     baseline: Baseline
     counts_rows: bool
     """Whether a value is a number of input rows. Whole numbers with a mean below 2 also count events."""
-    final: bool
 
 
 class HeldOut(msgspec.Struct, frozen=True):
@@ -61,9 +56,9 @@ class HeldOut(msgspec.Struct, frozen=True):
 
 def is_fitted_afresh(problem: Problem) -> bool:
     numbers = (sum(problem.shape) - problem.shape[problem.slice_mode]) * problem.settings.rank
-    is_other, nnz = not problem.settings.is_poisson, problem.totals.nnz
-    few = FEW_ENTRIES[is_other and splitting.is_sparse(nnz, problem.shape)]
-    return splitting.FOLDS <= nnz <= min(few * numbers, MOST_AFRESH[is_other]) and not problem.assigning
+    nnz, kind = problem.totals.nnz, "poisson" if problem.settings.is_poisson else "other"
+    few, most = MOST_AFRESH[kind if splitting.is_sparse(nnz, problem.shape) else "dense"]
+    return splitting.FOLDS <= nnz <= min(few * numbers, most) and not problem.assigning
 
 
 def validated_blocks(problem: Problem) -> list[int]:
@@ -100,9 +95,7 @@ def held_out(
     """The whole tensor's optimism, as this block's leading slices show it."""
     own, totals, method = problem.slice_mode, problem.totals, _method(problem, block, whole.counts_rows)
     entries = math.prod(problem.shape) if method.holds_zeros else totals.nnz
-    wanted = np.clip(SAMPLED_PART * entries, *SAMPLED_ENTRIES[not method.has_kernel])
-    part = wanted / entries * problem.blocks / len(validated_blocks(problem))
-    part *= 1 if whole.final else PART_WHILE_RUNNING
+    part = SAMPLED_ENTRIES[not method.has_kernel] / entries * problem.blocks / len(validated_blocks(problem))
     slices = min(math.ceil(part * block.sizes[own]), block.sizes[own])
     margins, factors = ([*each[:own], each[own][:slices], *each[own + 1 :]] for each in (margins, factors))
     giants = margins[own] > totals.absolute * max(GIANT, 10 / problem.shape[own])

@@ -6,12 +6,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
+from elastic_cp.model.prediction.smoothing import TINY, blended, smoothed_mix
 from elastic_cp.model.prediction.splitting import Fit, Held, margins_of, without
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.slice_rows import expected_counts
 
-TINY = 1e-300
 INFLUENCE = (2, 1.5)
 """A row is a sum of counts' parts, and each has drawn the row's other counts to its own components too. So a
 shared row, and a slice's, loses this many times a count's part without it. See journal/predictive-fit.md."""

@@ -18,11 +18,11 @@ from elastic_cp.protocol.search.searching import time_left_s
 from elastic_cp.protocol.train import messages as m
 
 
-async def terms(view: View, layout: Layout, step: int, sums: Array, is_final: bool) -> list[HeldOut]:
+async def terms(view: View, layout: Layout, step: int, sums: Array) -> list[HeldOut]:
     """For the version of a pinned step, whose factors have these column sums."""
     if held_out.is_fitted_afresh(layout.problem):
         return await fit_afresh(view, layout)
-    whole = held_out.HoldingOut(sums, layout.baseline, layout.schema.value is None, is_final)
+    whole = held_out.HoldingOut(sums, layout.baseline, layout.schema.value is None)
     blocks = held_out.validated_blocks(layout.problem)
     return await view.calls([(view.blocks[b], m.CrossValidate(view.epoch, step, b, whole)) for b in blocks])
 

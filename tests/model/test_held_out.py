@@ -1,0 +1,64 @@
+"""The two methods of the predictive fit, each on a tensor that is small enough for a test."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.exchange import Baseline
+from elastic_cp.model.prediction import afresh, held_out
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.scoring.baseline import baseline
+from elastic_cp.model.training.replica import make_replica
+from tests.model.inprocess import Job, Partitioned
+from tests.model.planted import events
+from tests.model.second_draw import draws
+
+
+def partitioned(counts, grid=(1, 1, 1)):
+    return Partitioned(np.argwhere(counts), counts[counts > 0], counts.shape, grid)
+
+
+def true_gain(factors, seen, unseen):
+    """Of the smoothed model, as docs/results.md defines it."""
+    sums = [rows.sum(axis=0, dtype=float) for rows in factors]
+    weights, cells = np.prod(sums, axis=0), np.nonzero(unseen)
+    own, *others = ((rows / total)[at] for rows, total, at in zip(factors, sums, cells, strict=True))
+    shares, prior = weights / weights.sum(), 0.25 * seen.sum() / np.count_nonzero(seen)
+    mix = (own * weights + prior * shares) / ((own @ weights)[:, None] + prior)
+    with np.errstate(invalid="ignore"):
+        lifts = (mix * np.prod(others, axis=0)).sum(axis=1) / np.prod([e @ shares for e in others], axis=0)
+    return np.nansum(np.log(0.97 * lifts + 0.03) * unseen[cells] * own.any(axis=1))
+
+
+@pytest.mark.parametrize("grid", [(1, 1, 1), (2, 2, 1)])
+def test_a_second_long_mode_is_not_left_with_what_it_learned_of_a_count(grid):
+    cells, counts = events(shape := (1500, 1400, 4), [6000] * 16, spread=0.1)
+    seen, unseen = np.zeros((2, *shape), np.uint8)
+    seen[tuple(cells.T)] = kept = np.random.default_rng(1).binomial(counts.astype(int), 0.5)
+    unseen[tuple(cells.T)] = counts - kept
+    job = Job(tensor := partitioned(seen, grid), Settings(rank=16), entry_s=1e-7, searchers=2).run()
+    blocks = [(block, tensor.block_margins(index)) for index, block in enumerate(tensor.blocks)]
+    bounds = [baseline(job.problem, index, *each) for index, each in enumerate(blocks)]
+    bounds = Baseline(sum(each.null for each in bounds), sum(each.saturated for each in bounds))
+    sums = np.array([rows.sum(axis=0, dtype=float) for rows in job.factors()])
+    whole = held_out.HoldingOut(sums, bounds, counts_rows=True)
+    terms = [held_out.held_out(job.problem, *each, job.read(n), whole) for n, each in enumerate(blocks)]
+    loss = sum(replica.score(job.read(index)).loss for index, replica in enumerate(job.replicas))
+    truth = true_gain(job.factors(), seen, unseen) / (bounds.null - bounds.saturated)
+    assert held_out.predictive_fit(bounds, loss, terms) == pytest.approx(truth, abs=0.02)
+
+
+def test_a_fit_afresh_that_is_out_of_time_ends_with_one_short_fold(monkeypatch):
+    seen, _ = draws(np.random.default_rng(0), "poisson", (300, 40, 30), 0.012)
+    tensor, plans = partitioned(seen), []
+
+    def recording(*arguments):
+        replica = make_replica(*arguments)
+        train = replica.train
+        replica.train = lambda plan, *rest: plans.append(plan) or train(plan, *rest)
+        return replica
+
+    monkeypatch.setattr(afresh, "make_replica", recording)
+    problem, bounds = tensor.problem(Settings(rank=4)), Baseline(1.0, 0.0)
+    term = held_out.gain_afresh(problem, 0, tensor.blocks[0], bounds, True, lambda: True)
+    assert np.isfinite(term.explained) and term.deviance == 1 and len(plans) <= 3
+    assert held_out.gain_afresh(problem, 0, tensor.blocks[0], bounds, True, bool).deviance == 4
