@@ -257,9 +257,10 @@ class RecordedNode(Node):
         self._record_request(request)
         if isinstance(request, RunTrial):
             await self._wait_while(f"generation-{request.generation}")
-        if isinstance(request, m.Work) and request.plan.final:  # No reply to `Ready` has told of this plan.
+        if isinstance(request, m.Work):  # No reply to `Ready` has told of this plan.
             self._plans[request.epoch.job] = request.plan
-            await self._wait_while("brake")
+            if request.plan.final:
+                await self._wait_while("brake")
         if isinstance(request, m.Serve):
             await self._wait_while(f"rank-{request.problem.settings.rank}")
         try:

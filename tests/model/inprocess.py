@@ -12,7 +12,7 @@ import numpy as np
 
 from elastic_cp.model.block import Block
 from elastic_cp.model.control.controller import Controller
-from elastic_cp.model.exchange import Plan, Verdict
+from elastic_cp.model.exchange import Plan, Report, Verdict
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.search import samples, tournament
@@ -184,9 +184,12 @@ class Job:
         self.controller = Controller(self.problem, memory, self.setbacks)
         self.replicas = self._map(self._make_replica, range(self.problem.blocks))
         self._idle, self._plan, self._arrivals = range(self.problem.blocks), self.controller.plan, []
+        self.controller.seal_at({}, self.now)
 
     def _train(self, index):
         plan, slowdown = self._plan, self.slowdowns.get(index, 1)
+        if not plan.passes:
+            return self.now + self.exchange_s, index, [None] * len(self.center), Report()
         started = time.thread_time()
         proposals, report = self.replicas[index].train(plan, self.read(index), lambda: False)
         seconds = time.thread_time() - started if self.entry_s is None else report.entries * self.entry_s
@@ -194,6 +197,8 @@ class Job:
         return self.now + report.seconds + self.exchange_s, index, proposals, report
 
     def step(self):
+        if not self._plan.passes:  # Late blocks drop their periods.
+            self._idle, self._arrivals = range(self.problem.blocks), []
         for arrival in self._map(self._train, self._idle):
             heapq.heappush(self._arrivals, arrival)
         ready, proposals, reports, seal_at = {}, {}, {}, math.inf

@@ -6,11 +6,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from elastic_cp.model.control.controller import Controller, Stage
+from elastic_cp.model.control.controller import Controller, Memory, Stage
 from elastic_cp.model.exchange import Gauge, Report, Verdict
 from elastic_cp.model.problem import Problem, Settings, Totals
 
 BLOCKS, GROUPS = 8, 16
+WITHOUT_A_GUESS = msgspec.msgpack.encode(Memory(guessed=True))
 
 
 def controller_for(memory=None, setbacks=0, **settings):
@@ -134,7 +135,8 @@ def test_a_setback_shortens_the_steps():
 def test_only_the_elastic_rules_seal_without_a_late_block(method):
     controller = controller_for(method=method)
     ready = dict.fromkeys(range(BLOCKS - 1), 1.0)
-    assert controller.seal_at(ready, 1.0) == math.inf
+    assert controller.seal_at({}, 0.0) == math.inf
+    assert controller.seal_at(ready, 1.0) == (2.5 if method == "elastic" else math.inf)
     controller.step(dict.fromkeys(range(BLOCKS), report()), 1.0)
     assert (controller.seal_at(ready, 2.0) < math.inf) == (method in ("elastic", "tied"))
 
@@ -156,7 +158,7 @@ def test_a_recovery_keeps_the_verdict_that_was_reached():
 def test_an_overall_pace_that_is_only_heading_for_rest_is_not_yet_rest():
     gains = [5e-5 * pace for pace in (40, 8, 2.5, 1.2, 0.5, 0.5)]
     explained = 1 + np.cumsum([0, *gains])
-    controller = controller_for()
+    controller = controller_for(WITHOUT_A_GUESS)
     for step, each in enumerate(explained[:6]):
         assert controller.stage is Stage.TRAIN
         controller.step(dict.fromkeys(range(BLOCKS), report(each)), float(step))
@@ -169,8 +171,27 @@ def test_a_groups_pace_counts_for_less_only_if_it_is_falling(power, verdict):
     assert run(controller_for(), lambda step: report(quiet_group=growth[step]), steps=8)[0] is verdict
 
 
-@pytest.mark.parametrize(("gain", "sealed_at"), [(1e-3, 2.5), (1e-4, 3.5)])
-def test_a_step_that_may_be_the_last_waits_longer(gain, sealed_at):
+@pytest.mark.parametrize(("last_gain", "verdict"), [(4e-5, Verdict.CONVERGED), (6e-5, Verdict.CONTINUE)])
+def test_a_last_refit_that_was_guessed_ends_the_fit_only_if_its_own_gauge_shows_rest(last_gain, verdict):
+    controller, explained = controller_for(), 1 + np.cumsum([0, 1e-3, 1e-4, last_gain])
+    run(controller, lambda step: report(explained[step]), steps=3)
+    assert controller.plan.final and controller.plan.gauge
+    assert not controller_for(controller.memory()).plan.final
+    assert run(controller, lambda _: report(explained[3], stride=0.0), steps=1)[0] is verdict
+    if verdict is Verdict.CONTINUE:
+        for step in range(10):
+            assert not controller.plan.refit
+            run(controller, lambda _, step=step: report(explained[3] + 6e-5 * step), steps=1)
+
+
+def test_late_blocks_get_three_halves_of_the_time_that_the_quorum_took():
     controller = controller_for()
-    run(controller, lambda step: report(1 + gain * step), steps=2)
-    assert controller.seal_at(dict.fromkeys(range(BLOCKS - 1), 2.0), 2.0) == sealed_at
+    run(controller, lambda step: report(1 + 1e-3 * step), steps=2)
+    assert controller.seal_at(dict.fromkeys(range(BLOCKS - 1), 2.0), 2.0) == 3.5
+
+
+def test_a_block_that_joins_late_is_no_rise_and_no_rest_comes_without_it():
+    controller = controller_for()
+    assert run(controller, lambda _: report(), 20, lambda _: range(BLOCKS - 1))[0] is Verdict.CONTINUE
+    assert run(controller, lambda _: report())[0] is Verdict.CONVERGED
+    assert controller.status()["step"] == 1

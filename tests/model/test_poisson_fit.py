@@ -2,6 +2,7 @@
 
 import functools
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -299,7 +300,7 @@ def test_the_pull_rises_as_the_centers_moves_shrink():
         running = job(tensor((16, 1, 1, 1)), earlier=earlier, searchers=0)
         running.step()
         running.step()
-        return running.controller.plan.pull
+        return msgspec.msgpack.decode(running.controller.memory())["pull"]
 
     far, near = [0.5 * rows + 0.5 / len(rows) for rows in TRUTH], job(tensor()).run().factors()
     assert pull_from(far) < 3 and pull_from(near) > 20
@@ -312,12 +313,12 @@ def test_a_growing_share_of_the_slices_saves_passes_and_keeps_a_pattern_that_it_
     truth[0][:, 0] = np.arange(SHAPE[0]) == tensor().rows[0][0][0]
     partitioned = Partitioned(*draw_counts(truth, 300_000, seed=7), SHAPE, (4, 1, 1, 1))
     whole = job(partitioned, method=method).run()
-    monkeypatch.setattr(budget, "LEAST_SHARE_ENTRIES", 1)
+    monkeypatch.setattr(budget, "LEAST_SHARE_ENTRIES", partitioned.totals.nnz / 32)
     monkeypatch.setattr(budget, "LEAST_SLICES_PER_ROW", 6)
     running, shares = job(partitioned, method=method), []
     while running.verdict is Verdict.CONTINUE:
         shares.append(running.controller.plan.share)
         running.step()
-    assert shares[:6] == [1 / 8, 1 / 4, 1 / 2, 1, 1, 1]
-    assert running.passes < running.exchanges - 2
+    assert shares[:2] == [1 / 8, 1 / 8] and shares == sorted(shares) and shares[-2:] == [1, 1]
+    assert running.passes == pytest.approx(sum(shares), abs=0.02)
     assert running.verdict is Verdict.CONVERGED and running.fit() > 0.9995 * whole.fit()

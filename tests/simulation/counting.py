@@ -156,7 +156,7 @@ class Controller:
     def seal_at(self, ready, now):
         if len(ready) == len(self._exchanges):
             return now
-        return math.inf if self.plan.barrier else min(ready.values()) + GATHER_S
+        return math.inf if self.plan.barrier or not ready else min(ready.values()) + GATHER_S
 
     def step(self, reports, now):
         full = len(reports) == len(self._exchanges)

@@ -16,7 +16,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     barrier: bool = False
     """The step that takes this exchange waits for every block."""
     anew: bool = False
-    """With `barrier`: propose the block's whole part of the center, and not the change in that part."""
+    """Propose the block's whole part of the center, and not the change in that part."""
     refit: bool = False
     """Fit every row of the slice mode, and leave the other modes alone. The passes do not apply."""
     final: bool = False
@@ -24,11 +24,14 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     seconds: float | None = None
     """With `refit`, under a time limit: make only as many rounds as this allows, and at least one."""
     passes: float = 1.0
-    """The period's length in passes over the block, unless the user gave a period."""
+    """The period's length in passes over the block, unless the user gave a period. With none, the step
+    only gathers late blocks, which drop the period that they are in."""
     step: float = 1.0
     """Multiplies the replica's own step size. Halved at each plateau, until the replica is precise."""
     caution: float = 1.0
     """Below 1 after the loss has risen or diverged. It shortens even the steps that have no noise."""
+    turn: int = 0
+    """The epoch's steps so far. A block that has missed one starts from the center itself."""
     momentum: float = 0.0
     """Start beyond the center by this part of its latest move, or by as much as the solver bears."""
     onward: float = 0.0

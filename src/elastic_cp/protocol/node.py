@@ -84,6 +84,7 @@ class Roles:
             train.Read: serving.read,
             train.ReadPinned: serving.read_pinned,
             train.Apply: serving.apply,
+            train.Hurry: working.hurry,
             train.Recall: working.recall,
             train.RecallSnapshot: working.recall_snapshot,
             train.Refitted: serving.refitted,

@@ -54,8 +54,11 @@ class Epoch:
     def check_steps(self, findings, name):
         """The owners may not all have heard of an epoch's last step."""
         first = self._plans[self._first + 1]
+        # Counts add up in any order, where every block has all the shared rows. `_is_at_rest` needs each.
+        grid, settings = self._problem["grid"], self._problem["settings"]
+        may_join_late = settings["loss"] == "poisson" and grid[self._problem["slice_mode"]] == self._blocks
         findings.require(
-            first["barrier"] and not first["momentum"],
+            first["anew"] and (first["barrier"] or may_join_late) and not first["momentum"],
             "an epoch begins with every block, from a standstill",
             name,
         )
@@ -90,7 +93,7 @@ class Epoch:
                 if any(epoch._plan(end, "final") and epoch.has_rested(end) for epoch, end in ends):
                     return True
             return any(step in epoch._steps and epoch.has_rested(step) for epoch in self._earlier)
-        if self._plan(step, "final"):
+        if self._plan(step, "final") and not self._plan(step, "gauge"):
             return self.has_rested(step - 1)
         is_gathering = self._plan(step, "barrier") and not self._plan(step, "gauge")
         return self._is_at_rest(step - 1 if is_gathering else step)
@@ -100,20 +103,28 @@ class Epoch:
             return False
         reports = {(e["block"], e["sequence"]): e["report"] for e in self._events["announced"]}
         gauges, entries, travelled, rounds = np.zeros((self._blocks, 2)), np.zeros(self._blocks), 0.0, []
-        for step in (step for step in range(self._first + 1, last + 1) if not self._plan(step, "refit")):
+        ungauged = set(range(self._blocks))
+        for step in range(self._first + 1, last + 1):
+            if self._plan(step, "refit") and not self._plan(step, "gauge"):
+                continue
             heard = {block: reports[block, sequence] for block, sequence in self._steps[step]}
             for block, report in heard.items():
                 entries[block] = report["entries"] / report["passes"]
                 if report["gauge"]:
+                    if block in ungauged:
+                        rounds = [(passes, loss + report["gauge"]["loss"]) for passes, loss in rounds]
+                        ungauged.remove(block)
                     gauges[block] = report["gauge"]["loss"], report["gauge"]["null"]
             if self._plan(step, "gauge"):
                 rounds.append((travelled, gauges[:, 0].sum()))
+            if not self._plan(step, "refit"):
+                is_precise = all(each["precise"] for each in heard.values())
             travelled += sum(entries[block] * each["stride"] for block, each in heard.items()) / entries.sum()
         passes, losses = np.array(rounds).T
         null = gauges[:, 1].sum()
         allowed = MOST_GAIN * (abs(null - losses.min()) + 1e-5 * abs(null)) / HORIZON
         paces = (np.polyfit(passes[start:], losses[start:], 1)[0] for start in range(len(rounds) - 1))
-        return all(each["precise"] for each in heard.values()) and any(abs(pace) <= allowed for pace in paces)
+        return is_precise and not ungauged and any(abs(pace) <= allowed for pace in paces)
 
     def _plan(self, step, field):
         return step in self._plans and self._plans[step][field]

@@ -13,6 +13,7 @@ In TRAIN, each round of gauges leads to one of these:
     the loss rose markedly       drop the momentum; if there was none, halve the caution
     a plateau, and not precise   halve the step
     at rest, and precise         finish
+    the next is expected to be   let the last refit gauge it, once in a fit; if it is not, train on
 
 The controller does no I/O, and knows no time but the `now` that it is given.
 """
@@ -34,14 +35,15 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.choice import can_converge
 from elastic_cp.model.solvers.steps import are_listed
-from elastic_cp.model.training.budget import REFIT_SHARE, partial_passes
+from elastic_cp.model.training.budget import REFIT_SHARE, first_share
 from elastic_cp.model.training.groups import gauged_part
 
 FORMAT = 2
 REPLICATED_STARTING_STEPS = 8
 """Where blocks share the slice mode's rows, an exchange gives those just one step."""
-GRACE = 0.5
-NEAR_REST = 4.0
+GRACE = 1.5
+"""A late block costs a step or two, so only one that is much slower is worth leaving out."""
+NEAR_REST = 5.0
 """The next step may bring a residual below this to rest."""
 PLATEAU = 1e-3
 """A round that gains or loses less of what is explained. That may be the gauge's sample, not the tensor."""
@@ -51,6 +53,9 @@ LEAST_CAUTION, CAUTION_RECOVERY = 1 / 16, 1.2
 MOMENTUM = (0.85, 0.95)
 """The least and the most. Between them it grows as Nesterov's does, and it restarts when the loss rises, as
 in O'Donoghue and Candès, "Adaptive restart for accelerated gradient schemes" (2015)."""
+LEAP = 1.5
+"""EM's momentum in a cold fit's third and fourth steps. Small entries then grow or fade at a steady
+rate, so that more than the whole of a move is safe. A third such step overshoots."""
 PULL = (2.5, 10.0, 1000.0)
 """The least, the first and the most that `elastic` chooses for counts. With less, a pass is not precise."""
 GENERAL_PULL = 0.5
@@ -85,6 +90,9 @@ class Memory(msgspec.Struct):
     barriers: int = 0
     converged: bool = False
     tolerance: float = 1.0
+    share: float = 0.0
+    guessed: bool = False
+    """Whether a last refit has been tried before the fit was known to rest."""
 
 
 class Controller:
@@ -96,7 +104,10 @@ class Controller:
             self._memory.step = min(self._memory.step, AVERAGE_STEP)
         self._quorum = Quorum(problem.blocks, GRACE)
         self._gauges = Stationarity(problem)
-        self._partial_passes = partial_passes(problem)
+        self._is_em = self._loss.by_counts and self._settings.method in ("elastic", "sync")
+        self._grow_share(first_share(problem))
+        self._since_a_share = 0 if problem.warm else math.inf
+        """Steps since the center rested on other slices: a share's, or last week's."""
         self._mass: Array | None = None
         self._caution = self._most_caution = 0.5**setbacks
         self._accelerated = 0
@@ -121,9 +132,7 @@ class Controller:
         """When to seal a step if no more blocks become ready."""
         if self.plan.barrier:
             return now if len(ready) == self._problem.blocks else math.inf
-        # A last step that left a block out would cost another step.
-        may_be_last = self._gauges.residual < NEAR_REST
-        return self._quorum.close_at(ready, now, patience=3 if may_be_last else 1)
+        return self._quorum.close_at(ready, now)
 
     def step(self, reports: Mapping[int, Report], now: float) -> Decision:
         done, rule = self.plan, self._rule(reports)
@@ -131,7 +140,11 @@ class Controller:
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
         self._stopping |= self._is_out_of_time(reports, now)
-        if done.final:
+        if done.final and done.gauge:
+            self._gauges.record(reports, gauged=True)
+            if (is_at_rest := self._gauges.residual <= 1) or self._stopping:
+                self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest
+        if done.final and self.stage is Stage.FINISH:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
             return Decision(rule=rule, plan=done, verdict=verdict)
         self._quorum.close({block: report.entries for block, report in reports.items()}, now)
@@ -139,7 +152,7 @@ class Controller:
             self._memory.started += 1
             if self._memory.started >= _starting_steps(self._problem):
                 self._memory.stage = Stage.TRAIN
-        elif self.stage is Stage.TRAIN:
+        elif self.stage is Stage.TRAIN and not done.refit:
             self._gauges.record(reports, done.gauge)
             if done.gauge and self._gauges.diverged():
                 return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
@@ -149,9 +162,12 @@ class Controller:
 
         if self.stage is Stage.FINISH and len(reports) < self._problem.blocks:
             # Late blocks would still move the shared rows, so gather them first.
-            self.plan = replace(done, barrier=True, gauge=False)
+            self.plan = Plan(barrier=True, passes=0, gauge=False)
+        elif self._may_guess(reports):
+            self._memory.guessed, self._ungauged = True, 0
+            self.plan = self._timed(replace(self._refit_plan(final=True), gauge=True), now)
         else:
-            self.plan = self._timed(self._next_plan(first=done.refit), now)
+            self.plan = self._timed(self._next_plan(first=done.refit and not done.final), now)
         return Decision(rule=rule, plan=self.plan, may_save=self.stage is not Stage.START)
 
     def keep_to(self, limit_s: float, left_s: float, now: float) -> None:
@@ -195,6 +211,7 @@ class Controller:
         memory.passes += min(passes, 1)
         self._ungauged += passes
         self._accelerated += 1
+        self._since_a_share = self._since_a_share + 1 if done.share == 1 else 0
         self._measure_pull(reports)
         self._status["period_passes"] = passes
         self._status["pass_seconds"] = statistics.median(r.seconds / r.passes for r in reports.values())
@@ -211,17 +228,38 @@ class Controller:
         elif gauges.gain < -PLATEAU:
             self._caution, self._accelerated = max(self._caution / 2, LEAST_CAUTION * self._most_caution), 0
 
+        if len(gauges.rounds) > 1:
+            self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1)))
         if not all(report.precise for report in reports.values()):
             if gauges.gain < PLATEAU:
                 memory.step /= 2
                 gauges.restart()
-        elif (residual := gauges.residual) <= 1 and self._has_gauged_a_whole_pass():
+        elif (
+            residual := gauges.residual
+        ) <= 1 and self._since_a_share > 1:  # A share can miss a few busy slices.
             memory.stage, memory.converged = Stage.FINISH, can_converge(self._problem)
         elif math.isfinite(residual):
             self._status["residual"] = residual
 
-    def _has_gauged_a_whole_pass(self) -> bool:
-        return not self._partial_passes or self._memory.passes >= self._partial_passes + 2
+    def _grow_share(self, share: float) -> None:
+        share = max(share, self._memory.share)
+        self._memory.share = min(2.0 ** math.ceil(math.log2(share)), 1.0)
+
+    def _may_guess(self, reports: Mapping[int, Report]) -> bool:
+        """A gauge tells of the center before its step, so waiting to know costs a whole pass more."""
+        is_cheap = self._is_em and self._problem.has_private_slices and not self._memory.guessed
+        is_whole = len(reports) == self._problem.blocks and self._since_a_share > 1 and self.plan.gauge
+        # Falls grow a little milder. The first whole pass takes nearly all that the other slices had to give.
+        fall = self._gauges.fall**0.8 if self._since_a_share > 2 else 0
+        expected = self._gauges.residual * min(max(fall, 1 / NEAR_REST), 1)
+        is_near = expected <= 1 and all(report.precise for report in reports.values())
+        return self.stage is Stage.TRAIN and is_cheap and is_whole and is_near
+
+    def _refit_plan(self, *, final: bool) -> Plan:
+        return replace(self._common_plan(), barrier=True, anew=True, refit=True, final=final, gauge=False)
+
+    def _common_plan(self) -> Plan:
+        return Plan(step=self._memory.step, tolerance=self._memory.tolerance, turn=self._gauges.steps)
 
     def _measure_pull(self, reports: Mapping[int, Report]) -> None:
         """How far a block goes alone is the center's move plus the block's own noise. The pull is the ratio
@@ -245,26 +283,24 @@ class Controller:
         return Rule(anew=plan.anew, mass=np.array([before, self._mass]))
 
     def _next_plan(self, *, first: bool) -> Plan:
-        """The `first` training of an epoch hears from every block, and later ones build on that."""
+        """An epoch's `first` training builds the center anew. A block that has all rows may join later."""
         memory, settings = self._memory, self._settings
-        common = Plan(step=memory.step, tolerance=memory.tolerance)
         if self.stage is not Stage.TRAIN:
-            final = self.stage is Stage.FINISH
-            return replace(common, barrier=True, anew=True, refit=True, final=final, gauge=False)
+            return self._refit_plan(final=self.stage is Stage.FINISH)
         # Only counts can be kept up block by block. Other steps add up to the right one only all together.
-        waits = first or settings.method in ("sync", "average")
+        waits = settings.method in ("sync", "average")
         waits |= settings.method == "elastic" and not self._loss.by_counts
         gauge = self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1
         if gauge:
             self._ungauged = 0
         return replace(
-            common,
-            barrier=waits,
-            anew=waits,
+            self._common_plan(),
+            barrier=waits or (first and not (self._is_em and self._problem.has_private_slices)),
+            anew=waits or first,
             caution=self._caution,
             momentum=self._momentum(),
             onward=self._onward(),
-            share=0.5 ** max(self._partial_passes - int(memory.passes), 0),
+            share=memory.share,
             pull=self._pull(),
             gauge=gauge,
         )
@@ -273,14 +309,16 @@ class Controller:
         steps = self._accelerated
         if steps < 2 or self._settings.method == "tied":
             return 0.0
+        is_early = self._memory.passes <= steps <= 3 and not self._problem.warm
+        if self._is_em and is_early and self._gauges.gain > PLATEAU:
+            return LEAP * self._caution
         return min(max((steps - 1) / (steps + 2), MOMENTUM[0]), MOMENTUM[1]) * self._most_caution
 
     def _onward(self) -> float:
         """With the momentum this is Kim and Fessler's optimized gradient method (2016), which goes nearly
         twice as far. It needs a step that never overshoots, as EM's does not.
         """
-        is_due = self._accelerated and self._loss.by_counts and self._settings.method in ("elastic", "sync")
-        return MOMENTUM[0] * self._caution if is_due else 0.0
+        return MOMENTUM[0] * self._caution if self._accelerated and self._is_em else 0.0
 
     def _pull(self) -> float:
         settings = self._settings

@@ -18,12 +18,14 @@ class Quorum:
         self._began_at: float | None = None
         self._reached_at: float | None = None
 
-    def close_at(self, ready: Collection[int], now: float, patience: float = 1.0) -> float:
-        """When to end the round if nobody else becomes ready. `patience` multiplies the grace."""
+    def close_at(self, ready: Collection[int], now: float) -> float:
+        """When to end the round if nobody else becomes ready."""
         members = len(self._work)
         if len(ready) == members:
             return now
-        if self._began_at is None or len(ready) < QUORUM * members:
+        if self._began_at is None:
+            self._began_at = now
+        if len(ready) < QUORUM * members:
             return math.inf
         if self._reached_at is None:
             if sum(self._work[member] for member in ready) < QUORUM * sum(self._work):
@@ -31,7 +33,7 @@ class Quorum:
             self._reached_at = now
         if len(self.behind.union(ready)) == members:
             return now
-        return self._reached_at + patience * self._grace * (self._reached_at - self._began_at)
+        return self._reached_at + self._grace * (self._reached_at - self._began_at)
 
     def begin(self, now: float) -> None:
         self._began_at, self._reached_at = now, None

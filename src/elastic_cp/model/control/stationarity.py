@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.exchange import Report
+from elastic_cp.model.exchange import Gauge, Report
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 
@@ -42,11 +42,12 @@ class Stationarity:
     def __init__(self, problem: Problem) -> None:
         self.rounds: list[Round] = []
         self._losses = np.zeros((problem.blocks, 2))
+        self._gauged = np.zeros(problem.blocks, bool)
         self._groups: dict[int, Array] = {}
         self._entries = np.zeros(problem.blocks)
         self._heard_in = np.zeros(problem.blocks)
         self._heard_before = self._heard_in
-        self._steps = 0
+        self.steps = 0
         self._travelled = 0.0
         self._first_loss = self._least_loss = np.inf
         self._count = 0
@@ -54,26 +55,32 @@ class Stationarity:
         self._group_paces: list[tuple[float, float]] = []
         self.residual = np.inf
         """At most 1 at rest: what `HORIZON` passes would gain, over what they may."""
+        self.fall = 1.0
+        """The residual over the one before, if there was one."""
 
     def record(self, reports: Mapping[int, Report], gauged: bool) -> None:
         """Takes in a step. If it was `gauged`, it ends a round, which tells of the center before it."""
-        self._steps += 1
+        self.steps += 1
         self._heard_before = self._heard_in.copy()
         for block, report in reports.items():
-            self._heard_in[block] = self._steps
+            self._heard_in[block] = self.steps
             self._entries[block] = report.entries / report.passes
             if report.gauge is not None:
+                if self.rounds and not self._gauged[block]:
+                    self._backdate(report.gauge)
+                self._gauged[block] = True
                 self._losses[block] = report.gauge.loss, report.gauge.null
                 if report.gauge.groups is not None:
                     self._groups[block] = report.gauge.groups
         if gauged:
             groups = np.asarray(np.sum(list(self._groups.values()), axis=0, dtype=np.float64))
             loss = float(self._losses[:, 0].sum())
-            self.rounds = [*self.rounds[-LONGEST_WINDOW:], Round(self._steps, self._travelled, loss, groups)]
+            self.rounds = [*self.rounds[-LONGEST_WINDOW:], Round(self.steps, self._travelled, loss, groups)]
             self._first_loss = self._first_loss if self._count else loss
             self._least_loss = min(self._least_loss, loss)
             self._count += 1
-            self.residual = self._residual()
+            before, self.residual = self.residual, self._residual()
+            self.fall = self.residual / before if 0 < before < np.inf else 1.0
         strides = sum(self._entries[block] * report.stride for block, report in reports.items())
         self._travelled += strides / self._entries.sum()
 
@@ -106,11 +113,18 @@ class Stationarity:
         lost = loss - self._least_loss > DIVERGENCE * self.explained
         return lost and loss > max(self._first_loss, self.null) + 0.01 * abs(self.null)
 
+    def _backdate(self, first: Gauge) -> None:
+        """Takes a late block's first gauge to have held in the rounds that it missed."""
+        groups = 0 if first.groups is None else first.groups
+        self.rounds = [r._replace(loss=r.loss + first.loss, groups=r.groups + groups) for r in self.rounds]
+        self._first_loss += first.loss
+        self._least_loss += first.loss
+
     def _residual(self) -> float:
         first = len(self.rounds) - 1 - self.window
         while first >= 0 and self._staleness(self.rounds[first].step) > STALE:
             first -= 1
-        if first < 0:
+        if first < 0 or not self._heard_before.all():
             return np.inf
         _, travelled, losses, groups = map(np.array, zip(*self.rounds[first:], strict=True))
         loss_slope, doubt = _slopes(travelled, losses[:, None])
@@ -136,7 +150,7 @@ class Stationarity:
 
     def _staleness(self, since: int) -> float:
         """Of the blocks whose latest exchange had its effect before that step."""
-        ages = (self._steps - 1 - self._heard_before) * (self._heard_before < since)
+        ages = (self.steps - 1 - self._heard_before) * (self._heard_before < since)
         return float(ages @ self._entries / self._entries.sum())
 
 

@@ -13,23 +13,18 @@ REFIT_SHARE = 1 / 4
 LEAST_SLICES_PER_ROW = 160
 """Of the longest shared mode, in a share. Fewer would be learnt by heart, which takes passes to undo."""
 LEAST_SHARE_ENTRIES = 1 << 22
-"""In a block. A shorter period costs less than its exchange."""
+"""In a block. Shares cost two exchanges more, which shorter periods would not make up for."""
 
 
-def partial_passes(problem: Problem) -> int:
-    """How many of a cold fit's first passes see only a share of the slices: the last a half, the one before
-    it a quarter, and so on. The start's error is then still larger than such a sample's.
-    """
+def first_share(problem: Problem) -> float:
+    """The part of the slices that a fit begins with. The start's error is larger than such a sample's."""
     settings = problem.settings
     counts_passes = settings.method in ("elastic", "sync") and not (settings.period or settings.batch)
     if problem.warm or not (loss_of(problem).by_counts and problem.has_private_slices and counts_passes):
-        return 0
+        return 1.0
     rows = max(size for mode, size in enumerate(problem.shape) if mode != problem.slice_mode)
-    parts = min(
-        problem.shape[problem.slice_mode] / (LEAST_SLICES_PER_ROW * rows),
-        problem.totals.nnz / (LEAST_SHARE_ENTRIES * problem.blocks),
-    )
-    return int(math.log2(max(parts, 1)))
+    by_slices = LEAST_SLICES_PER_ROW * rows / problem.shape[problem.slice_mode]
+    return max(by_slices, LEAST_SHARE_ENTRIES * problem.blocks / problem.totals.nnz)
 
 
 class Budget:

@@ -13,7 +13,7 @@ from elastic_cp.model.solvers import units
 from elastic_cp.model.training import first_rows, merging
 from elastic_cp.model.training.assigning import fixed_rows
 
-WARM_SMOOTHING = 0.002
+WARM_SMOOTHING = 1e-4
 """This much of the margins is mixed into a warm start, since EM cannot raise an entry from zero."""
 
 

@@ -6,6 +6,9 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 
+GROWTH = (1 / 4, 64)
+"""The least and the most that is carried on. An entry that comes back from near zero has far to go."""
+
 Extrapolation = Callable[[Array, Array, float], Array]
 """Carries rows on by a part of the way that led to them from earlier ones."""
 
@@ -28,7 +31,7 @@ class Momentum:
             if way and part and len(before[mode]):
                 ahead[mode] = way(center[mode], before[mode], part)
             if way and onward:
-                ahead[mode] = ahead[mode] * _further(center[mode], self._started[mode], onward)
+                ahead[mode] = ahead[mode] * _growth(center[mode], self._started[mode], onward)
         self.stride = 1 + onward + part * self.stride if before else 1.0
         self._before, self._started = _kept(center, ways), _kept(ahead, ways)
         return ahead
@@ -38,21 +41,13 @@ def _kept(factors: Sequence[Array], ways: Sequence[Extrapolation | None]) -> lis
     return [rows if way else rows[:0].copy() for rows, way in zip(factors, ways, strict=True)]
 
 
-def _growth(rows: Array, before: Array) -> Array:
+def _growth(rows: Array, before: Array, part: float) -> Array:
     growth = before + np.float32(1e-30)
-    return np.asarray(np.clip(np.divide(rows, growth, out=growth), 1 / 4, 4, out=growth))
-
-
-def _further(rows: Array, before: Array, part: float) -> Array:
-    growth = _growth(rows, before)
-    growth *= np.float32(part)
-    growth += np.float32(1 - part)
+    np.clip(np.divide(rows, growth, out=growth), *GROWTH, out=growth)
+    growth **= np.float32(part)
     return growth
 
 
 def extrapolate_positive(rows: Array, before: Array, part: float) -> Array:
     """By the entries' ratios, since a multiplicative step cannot bring back a zero."""
-    growth = _growth(rows, before)
-    growth **= np.float32(part)
-    growth *= rows
-    return growth
+    return np.asarray(rows * _growth(rows, before, part))

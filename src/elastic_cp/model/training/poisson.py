@@ -73,9 +73,11 @@ class PoissonReplica:
         self._groups = Groups(problem, index, block, margins)
         self._nulls: Array | None = None
         self._tolerance = 1.0
-        self._momentum = Momentum()
+        self._momentum, self._turn = Momentum(), 0
         self._held: dict[int, Array] = {}
         """By mode: the counts that the center holds for this block."""
+        self._unproposed: Array | None = None
+        """Private rows after a period on a share. Copying all of them would cost more than such a period."""
         self._started: list[Array] = []
         """A sample of the shared rows that the latest period started from."""
         self._tied: list[Array] = []
@@ -97,27 +99,32 @@ class PoissonReplica:
         budget = Budget(self._settings, plan, entries, math.ceil(entries / batches), stopped)
         center, self._tolerance = self._start(factors), plan.tolerance
         # Private rows are refitted in place, and those that a period does not reach stay as they were.
-        own = center.own.copy() if self._private else self._replicated_counts(center)
+        own, self._unproposed = self._unproposed, None
+        if own is None:
+            own = center.own.copy() if self._private else self._replicated_counts(center)
+        gauge = self._gauge(center, own) if plan.gauge else None
+        is_late, self._turn = plan.turn > self._turn + 1, plan.turn
         if plan.refit:
             self._refit(center, own, budget, plan.final, stopped)
             finite = bool(np.isfinite(column_sums(own)).all())
             refitted = [Proposal(own) if each == mode else None for each in range(len(factors))]
-            return refitted, Report(seconds=budget.seconds, entries=budget.done, finite=finite)
+            return refitted, Report(
+                seconds=budget.seconds, entries=budget.done, stride=0.0, finite=finite, gauge=gauge
+            )
 
-        gauge = self._gauge(center, own) if plan.gauge else None
         moved = _distance(self._started, _sampled(center.shared), center.own_sums)
         ways = [None if self._private and n == mode else extrapolate_positive for n in range(len(factors))]
-        is_whole = budget.planned >= entries
-        ahead = self._momentum.ahead_of(factors, plan.momentum * is_whole, ways, plan.onward * is_whole)
+        carries = budget.planned >= entries and not is_late
+        ahead = self._momentum.ahead_of(factors, plan.momentum * carries, ways, plan.onward * carries)
         if plan.share < 1:
             self._kernel.seek(first_slice)
-        start = self._start(ahead, center.own_sums if self._private else None)
+        start = self._start(ahead)
         counts, looseness, weight = self._run_period(plan, budget, start, own)
         self._started = _sampled(start.shared)
-        if plan.share < 1:
-            weight *= SHARE_WEIGHT
-
+        weight *= SHARE_WEIGHT if plan.share < 1 else 1
         proposals, mass = self._propose(plan, start, counts, own, weight)
+        if plan.share < 1:
+            proposals[mode], self._unproposed = None, own
         return proposals, Report(
             seconds=budget.seconds,
             entries=budget.done,
@@ -131,10 +138,11 @@ class PoissonReplica:
             moved=moved,
         )
 
-    def _start(self, factors: list[Array], own_sums: Array | None = None) -> Start:
+    def _start(self, factors: list[Array]) -> Start:
         own, shared = factors[self._block.slice_mode], [factors[mode] for mode in self._shared_modes]
-        own_sums = self._sums(own) if own_sums is None else own_sums
-        return Start(own, shared, list(map(self._sums, shared)), own_sums)
+        # Any mode's counts have the sums of private rows.
+        counts = min(self._held.values(), key=len) if self._private and self._held else own
+        return Start(own, shared, list(map(self._sums, shared)), self._sums(counts))
 
     def _sums(self, rows: Array) -> Array:
         return column_sums(rows, self._problem.threads)
@@ -183,7 +191,8 @@ class PoissonReplica:
     def _chunk(self, batch: int) -> int:
         """Nonzeros between looks at `stopped`. The end of a mini-batch costs about a nonzero a row."""
         floats = POLL_FLOATS * self._problem.threads
-        return math.ceil(floats / (max(16, self._settings.rank) * (1 + self._shared_rows / batch)))
+        most = floats / (max(16, self._settings.rank) * (1 + self._shared_rows / batch))
+        return math.ceil(min(most, max(most / 32, len(self._block.values) / 8)))
 
     def _refit(
         self, center: Start, own: Array, budget: Budget, final: bool, stopped: Callable[[], bool]

@@ -27,7 +27,7 @@ class Link:
         self._session = session
         self._spans = session.blocks[work.block].spans
         self._addresses = work.owners | work.relays
-        self._sequence = work.sequence
+        self.sequence = work.sequence
         self._step = 0
         self._factors: list[Array] = []
         """As of `_step`, the latest that named this block."""
@@ -52,7 +52,7 @@ class Link:
     ) -> tuple[Plan | None, list[Array]]:
         """Returns the plan for the next period, if there is one, and the center's rows."""
         session, block = self._session, self.work.block
-        self._sequence = sequence = self._sequence + 1
+        self.sequence = sequence = self.sequence + 1
         stages = {
             shard: m.Stage(session.epoch, shard, block, sequence, part)
             for shard, part in self._cut(proposals).items()
@@ -93,7 +93,7 @@ class Link:
     def _take(self, factors: list[Array], step: int, snapshot: bytes | None) -> None:
         self._factors, self._step = factors, step
         if snapshot is not None:
-            position = AsOf(self._session.epoch.number, step, self._sequence)
+            position = AsOf(self._session.epoch.number, step, self.sequence)
             self._session.kept[self.work.block] = KeptRows(position, snapshot, self._spans, factors)
         self._exchanged.notify()
 

@@ -111,6 +111,14 @@ class Work(Request[None], frozen=True):
     """The block's private rows are not as of that step."""
 
 
+class Hurry(Request[None], frozen=True):
+    """No training follows, so the period before this exchange may end at once, and propose nothing."""
+
+    epoch: Epoch
+    block: int
+    sequence: int
+
+
 class Apply(Request[None], frozen=True):
     """A sealed step, as far as it concerns one node."""
 

@@ -5,7 +5,7 @@ Rules:
 - Every node gets the steps that concern it. Each names the one before, so it may travel by any route:
   with the answer to the node's own worker if no other node waits for it, and else as a call.
 - A step that carries the order to save reaches every owner, so all shards are pinned as of that one step.
-- No step carries that order while some block's private rows are yet to be refitted.
+- No step carries that order before every block has been in one, since its private rows may not be fitted.
 """
 
 import asyncio
@@ -29,7 +29,7 @@ from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.routes import Routes
 
-_Calls: TypeAlias = list[tuple[Member, m.Apply]]
+_Calls: TypeAlias = list[tuple[Member, m.Apply | m.Hurry]]
 
 
 class Diverged(Exception):
@@ -65,7 +65,7 @@ class Steps:
         self.step = start.snapshot.step
         self._start = start
         self._resumable = resumable
-        self._unfitted = set(start.unfitted)
+        self._unheard = set(range(count))
         self._view = view
         self._layout = layout
         self._controller = controller
@@ -94,7 +94,11 @@ class Steps:
 
         def work(block: int) -> m.Work:
             head = tuple(m.Head(node, below[node]) for node in paths[block] if node in speakers)
-            sequence, owners, refit = self.sequences[block], self._owners[block], block in self._unfitted
+            sequence, owners, refit = (
+                self.sequences[block],
+                self._owners[block],
+                block in self._start.unfitted,
+            )
             return m.Work(
                 epoch, problem, block, sequence, owners, plan, relays[block], head, step, snapshot, refit
             )
@@ -127,19 +131,20 @@ class Steps:
 
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
         while True:
-            wait_s = self._controller.seal_at(self._arrivals, now()) - now() if self._arrivals else math.inf
+            wait_s = self._controller.seal_at(self._arrivals, now()) - now()
             if wait_s > 0:
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
                 continue
             reports, self._reports, self._arrivals = self._reports, {}, {}
+            is_whole = self._controller.plan.share == 1  # Or most private rows are not fitted yet.
             with span("seal", step=self.step + 1, exchanges=len(reports)):
                 decision = self._controller.step(reports, now())
             if decision.verdict is Verdict.DIVERGED:
                 raise Diverged
             final = decision.verdict is not Verdict.CONTINUE
-            self._unfitted -= reports.keys()
+            self._unheard -= reports.keys()
             # A save just before the last step would only hold that up, and then be replaced.
-            is_worth_saving = decision.may_save and not (self._unfitted or decision.plan.final)
+            is_worth_saving = decision.may_save and is_whole and not (self._unheard or decision.plan.final)
             pin = final or (is_worth_saving and wants_pin())
             self._seal(sorted(reports), decision, pin=pin, final=final)
             if pin:
@@ -176,6 +181,11 @@ class Steps:
                 carried[named[0][0]] = after
             else:
                 calls.append((self._nodes[node], replace(common, after=after, exchanges=named)))
+        if not decision.plan.passes:
+            late = sorted(set(range(len(self.sequences))) - set(blocks))
+            calls += [
+                (self._view.blocks[b], m.Hurry(self._view.epoch, b, self.sequences[b] + 1)) for b in late
+            ]
         self._outbox.put_nowait(calls)
         # Workers are woken after the outbox, since they have to wait for the owners anyway.
         snapshot = self._snapshot() if decision.may_save and self._resumable else None

@@ -21,6 +21,7 @@ class Working:
         self._scored = session.scope.signal()
         self._links: dict[int, Link] = {}
         self._started = session.scope.signal()
+        self._hurried: set[tuple[int, int]] = set()
 
     async def work(self, request: m.Work) -> None:
         session, block = self._session, request.block
@@ -32,14 +33,22 @@ class Working:
         await link.start_from(factors)
 
         async def train(plan: Plan, factors: list[Array]) -> tuple[list[Proposal | None], Report]:
-            with span("train", block=block):
-                return await session.threads.compute(
-                    lambda: replica.train(plan, factors, lambda: session.scope.closed)
-                )
+            def stopped() -> bool:
+                return session.scope.closed or (block, link.sequence + 1) in self._hurried
+
+            if plan.passes:
+                with span("train", block=block):
+                    period = await session.threads.compute(lambda: replica.train(plan, factors, stopped))
+                if not stopped():
+                    return period
+            return [None] * len(factors), Report()
 
         plan: Plan | None = request.plan
         while plan is not None:
             plan, factors = await link.exchange(*await train(plan, factors), barrier=plan.barrier)
+
+    async def hurry(self, request: m.Hurry) -> None:
+        self._hurried.add((request.block, request.sequence))
 
     async def score(self, request: m.ScoreBlock) -> Score:
         await self._started.until(lambda: request.block in self._links)
