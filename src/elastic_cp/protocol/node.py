@@ -27,6 +27,7 @@ from elastic_cp.protocol.load import messages as load
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.keeping import Keeping
 from elastic_cp.protocol.load.labeller import Labeller
+from elastic_cp.protocol.load.object_listing import ListShare
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.following import Following
@@ -169,6 +170,7 @@ class Node:
             storage.Scrub: self._store.scrub,
             storage.ListFolders: self._store.list_folders,
             load.ListInputs: self._reader.list_inputs,
+            ListShare: self._reader.list_share,
             load.Describe: self._reader.describe,
             SumBy: Summer(host, self._peers, self._reader).sum_by,
             load.HashInput: self._reader.hash_input,

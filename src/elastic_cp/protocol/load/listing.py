@@ -15,6 +15,7 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, Stall, Superseded, View, some
 from elastic_cp.protocol.load import hung_reads
 from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load.object_listing import list_in_shares
 from elastic_cp.tensor.input import files, reading, search
 from elastic_cp.tensor.source import InputFile, Schema
 
@@ -142,6 +143,8 @@ async def _describe(view: View, sources: list[Source]) -> Schema:
 
 
 async def _list(view: View) -> list[Source]:
+    if all(map(objects.is_url, view.spec.inputs)) and (found := await list_in_shares(view)):
+        return list(map(Source, found))
     listings, hangs = await _ask_each_machine(view)
     known = [presence.member for presence in view.cluster.members.nodes.values()]
     sources, unmatched, absent = compare(view.spec.inputs, listings, known)
