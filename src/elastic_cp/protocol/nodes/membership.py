@@ -3,8 +3,11 @@
 Silence is measured on a clock that runs only while the leader itself does, so a paused or starved leader
 blames nobody. Most nodes are heard by way of the tree, and their neighbours in it give a second opinion.
 A wrong verdict costs time, never safety.
+
+A group whose heartbeats come on time and bring no news is steady, and costs as much as one node.
 """
 
+import functools
 import logging
 import math
 from collections import defaultdict
@@ -71,6 +74,10 @@ class Membership:
     def __init__(self, now: float, can_spare: Callable[[Member], bool] = lambda _: False) -> None:
         self._can_spare = can_spare
         self.nodes: dict[str, Presence] = {}
+        self._steady: dict[str, tuple[float, list[Presence]]] = {}
+        """By their voucher's address. The time stands for each one's `heard_at`."""
+        self._watched: dict[str, Presence] = {}
+        """All other nodes."""
         self.roster = Roster()
         self.changed = Signal()
         self.generation = 0
@@ -81,9 +88,7 @@ class Membership:
         self._set_aside_at = 0.0
         self._harmless = (0.0, 0.0)
         """The longest silence that a node has lately come back from, and when."""
-        self._one_host = True
         self._suspects: list[Member] = []
-        self._mesh = (-1, arrange((), ()))
 
     @property
     def patience_s(self) -> float:
@@ -100,10 +105,10 @@ class Membership:
             return
         for node in self.roster.members.keys() - roster.members.keys():
             if node in self.nodes and not self.nodes[node].alive:
-                del self.nodes[node]
+                del self.nodes[node], self._watched[node]
         for node, member in roster.members.items():
-            alive = False if node in roster.absent else None
-            self.nodes.setdefault(node, Presence(member, self.clock, alive))
+            if node not in self.nodes:
+                self._enter(member, False if node in roster.absent else None)
         before, self.roster = self.roster, roster
         if (before.members.keys(), before.drained) != (roster.members.keys(), roster.drained):
             self._change()
@@ -111,26 +116,32 @@ class Membership:
     def hear_all(self, lines: Sequence[Line], before: Sequence[Line]) -> None:
         """A heartbeat's, and those of its sender's last. It drops a node only once that is late."""
         sender = lines[0].member.address
-        for line in lines:
-            self.hear(line, sender)
+        if lines is before and sender in self._steady:
+            self._steady[sender] = self.clock, self._steady[sender][1]
+            return
+        self._watch(sender)
+        group = [presence for line in lines if (presence := self.hear(line, sender))]
         for line in set(before).difference(lines) if before is not lines else ():
             presence = self.nodes.get(line.member.id)
             if presence and presence.voucher == sender and all(line.member != each.member for each in lines):
                 presence.heard_at = min(presence.heard_at, self.clock - LATE_S)
+        if len(group) == len(lines) and not any(p.missed or p.unreachable or p.aside_until for p in group):
+            self._steady[sender] = self.clock, group
+            for presence in group:
+                self._watched.pop(presence.member.id, None)
 
-    def hear(self, line: Line, voucher: str) -> None:
+    def hear(self, line: Line, voucher: str) -> Presence | None:
+        """None if the line is out of date."""
         member, unreachable, missed = line.member, line.unreachable, line.missed
-        presence = self.nodes.get(member.id) or self.nodes.setdefault(
-            member.id, Presence(member, self.clock, None)
-        )
+        presence = self._watching(self.nodes.get(member.id) or self._enter(member, None))
         is_hearsay = voucher != member.address
         if is_hearsay and (
             member.incarnation in presence.retired or self.clock - presence.gone_at < 2 * LATE_S
         ):
-            return
+            return None
         if presence.member.incarnation != member.incarnation:
             if presence.alive and member.incarnation in presence.retired:
-                return
+                return None
             presence.retired.add(presence.member.incarnation)
             self._lose(presence, "it has started again")
             presence.member, presence.gone_at = member, -math.inf
@@ -145,6 +156,7 @@ class Membership:
             )
             presence.alive = True
             self._change()
+        return presence
 
     def gone(self, member: Member) -> None:
         """The member's process is known to have ended."""
@@ -166,11 +178,12 @@ class Membership:
         if passed_s > ASLEEP_AFTER_S:
             log.info("the leader stood still for %.1f s", passed_s)
             self._awake_from = self.clock + TICK_S / 2  # Heartbeats read before the next tick may be old.
-        hosts = {each.member.address: each.member.host for each in self.nodes.values()}
-        self._one_host, missed = len(set(hosts.values())) <= 1, self._missed_from_other_hosts(hosts)
+        for voucher in [voucher for voucher, (at, _) in self._steady.items() if self.clock - at > ROUND_S]:
+            self._watch(voucher)
+        hosts, missed = self._hosts, self._missed_from_other_hosts()
         congested = len(self.silent_for(SPARE_AFTER_S)) > max(2, CONGESTED_SHARE * len(self.nodes))
         patience_s = self.patience_s * (CONGESTED_PATIENCE if congested else 1)
-        for presence in self.nodes.values():
+        for presence in self._watched.values():
             silent_s, is_missed = self.clock - presence.heard_at, presence.member.address in missed
             if is_missed and presence.alive is None and not congested:
                 self._lose(presence, "it fell silent before this leader began")
@@ -190,7 +203,9 @@ class Membership:
     def silent_for(self, seconds: float) -> list[Member]:
         """Nodes that are late but not yet given up."""
         since = self.clock - seconds
-        return [p.member for p in self.nodes.values() if p.alive is not False and p.heard_at < since]
+        late = [p for p in self._watched.values() if p.alive is not False and p.heard_at < since]
+        late += (p for heard_at, group in self._steady.values() if heard_at < since for p in group)
+        return sorted((presence.member for presence in late), key=lambda member: member.id)
 
     def suspects(self) -> list[Member]:
         """Nodes that are silent and not given up yet."""
@@ -209,17 +224,18 @@ class Membership:
 
     def worth_probing(self) -> list[Member]:
         """Nodes that may have ended, or may not know who leads."""
-        reported = {item for each in self.nodes.values() for item in (*each.missed, *each.unreachable)}
+        reported = {item for each in self._watched.values() for item in (*each.missed, *each.unreachable)}
         return self.silent_for(ROUND_S) + [
             each.member
-            for each in self.nodes.values()
+            for each in (self.nodes if reported else self._watched).values()
             if each.alive is None or (each.alive and each.member.address in reported)
         ]
 
     def settled(self) -> bool:
         """Whether every node of the roster has been heard from or given up."""
-        return all(presence.alive is not None for presence in self.nodes.values())
+        return all(presence.alive is not None for presence in self._watched.values())
 
+    @functools.cached_property
     def hears_most(self) -> bool:
         """Hearing one machine is never enough: nodes that are cut off may not have joined the roster."""
         heard = [presence.member.machine for presence in self.nodes.values() if presence.alive]
@@ -253,15 +269,13 @@ class Membership:
 
     def mesh(self) -> Mesh:
         """Of the usable workers."""
-        if self._mesh[0] != self.generation:
-            self._mesh = (self.generation, arrange(self.known(), self.usable()))
-        return self._mesh[1]
+        return arrange(self.known(), self.usable())
 
     def cuts(self, lasting_s: float) -> list[tuple[Member, Member]]:
         """Pairs of live nodes of which the first has been unable to reach the second for this long."""
         complaints = [
             (presence.member, address)
-            for presence in self.nodes.values()
+            for presence in self._watched.values()
             if presence.alive
             for address, since in presence.unreachable.items()
             if self.clock - since >= lasting_s
@@ -276,7 +290,8 @@ class Membership:
         return [
             (caller, callee)
             for caller, callee in self.cuts(lasting_s)
-            if self.nodes[callee.id].heard_at > self.nodes[caller.id].unreachable[callee.address]
+            if self._watching(self.nodes[callee.id]).heard_at
+            > self.nodes[caller.id].unreachable[callee.address]
         ]
 
     def mend_cuts(self, leader: Member) -> None:
@@ -301,14 +316,37 @@ class Membership:
         needed = set(filter(self.is_aside_for_cut, self.usable()))
         return bool(needed) and any(leader in cut and needed.intersection(cut) for cut in self.cuts(0.0))
 
-    def _missed_from_other_hosts(self, hosts: dict[str, str]) -> set[str]:
+    def _enter(self, member: Member, alive: bool | None) -> Presence:
+        self.nodes[member.id] = self._watched[member.id] = Presence(member, self.clock, alive)
+        return self.nodes[member.id]
+
+    def _watch(self, voucher: str) -> None:
+        heard_at, group = self._steady.pop(voucher, (0.0, []))
+        for presence in group:
+            presence.heard_at, self._watched[presence.member.id] = heard_at, presence
+
+    def _watching(self, presence: Presence) -> Presence:
+        if presence.member.id not in self._watched:
+            self._watch(presence.voucher)
+        return presence
+
+    @functools.cached_property
+    def _hosts(self) -> dict[str, str]:
+        """By address."""
+        return {each.member.address: each.member.host for each in self.nodes.values()}
+
+    @functools.cached_property
+    def _one_host(self) -> bool:
+        return len(set(self._hosts.values())) <= 1
+
+    def _missed_from_other_hosts(self) -> set[str]:
         """A neighbour on the same host shares the load that may be the cause."""
         return {
             address
-            for each in self.nodes.values()
+            for each in self._watched.values()
             if each.missed and self.clock - each.heard_at < SUSPECT_AFTER_S
             for address in each.missed
-            if hosts.get(address) != each.member.host
+            if self._hosts.get(address) != each.member.host
         }
 
     def _allowed_s(self, least_s: float) -> float:
@@ -360,7 +398,7 @@ class Membership:
 
     def _set_aside(self, presence: Presence, *, for_cut: bool) -> None:
         """The time doubles for each second chance that the node has wasted."""
-        if not presence.aside_until:
+        if not self._watching(presence).aside_until:
             presence.aside_for_s = min(2 * presence.aside_for_s or SET_ASIDE_S, LONGEST_SET_ASIDE_S)
         presence.aside_until = self.clock + presence.aside_for_s
         presence.blamed_for_cut = for_cut
@@ -370,7 +408,7 @@ class Membership:
         self._change()
 
     def _lose(self, presence: Presence, why: str) -> None:
-        if presence.alive is False:
+        if self._watching(presence).alive is False:
             return
         log.info("%s is given up: %s", presence.member.id, why)
         if presence.alive:
@@ -384,4 +422,6 @@ class Membership:
 
     def _change(self) -> None:
         self.generation += 1
+        for derived in ("hears_most", "_hosts", "_one_host"):
+            vars(self).pop(derived, None)
         self.changed.notify()

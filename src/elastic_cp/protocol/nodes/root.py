@@ -41,7 +41,7 @@ class Root:
     def defends_lease(self) -> bool:
         """If not, the lease is open to the nodes that cannot reach this one: they may be better placed."""
         members, me = self._members, self._lease.leader
-        return members.hears_most() and not (
+        return members.hears_most and not (
             members.is_aside(me) or self._all_stalled() or members.cannot_mend(me)
         )
 
