@@ -25,7 +25,8 @@ def call(library: ctypes.CDLL, name: str, *arguments: object) -> int:
 
     Returns the function's `int`, if it has one.
     """
-    return int(getattr(library, name)(*map(_convert, arguments)))
+    kept = [plain(each) if isinstance(each, np.ndarray) else each for each in arguments]
+    return int(getattr(library, name)(*map(_convert, kept)))
 
 
 def plain(array: ArrayT) -> ArrayT:
@@ -47,7 +48,7 @@ def address(array: np.ndarray | None) -> int:
 
 def _convert(argument: object) -> object:
     if isinstance(argument, np.ndarray):
-        return plain(argument).ctypes
+        return ctypes.c_void_p(argument.ctypes.data)
     if isinstance(argument, int):
         return ctypes.c_int64(argument)
     return argument

@@ -18,16 +18,19 @@ class Draft:
         self.failure: Exception | None = None
         """After one, the builder may not have what the receipts say."""
         self.waiting: deque[Chunk] = deque()
+        self._accepted_bytes = self._absorbed_bytes = 0
         self._builder = builder
         self._lock = threading.Lock()
 
     def accept(self, stretches: Sequence[Stretch], chunk: Chunk | None) -> None:
         """The receipt and the chunk are kept in one step, which nothing can cancel halfway."""
         if self.receipts.enter(stretches) and chunk is not None:
+            self._accepted_bytes += chunk.nbytes
             self.waiting.append(chunk)
 
+    @property
     def waiting_bytes(self) -> int:
-        return sum(chunk.nbytes for chunk in self.waiting.copy())
+        return self._accepted_bytes - self._absorbed_bytes
 
     def absorb(self) -> None:
         with self._current():
@@ -47,8 +50,10 @@ class Draft:
             if self.failure is not None:
                 raise self.failure
             try:
-                if self.waiting:
-                    self._builder.add(*[self.waiting.popleft() for _ in range(len(self.waiting))])
+                if chunks := [self.waiting.popleft() for _ in range(len(self.waiting))]:
+                    self._absorbed_bytes += sum(chunk.nbytes for chunk in chunks)
+                    self._builder.add(*chunks)
+                    chunks.clear()
                 yield self._builder
             except Exception as error:
                 self.failure = error

@@ -29,7 +29,7 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.tasks import every
-from elastic_cp.tensor.input.files import local_files
+from elastic_cp.tensor.input.files import check_present, local_files
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
 
@@ -187,7 +187,7 @@ class Cluster:
         if upload is not None:
             return local_files(paths) if upload else []
         if self.config.is_local:
-            local_files(paths)  # The nodes see what the client does, so a mistyped path can be refused now.
+            check_present(paths)  # The nodes see what the client does, so a typo can be refused now.
             return []
 
         # Files of one folder are seen or unseen together, which keeps the questions few.

@@ -74,7 +74,9 @@ def saturated_loss(loss: Loss, values: Array) -> float:
         return 0.0
     if values.dtype != np.uint8:
         return math.fsum(loss.saturated(x).sum() for x in in_float64(values, CHUNK))
-    counts = np.zeros(256)
-    for start in range(0, len(values), CHUNK):
-        counts += np.bincount(values[start : start + CHUNK], minlength=256)
+    pairs = values[: len(values) // 2 * 2].view(np.uint16)  # Two at a time take half as long to count.
+    counts = np.bincount(values[2 * len(pairs) :], minlength=256)
+    for start in range(0, len(pairs), 1 << 20):
+        both = np.bincount(pairs[start : start + (1 << 20)], minlength=1 << 16).reshape(256, 256)
+        counts += both.sum(axis=0) + both.sum(axis=1)
     return float(counts[1:] @ loss.saturated(np.arange(1.0, 256.0)))

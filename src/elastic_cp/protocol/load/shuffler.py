@@ -23,8 +23,12 @@ from elastic_cp.tensor.source import NOTHING_SEEN, Batch
 from elastic_cp.tensor.survey import Survey, survey
 
 SPLIT_ROWS = 2_000_000
-ABSORB_BYTES = 1 << 18
-"""Smaller chunks wait for more, since each trip to a thread costs as much as thousands of rows."""
+"""With text. Integers wait in far less memory, so a whole bundle of them makes one message for each peer."""
+INTEGER_SPLITS = 3
+ABSORB_BYTES = 2 << 20
+"""Chunks wait until there is this much, since each trip to a thread begins with empty caches."""
+MOST_WAITING_ABSORBS = 8
+"""Only then do senders wait too. Otherwise each would always wait for the busiest of its peers."""
 
 
 class Shuffler:
@@ -67,6 +71,7 @@ class Shuffler:
         for order in request.orders:
             await self._check_upload(order.source)
         blocks = request.blocks or tuple(plan.destinations)
+        rows = SPLIT_ROWS * (1 if any(mode.kind == "text" for mode in plan.schema.modes) else INTEGER_SPLITS)
         how = plan.schema, plan.options, plan.loss
         bundle = _Bundle(
             request.orders,
@@ -76,7 +81,7 @@ class Shuffler:
 
         def split_next(on_step: OnStep) -> list[m.Parcel]:
             noted: dict[int, Stretch] = {}
-            batches = bundle.take(SPLIT_ROWS, noted, on_step)
+            batches = bundle.take(rows, noted, on_step)
             wanted = [max(block, ~block) for block in blocks]
             chunks = shuffle.split(batches, plan.schema, plan.grid, wanted, squeeze=plan.squeeze)
             stretches = tuple(noted.values())
@@ -89,6 +94,10 @@ class Shuffler:
             with span("send", bytes=sum(parcel.chunk.nbytes for parcel in parcels if parcel.chunk)):
                 await post.send(parcels)
             del parcels
+        # A node that falls behind with its own blocks holds up every sender, so it asks for no more to read.
+        for draft in list(self._drafts.by_block.values()):
+            while draft.waiting_bytes >= ABSORB_BYTES and not draft.receipts.are_complete():
+                await self._absorb(draft)
         return bundle.rows
 
     async def deliver(self, request: m.Deliver) -> None:
@@ -113,10 +122,15 @@ class Shuffler:
             # It need not wait for the other blocks. A failure is raised again when the block is used.
             if draft.receipts.are_complete() and not was_complete:
                 self._session.scope.spawn(self._sort(draft))
-            elif draft.waiting_bytes() >= ABSORB_BYTES:
-                async with self._building:
-                    if draft.waiting:
-                        await self._session.threads.compute(draft.absorb)
+            elif draft.waiting_bytes >= MOST_WAITING_ABSORBS * ABSORB_BYTES:
+                await self._absorb(draft)
+            elif draft.waiting_bytes >= ABSORB_BYTES and not self._building.locked():
+                self._session.scope.spawn(self._absorb(draft))
+
+    async def _absorb(self, draft: Draft) -> None:
+        async with self._building:
+            if draft.waiting_bytes >= ABSORB_BYTES:
+                await self._session.threads.compute(draft.absorb)
 
     async def _sort(self, draft: Draft) -> Extent:
         def sort() -> Extent:

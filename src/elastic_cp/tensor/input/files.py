@@ -64,14 +64,8 @@ def list_share(
     by_suffix: bool = False,
 ) -> tuple[int, list[InputFile]]:
     """A hash of the names of all the files, and some of those files."""
-    found, search = set(), Search(allowed, by_suffix=by_suffix)
     patterns = list(map(objects.absolute, patterns))
-    for pattern in patterns:
-        on_step(pattern)
-        for path in search.expand(pattern):
-            found.add(path)
-            on_step(pattern)
-    paths, listed = sorted(found), []
+    paths, listed = _paths(patterns, Search(allowed, by_suffix=by_suffix), on_step), []
     if not by_suffix:
         lakes.refuse_by_names(paths)
     describe = partial(_describe, root=common_root(patterns), check=allowed_checker(allowed))
@@ -81,6 +75,16 @@ def list_share(
             on_step(path)
             listed.append(next(described))
     return xxhash.xxh3_64_intdigest(os.fsencode("\0".join(paths))), listed
+
+
+def _paths(patterns: Sequence[str], search: Search, on_step: Callable[[str], None] = _ignore) -> list[str]:
+    found = set()
+    for pattern in map(objects.absolute, patterns):
+        on_step(pattern)
+        for path in search.expand(pattern):
+            found.add(path)
+            on_step(pattern)
+    return sorted(found)
 
 
 def _in_threads_if_slow(read: Callable[[A], B], files: Sequence[A]) -> Generator[B, None, None]:
@@ -98,12 +102,20 @@ def _in_threads_if_slow(read: Callable[[A], B], files: Sequence[A]) -> Generator
 def local_files(patterns: Sequence[str], *, by_suffix: bool = False) -> list[InputFile]:
     """For a client: every pattern must name at least one file on this machine."""
     files = list_files(patterns, None, by_suffix=by_suffix)
-    paths = {file.path for file in files}
+    _check_matched(patterns, {file.path for file in files})
+    return files
+
+
+def check_present(patterns: Sequence[str]) -> None:
+    """As `local_files` does, without opening any file."""
+    _check_matched(patterns, set(_paths(patterns, Search(None, by_suffix=False))))
+
+
+def _check_matched(patterns: Sequence[str], paths: set[str]) -> None:
     for pattern in patterns:
         whole = objects.absolute(pattern)
         if whole not in paths and not any(matches(whole, path) for path in paths):
             raise InputError(f"{pattern}: no such file, or no table in it")
-    return files
 
 
 def allowed_checker(allowed: Sequence[str] | None) -> Callable[[str], None]:

@@ -61,7 +61,8 @@ def empty_cells(column: pa.Array, markers: Sequence[str], *, nan_is_empty: bool)
 
 
 def integer_labels(column: pa.Array) -> pa.Array:
-    column = decoded(column)
+    if (column := decoded(column)).type == pa.int64():
+        return column
     complaint = "is not a whole number of 64 bits, so it cannot be an index"
     if is_text(column.type):
         try:

@@ -23,7 +23,7 @@ from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table, coun
 from elastic_cp.tensor.source import RANGES_KEY, InputOptions
 
 _SMALL_BATCH_ROWS = 1 << 16
-_CACHED_BATCH_ROWS = 1 << 17
+_CACHED_BATCH_ROWS = 1 << 18
 """Numbers are used while they are in the cache. Text needs larger batches, over which its labels repeat."""
 _READ_BUFFER_BYTES = 1 << 16
 """The system reads ahead in proportion, so with 1 MiB a look at the first rows read the whole file."""
