@@ -85,7 +85,7 @@ class AnnealingSearcher:
         for part in ROUNDS:
             counts = oven.split(counts, rank + min(math.ceil(rank / 2), MOST_SPLITS), random)
             counts = oven.train(counts, MEMORIES, part * trial.heat, stopped)
-            counts = merged_down(oven.gauged(counts, COMPARED_SLICES, cool)[0], counts, rank)
+            counts = merged_down(oven.gauged(counts, cool)[0], counts, rank)
             counts = oven.train(counts, MEMORIES // 2, part * trial.heat, stopped)
         return self._score(oven.rows.spread(counts), cool)
 
@@ -148,9 +148,9 @@ class _Oven:
         self._cursor = kernel.cursor
         return kernel.finish().averages
 
-    def gauged(self, counts: list[Array], slices: int, heat: float) -> tuple[Array, Array]:
-        """The counts and the losses of at most so many leading slices."""
-        own = np.ones((min(slices, len(self._sample.starts) - 1), counts[0].shape[1]), np.float32)
+    def gauged(self, counts: list[Array], heat: float) -> tuple[Array, Array]:
+        """The counts and the losses of the watched slices."""
+        own = np.ones((len(self._watched[1]), counts[0].shape[1]), np.float32)
         kernel = self.kernel(self._sample, counts, heat, self.memory)
         kernel.set_slices(own, np.full(own.shape[1], 1.0), own)
         return own, kernel.gauge(len(own))
@@ -160,8 +160,8 @@ class _Oven:
 
     @functools.cached_property
     def _watched(self) -> tuple[Block, Array, Array]:
-        """The slices among which misfits are sought, with their totals and the null model's losses."""
-        some = run_of_slices(self._sample, 0, min(3 * COMPARED_SLICES, len(self._sample.starts) - 1))
+        """The slices on which components are compared, with their totals and the null model's losses."""
+        some = run_of_slices(self._sample, 0, min(COMPARED_SLICES, len(self._sample.starts) - 1))
         return some, slice_totals(some), self.null_losses(some)
 
     def surveyed(self, counts: list[Array]) -> tuple[list[Array], list[Array]]:
@@ -169,7 +169,7 @@ class _Oven:
         worst. No split leads to a small, separate group.
         """
         some, totals, nulls = self._watched
-        own, losses = self.gauged(counts, len(totals), 0.0)
+        own, losses = self.gauged(counts, 0.0)
         gains, mass, misfits = nulls - losses, column_sums(own) + 1e-30, []
         shortfalls = (totals * gains.sum() / (totals.sum() + 1e-30) - gains) / np.sqrt(totals + 1e-30)
         worst = np.repeat(shortfalls >= np.quantile(shortfalls, 1 - MISFITS), np.diff(some.starts))
@@ -183,9 +183,8 @@ class _Oven:
         return [share * self._noise((len(share), rank), random) for share in self.shares]
 
     def split(self, counts: list[Array], size: int, random: np.random.Generator) -> list[Array]:
-        """Cuts each row of some components at random. The heavier ones are likelier to be chosen."""
-        mass, found = column_sums(counts[0]) + 1e-30, []
-        chosen = np.argsort(random.standard_exponential(len(mass)) / mass)[: size - len(mass)]
+        """Cuts each row of some components at random."""
+        chosen, found = random.permutation(rank := counts[0].shape[1])[: size - rank], []
         for rows in counts:
             halves = rows[:, chosen] * self._noise((len(rows), len(chosen)), random) / 2
             found.append(np.hstack([rows, halves]))

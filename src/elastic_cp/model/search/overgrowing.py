@@ -22,7 +22,6 @@ from elastic_cp.model.solvers.units import unit_of
 LEAST_FRESH = 8
 """Components. At the highest ranks, old ones make room for so many."""
 GROWN_SWEEPS, PRUNED_SWEEPS = 5, 2
-ROUNDS = 2
 
 
 class OvergrowingSearcher:
@@ -39,15 +38,14 @@ class OvergrowingSearcher:
         sample, random = self._training, np.random.default_rng(trial.seed)
         shared = [np.nan_to_num(rows) for rows in parent] if parent else self._fresh(0, random)
         width = min(self._rank + max(self._rank, LEAST_FRESH), MOST_RANK)
-        for _ in range(ROUNDS if trial.heat else 0):
+        if trial.heat:
             if shared[0].shape[1] > width - LEAST_FRESH:
                 shared = self._validation.pruned(shared, width - LEAST_FRESH)
             fresh = self._fresh(width - shared[0].shape[1], random)
             shared = sample.swept(
                 list(map(np.hstack, zip(shared, fresh, strict=True))), GROWN_SWEEPS, stopped
             )
-            shared = self._validation.pruned(shared, self._rank)
-        shared = sample.swept(shared, PRUNED_SWEEPS if trial.heat else 0, stopped)
+            shared = sample.swept(self._validation.pruned(shared, self._rank), PRUNED_SWEEPS, stopped)
         return self._validation.gain(shared), shared
 
     def _fresh(self, count: int, random: np.random.Generator) -> list[Array]:

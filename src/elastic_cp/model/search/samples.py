@@ -10,15 +10,16 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from elastic_cp.model.block import Array, Block
+from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 
 TRAINING = (16, 2_000_000, 6_000_000)
-SIGNED_TRAINING = (10, 500_000, 4_000_000)
-VALIDATION = (4, 400_000, 1_500_000)
-"""A sample's nonzeros: for each entry of the shared rows, at least, and at most."""
+SIGNED_TRAINING = (10, 1_000_000, 4_000_000)
+VALIDATION = (4, 400_000, 6_000_000)
+"""A sample's nonzeros: for each entry of the shared rows, at least, and at most. A trial takes a step on the
+common one before it is scored there. With a third as many, the trial that learns them by heart would win."""
 COUNTED = 64_000_000
 """The nonzeros, over all searchers, on which an earlier result's patterns are counted."""
 ALIKE = 1.25
@@ -40,6 +41,8 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     """Whether every slice must show all its entries."""
     for_all: bool = False
     """Whether every searcher asks for the same, so that it is worth keeping."""
+    leading: bool = False
+    """Whether the first slices will do, which cost nothing to cut."""
 
 
 class Sample(msgspec.Struct, frozen=True, eq=False):
@@ -110,7 +113,7 @@ def counting_cuts(problem: Problem, alike: bool, blocks: Sequence[int]) -> list[
     own = {_layer(problem, block, problem.slice_mode): place for place, block in enumerate(blocks)}
     chosen = list(own) if alike and len(own) >= part * layers else range(layers)
     return [
-        _cuts(problem, mine, part * layers / len(chosen), 1, whole=True)
+        _cuts(problem, mine, part * layers / len(chosen), 1, whole=True, leading=alike)
         for place in range(len(blocks))
         for mine in [[layer for layer in chosen if own.get(layer, layer % len(blocks)) == place]]
     ]
@@ -118,6 +121,9 @@ def counting_cuts(problem: Problem, alike: bool, blocks: Sequence[int]) -> list[
 
 def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
     """`margins` are the slice mode's. Nothing else decides which slices come, how often, and where."""
+    if cut.leading:
+        count = math.ceil(cut.part * len(margins))
+        return Sample(run_of_slices(block, 0, count), np.ones(count), _middles(margins[:count]))
     loss, totals, lengths = loss_of(problem), problem.totals, np.diff(block.starts)
     random = np.random.default_rng([cut.seed, _layer(problem, cut.block, problem.slice_mode)])
     mean, usual = totals.nnz / problem.shape[problem.slice_mode], margins * (totals.nnz / totals.absolute)
@@ -128,7 +134,8 @@ def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
     # Only a loss that scales with its values lets a slice count for others.
     rates = np.clip(budgets / pieces, cut.part, np.where(heavy, VISITS, cut.part if loss.log_link else 1))
     # Drawn at even gaps in the order of weight, so that every sample has much the same weights.
-    by_weight, times = np.argsort(usual, kind="stable"), np.zeros(len(rates), np.int64)
+    grades = (np.log1p(usual) * 1024).astype(np.uint16)  # These sort ten times as fast.
+    by_weight, times = np.argsort(grades, kind="stable"), np.zeros(len(rates), np.int64)
     times[by_weight] = np.diff(np.floor(np.cumsum(rates[by_weight]) + random.random()), prepend=0)
     weights = cut.part / np.where(rates < 1, rates + 1e-30, np.maximum(times, 1))
 

@@ -51,15 +51,13 @@ class RunTrial(Request[float], frozen=True):
         return self.setting.problem.settings.rank
 
 
-class Continue(Request[tuple[Counted | None, Stored | None]], frozen=True):
+class Continue(Request[Counted | None], frozen=True):
     """Matches a warm start's labels to the tensor's, and counts its patterns on the training sample."""
 
     epoch: Epoch
     setting: SearchSetting
     rows: Located
     earlier: Earlier | None
-    file: str | None
-    """Where one searcher saves the rows under the tensor's labels."""
 
 
 class KeepTrial(Request[Stored], frozen=True):

@@ -129,38 +129,26 @@ class Searching:
             search.latest = run, task
         return await self._searches.scope.outcome(task)
 
-    async def continue_from(self, request: m.Continue) -> tuple[continuing.Counted | None, Stored | None]:
+    async def continue_from(self, request: m.Continue) -> continuing.Counted | None:
         session, setting, problem = self._session, request.setting, request.setting.problem
         (labels, margins), earlier = await both(
             self._labels(setting), session.store.load(request.rows, dict[str, EarlierRows])
         )
 
-        def match() -> dict[str, EarlierRows]:
+        def match() -> list[Array]:
             # Dates are all new in another week.
             dates = {mode.name for mode in setting.schema.modes if mode.label_type == "date32"}
             for name in labels.keys() & earlier.keys() - dates:
                 require_a_match(name, matched(labels[name], earlier[name].labels))
-            rank = problem.settings.rank
-            return {
-                name: EarlierRows(own, earlier_rows(earlier, name, own, rank)) for name, own in labels.items()
-            }
+            return [earlier_rows(earlier, name, own, problem.settings.rank) for name, own in labels.items()]
 
-        async def count() -> continuing.Counted | None:
-            if not ((result := request.earlier) and setting.training and labels.keys() <= earlier.keys()):
-                return None
-            sample, rows = (
-                await self._sample(setting, setting.training),
-                [each.rows for each in model.values()],
-            )
-            return await session.threads.compute(
-                lambda: continuing.counted(problem, result, sample, margins, rows)
-            )
-
-        async def save() -> Stored | None:
-            return await session.save(request.file, model) if request.file else None
-
-        model = await session.threads.compute(match)
-        return await both(count(), save())
+        rows = await session.threads.compute(match)
+        if not ((result := request.earlier) and setting.training and labels.keys() <= earlier.keys()):
+            return None
+        sample = await self._sample(setting, setting.training)
+        return await session.threads.compute(
+            lambda: continuing.counted(problem, result, sample, margins, rows)
+        )
 
     async def keep_trial(self, request: m.KeepTrial) -> Stored:
         latest = self._searches.by_rank[request.rank].latest

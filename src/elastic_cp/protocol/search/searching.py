@@ -8,6 +8,7 @@ from it in the same way.
 import asyncio
 import math
 from collections.abc import Awaitable, Sequence
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -22,6 +23,8 @@ from elastic_cp.protocol.core.tasks import abandon, both, every, now
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import messages as m
 from elastic_cp.protocol.search import teams
+
+T = TypeVar("T")
 
 GRACE = 0.1
 """A late trial is only one of many, where a late block holds up a part of the center."""
@@ -66,7 +69,7 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
         waited_in = record.epoch if record.epoch > layout.epoch else record.waited_in
         return replace(record, searches=record.searches | {rank: found}, waited_in=waited_in)
 
-    if layout.problem.warm and not found.models:
+    if layout.problem.warm and not found.standings.generations:
         await blocks_back.wait()
         found = await _continue(view, layout, searchers)
     while not found.standings.done:
@@ -83,32 +86,25 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
 
 
 async def _continue(view: View, layout: Layout, searchers: list[int]) -> Found:
-    """The earlier rows under the tensor's labels. That is the end, unless a search may find better ones."""
+    """Counts the earlier patterns. That is the end, unless a search may find better ones."""
     warm, earlier, problem = view.writer.record.warm_start, view.spec.earlier, layout.problem
     assert warm is not None
-    rows, path = (
-        view.inventory.locate(warm.rows, 0),
-        packing.folder_path(view.epoch, packing.LAST_STEP, "earlier"),
-    )
-    searchers = searchers if earlier else searchers[:1]
+    rows, searchers = view.inventory.locate(warm.rows, 0), searchers if earlier else searchers[:1]
     calls = [
-        (
-            view.blocks[block],
-            m.Continue(view.epoch, _setting(view, layout, block, cuts, ()), rows, earlier, file),
+        view.call(
+            view.blocks[block], m.Continue(view.epoch, _setting(view, layout, block, cuts, ()), rows, earlier)
         )
         for block, cuts in zip(
             searchers, samples.counting_cuts(problem, layout.alike, searchers), strict=True
         )
-        for file in [f"{path}/0" if block == searchers[0] else None]
     ]
-    replies = await view.calls(calls)
-    stored = replies[0][1]
-    assert stored is not None
-    await view.confirm(set(stored.holders))
-    terms = [term for term, _ in replies if term]
+    if layout.alike and problem.totals.nnz > samples.COUNTED:  # Any of the samples stand for the tensor.
+        replies = list((await _most_of(calls, Quorum(len(calls), GRACE))).values())
+    else:
+        replies = await every(calls)
+    terms = [term for term in replies if term]
     counts, has_changed = continuing.judge(problem, earlier, terms) if earlier and terms else ((), True)
-    standings = Standings(done=not (has_changed and samples.is_searched(problem)))
-    return Found(standings, (view.folder(path, [{0: stored}]),), counts=counts)
+    return Found(Standings(done=not (has_changed and samples.is_searched(problem))), counts=counts)
 
 
 def _found(view: View, rank: int) -> Found:
@@ -153,7 +149,7 @@ async def _generation(
     async def run(block: int, trial: Trial) -> float:
         if layout.problem.settings.rank not in view.opened[view.blocks[block]].trials:
             await blocks_back.wait()
-        parent = found.models[trial.parent or 0] if warm or trial.parent is not None else None
+        parent = (warm.rows if warm else None) if trial.parent is None else found.models[trial.parent]
         located = view.inventory.locate(parent, 0) if parent else None
         own = samples.training_cuts(layout.problem, layout.alike, block)
         setting = _setting(view, layout, block, own, samples.validation_cuts(layout.problem, layout.alike))
@@ -187,7 +183,7 @@ async def _generation(
     wanted = sorted(each.searcher for each in winners if each.searcher is not None)
     kept = dict(zip(wanted, await every(map(keep, wanted)), strict=True))
     await view.confirm({holder for folder in kept.values() for holder in folder.files[0].holders})
-    return Found(standings, tuple(map(model, winners)) or found.models, counts=found.counts)
+    return Found(standings, tuple(map(model, winners)), counts=found.counts)
 
 
 def _setting(
@@ -215,10 +211,10 @@ def _setting(
     )
 
 
-async def _most_of(work: Sequence[Awaitable[float]], quorum: Quorum) -> dict[int, float]:
+async def _most_of(work: Sequence[Awaitable[T]], quorum: Quorum) -> dict[int, T]:
     """The outcomes of those that end in time, in the order in which they did."""
     tasks = {asyncio.ensure_future(each): index for index, each in enumerate(work)}
-    outcomes: dict[int, float] = {}
+    outcomes: dict[int, T] = {}
     quorum.begin(now())
     try:
         while (wait_s := quorum.close_at(outcomes, now()) - now()) > 0:
