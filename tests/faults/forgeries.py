@@ -444,8 +444,10 @@ def convergence_without_a_gauge(story):
 
 @breaks("jobs start in order")
 def a_later_job_that_starts_first(story):
+    """By a millisecond."""
+    turn = min(event["t"] for event in story.history if event["has_workers"])
     for event in story.where("ledger", job=story.warm):
-        event["t"] -= 3600
+        event["t"] = turn - 0.001
 
 
 @breaks("a failure disturbs only the jobs that used the machine")

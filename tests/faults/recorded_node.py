@@ -200,6 +200,7 @@ def summary_of(job):
         "epoch": job.epoch,
         "reason": job.reason,
         "coordinator": job.coordinator,
+        "has_workers": bool(job.workers),
         "latest": latest,
         "outdone": any("came to rest below" in event.text for event in job.events),
         "labels": labels,

@@ -4,9 +4,6 @@ import math
 
 import numpy as np
 
-TOGETHER_S = 2.0
-"""Jobs that get their nodes in the same moment write so in any order."""
-
 
 def check(record, ledger, findings):
     submits = {event["reply"]: event for event in record["submit"] if event["reply"]}
@@ -15,21 +12,26 @@ def check(record, ledger, findings):
 
 
 def _check_queue(record, ledger, submits, findings):
-    """A job may be passed until it is listed, and once it has had a turn, but never in between."""
+    """A job may be passed until it is listed, and once it has had a turn, but never in between.
+
+    A turn is the write that gives a job its workers, which is sent once the one before has landed.
+    """
     listed_at = {event["job"]: event["t"] for event in reversed(record["listed"])}
     first_turns = {
-        job: next((event["t"] for event in history if event["state"] != "queued"), None)
+        job: next(
+            (event["t"] for event in history if event["has_workers"] or event["state"] != "queued"), None
+        )
         for job, history in ledger.histories.items()
     }
     deleted = {event["job"] for event in record["delete"]}
     for job, submit in submits.items():
-        loaded = next((e for e in ledger.histories.get(job, ()) if e["state"] == "loading"), None)
+        started = next((event for event in ledger.histories.get(job, ()) if event["has_workers"]), None)
         for earlier, before in submits.items():
-            if loaded and max(before["t"], listed_at.get(earlier, math.inf)) < submit["began"]:
+            if started and max(before["t"], listed_at.get(earlier, math.inf)) < submit["began"]:
                 turn = first_turns[earlier]
-                had_turn = earlier in deleted if turn is None else turn <= loaded["t"] + TOGETHER_S
+                had_turn = earlier in deleted if turn is None else turn < started["t"]
                 findings.require(had_turn, "jobs start in order", f"job {job} passed {earlier}")
-        if loaded and any(_is_active(ledger.at(other, submit["t"])) for other in submits if other != job):
+        if started and any(_is_active(ledger.at(other, submit["t"])) for other in submits if other != job):
             findings.seen["jobs submitted beside another"] += 1
     waited = {event["job"] for event in record["status"] if event["reply"] and event["reply"]["queue_place"]}
     findings.seen["jobs that waited for nodes"] += len(waited)

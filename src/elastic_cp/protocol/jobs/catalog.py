@@ -38,6 +38,8 @@ def retention(record: JobRecord) -> Retention:
 class Catalog:
     def __init__(self, registry: Registry, members: Membership, term: int) -> None:
         self.records: dict[str, JobRecord] = {}
+        self.is_whole = False
+        """Whether the ledger has been scanned."""
         self.changed = Signal()
         self._registry, self._members, self._term = registry, members, term
         self._written_at: dict[str, float] = {}
@@ -89,6 +91,8 @@ class Catalog:
                 learn(record)
                 if record.uploading and self._members.clock - self._written_at[record.id] >= HOLD_S:
                     await self._delete_abandoned(record)
+            self.is_whole = True
+            self.changed.notify()
             await asyncio.sleep(RESCAN_EVERY_S)
 
     async def _delete_abandoned(self, upload: JobRecord) -> None:

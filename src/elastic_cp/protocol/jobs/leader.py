@@ -146,7 +146,8 @@ class Leader:
             await asyncio.sleep(len(alive) / 1000)
 
     async def _schedule(self) -> None:
-        """Every job that is not over has a coordinator."""
+        """Every job that is not over has a coordinator. None starts before the earlier ones are known."""
+        await self._catalog.changed.until(lambda: self._catalog.is_whole)
         while True:
             for job, record in self._catalog.records.items():
                 if not (record.ended or record.uploading or job in self._coordinators):
