@@ -78,6 +78,7 @@ async def story(world):
     people += [_analyst(world, draw, stormy_s / 2, stormy_s, each) for each in ranks[1:]]
     if world.seed >= CROWDED_FROM:
         people += [_analyst(world, draw, stormy_s / 2, stormy_s, 1) for _ in range(2)]
+        people.append(_summer(world, stormy_s))
     if draw.random() < 0.2 and not cure:
         people.append(_operator(world, draw, expendable, stormy_s))
     busy = asyncio.gather(*people)
@@ -121,6 +122,14 @@ async def _analyst(world, draw, start_within_s, stormy_s, ranks):
             await act(job)
         except ElasticError:
             world.counts["requests refused"] += 1
+
+
+async def _summer(world, stormy_s):
+    """A sum borrows nodes among the jobs. It is right, or else refused."""
+    await asyncio.sleep(world.random("sums").uniform(0, stormy_s))
+    with contextlib.suppress(ElasticError):
+        await users.check_margin(world)
+        world.counts["sums"] += 1
 
 
 async def _operator(world, draw, expendable, stormy_s):

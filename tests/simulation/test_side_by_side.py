@@ -11,7 +11,7 @@ from elastic_cp.protocol.storage.sweeping import Retentions
 from elastic_cp.tensor import needs
 from tests.simulation import inputs, seeds, users
 from tests.simulation.checkers import Violation
-from tests.simulation.scenarios import finished, play, training
+from tests.simulation.scenarios import finished, play, request, training, written
 from tests.simulation.world import World
 
 ENDLESS = 10**6
@@ -34,7 +34,7 @@ def shared(machines):
 
 
 def rows_by_grid(claim, rows=allocation.Claim.rows.fget):
-    return rows(claim) * (10**7 if claim.record.spec.grid == LARGE["grid"] else 1)
+    return rows(claim) * (10**7 if claim.record.spec and claim.record.spec.grid == LARGE["grid"] else 1)
 
 
 async def cancel_all(world):
@@ -131,6 +131,48 @@ async def test_a_node_works_for_three_small_jobs_at_most(world):
     await world.control.cancel(first)
     await finished(world, fourth, within_s=15)
     await cancel_all(world)
+
+
+def nodes_that_sum(world):
+    seen_at = []
+    world.watchers.append(lambda seen: request("SumBy")(seen) and seen_at.append(seen.place.machine))
+    return seen_at
+
+
+@shared(10)
+async def test_a_sum_takes_idle_nodes_and_no_other_failure_disturbs_it(world):
+    job, summing = await training(world, exchanges=ENDLESS), nodes_that_sum(world)
+    world.wires.delays.append(lambda flight: flight.kind == "SumBy" and 3.0)
+    margin = asyncio.ensure_future(users.check_margin(world))
+    await asyncio.sleep(1)
+    busy = machines(world, job)
+    (victim,) = world.on(min(busy))
+    victim.kill()
+    await margin
+    assert len(summing) == len(set(summing) - busy) == 4
+    victim.start()
+    await cancel_all(world)
+
+
+@pytest.mark.parametrize("client_dies", [False, True])
+def test_a_large_sum_and_large_jobs_wait_for_each_other(client_dies, monkeypatch):
+    async def story(world):
+        ahead, summing = await training(world, exchanges=ENDLESS), nodes_that_sum(world)
+        margin = asyncio.ensure_future(users.check_margin(world))
+        await asyncio.sleep(1)
+        behind = await queued(world)
+        assert not summing and (await status_of(world.control, world.records[behind])).queue_place == 2
+        if client_dies:
+            monkeypatch.setattr(world.control, "ask_leader", lambda *_: asyncio.Future())
+            await asyncio.sleep(1)
+            monkeypatch.undo()
+        await world.control.cancel(ahead)
+        await world.when(written(lambda record: record.id == behind and record.workers))
+        assert bool(summing) != client_dies
+        await finished(world, behind)
+        margin.cancel()
+
+    play(story, World(0))
 
 
 def let_jobs_need(monkeypatch, *parts):

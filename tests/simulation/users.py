@@ -1,12 +1,14 @@
 """What a user does to the simulated cluster, through the production client."""
 
 import asyncio
+from collections import Counter
 
 import numpy as np
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.access.summing import sum_on_nodes
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputOptions
@@ -54,6 +56,16 @@ async def submit(
         )
     finally:
         world.submitting -= 1
+
+
+async def check_margin(world):
+    wanted = Counter()
+    for _, station, fare, count in inputs.ROWS:
+        wanted[station, fare] += count
+    options = InputOptions(modes=inputs.MODES)
+    margin = await sum_on_nodes(world.control, [inputs.folder()], options, inputs.MODES, ["station", "fare"])
+    stations, fares = (labels.to_list() for labels in margin.labels)
+    assert {(stations[s], fares[f]): margin.sums[s, f] for s, f in np.argwhere(margin.sums)} == wanted
 
 
 async def export(world, job, version=None):

@@ -90,7 +90,7 @@ class Control:
             except (ElasticError, OSError, asyncio.CancelledError):
                 await self.delete(job)
                 raise
-        await self._ask_leader(Nudge(job))
+        await self.ask_leader(Nudge(job))
         return job
 
     async def job(self, job: str) -> JobRecord:
@@ -139,22 +139,22 @@ class Control:
 
     async def update(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
         record = await self.registry.update_job(job, lambda record: change(_existing(job, record)))
-        await self._ask_leader(Nudge(job))
+        await self.ask_leader(Nudge(job))
         return record
 
     async def progress(self, job: str, timeout_s: float = PROGRESS_TIMEOUT_S) -> Progress | None:
-        return await self._ask_leader(GetProgress(job), timeout_s)
+        return await self.ask_leader(GetProgress(job), timeout_s)
 
     async def await_change(self, record: JobRecord, at_most_s: float) -> None:
         """A pause that ends early when the job's record is written again."""
         with contextlib.suppress(TimeoutError, LedgerUnavailable):
             async with asyncio.timeout(at_most_s):
-                if not await self._ask_leader(AwaitChange(record.id, record.serial, at_most_s)):
+                if not await self.ask_leader(AwaitChange(record.id, record.serial, at_most_s)):
                     await asyncio.sleep(at_most_s)
 
     async def nodes(self) -> list[NodeStatus]:
         """As the leader sees them. While there is none, each node of the roster is asked itself."""
-        if (listed := await self._ask_leader(ListNodes())) is not None:
+        if (listed := await self.ask_leader(ListNodes())) is not None:
             return listed
         roster = await self.registry.roster()
         members = [roster.members[node] for node in sorted(roster.members)]
@@ -178,7 +178,7 @@ class Control:
         deadline = now() + ASSEMBLY_PATIENCE_S
         while True:
             try:
-                nodes = await self._ask_leader(ListNodes()) or ()
+                nodes = await self.ask_leader(ListNodes()) or ()
             except LedgerUnavailable:
                 if now() > deadline:
                     raise
@@ -191,7 +191,7 @@ class Control:
     async def wait_for_nodes(self, count: int, timeout_s: float) -> None:
         """Until the leader has heard from this many."""
         deadline = now() + timeout_s
-        while (heard := sum(node.alive for node in await self._ask_leader(ListNodes()) or ())) < count:
+        while (heard := sum(node.alive for node in await self.ask_leader(ListNodes()) or ())) < count:
             if now() > deadline:
                 raise ElasticError(f"only {heard} of {count} nodes joined within {timeout_s:.0f} s")
             await asyncio.sleep(0.01 + count / 4000)
@@ -222,7 +222,7 @@ class Control:
             return replace(roster, drained=others if undo else (*others, name))
 
         await self.registry.update_roster(change)
-        await self._ask_leader(Nudge(None))
+        await self.ask_leader(Nudge(None))
 
     async def forget(self, name: str) -> None:
         """Removes a node or a machine that will not come back, so that nothing waits for it."""
@@ -236,7 +236,7 @@ class Control:
             return replace(roster, members=members, drained=drained)
 
         await self.registry.update_roster(change)
-        await self._ask_leader(Nudge(None))
+        await self.ask_leader(Nudge(None))
 
     async def _send_files(
         self,
@@ -257,7 +257,7 @@ class Control:
             with contextlib.suppress(LedgerUnavailable):
                 await self.update(job, lambda record: replace(record))
 
-    async def _ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
+    async def ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
         (lease, read_at), due_at = self._lease, now() + timeout_s
         if lease is None or now() - read_at > LEASE_KEPT_S:
             lease, _ = await self.registry.lease()

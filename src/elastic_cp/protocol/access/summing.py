@@ -1,13 +1,15 @@
 """Summing a margin of some input on the nodes. It is no job: nothing is stored, and a failure restarts it.
 
-Each node reads its share of the pieces. The sums come back through a tree, since a margin may be as large as
-16 MB on each of hundreds of nodes.
+It borrows its nodes from the leader, by the rules for jobs. The sums come back through a tree, since a margin
+may be as large as 16 MB on each of hundreds of nodes.
 """
 
 import asyncio
 import itertools
+import secrets
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -20,6 +22,7 @@ from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unrea
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.core.watchdog import OnStep
+from elastic_cp.protocol.epochs.allocation import Borrow
 from elastic_cp.protocol.load import listing
 from elastic_cp.protocol.load.messages import Describe, HashInput, ListInputs
 from elastic_cp.protocol.load.reader import Reader
@@ -32,6 +35,7 @@ from elastic_cp.tensor.source import InputOptions, Schema
 BRANCHES = 8
 TRIES = 4
 PAUSE_S = 3.0
+ASK_AGAIN_S = 0.25
 
 
 class Share(msgspec.Struct, frozen=True, array_like=True):
@@ -55,14 +59,32 @@ async def sum_on_nodes(
     control: Control, patterns: Sequence[str], options: InputOptions, modes: Sequence[str], by: Sequence[str]
 ) -> Margin:
     """`modes` are all of the result's, whose `options` these are."""
+    name, asked_at = f"sum-{secrets.token_hex(3)}", control.wall_clock()
 
-    async def until_one_is_lost(used: Sequence[Member]) -> Margin:
-        while set(used) <= set(await control.alive()):
+    async def until_one_is_lost(used: Collection[str], borrow: Borrow | None = None) -> Any:
+        while {node.address for node in await control.alive() if node in alive}.issuperset(used):
             await asyncio.sleep(CHECK_NODES_S)
+            if borrow:
+                await control.ask_leader(borrow)
         raise Unreachable("a node was lost")
 
-    async def attempt(alive: list[Member], known: list[Member]) -> Margin:
-        shares = _shares(sources := await _sources(control, patterns, alive, known), alive)
+    async def attempt() -> Margin:
+        listed = _sources(control, patterns, alive, known)
+        sources = await first(listed, until_one_is_lost([node.address for node in alive]))
+        borrow = Borrow(name, asked_at, sources)
+        try:
+            while (loan := await control.ask_leader(borrow)) and loan.workers is None:
+                await asyncio.sleep(ASK_AGAIN_S)
+            if loan is None:
+                raise Unreachable("no answer from the coordinator")
+            shares = _shares(sources, loan.workers or (), alive)
+            return await first(
+                add_up(sources, shares), until_one_is_lost([s.address for s in shares], borrow)
+            )
+        finally:
+            await control.ask_leader(replace(borrow, seconds=0))
+
+    async def add_up(sources: list[Source], shares: tuple[Share, ...]) -> Margin:
         readers = {source.name: share.address for share in shares for source, _ in share.pieces}
         await listing.refuse_twins(sources, lambda s: control.network.call(readers[s.name], HashInput(s)))
 
@@ -82,7 +104,7 @@ async def sum_on_nodes(
         nodes = await control.nodes()
         alive, known = [node.member for node in nodes if node.alive], [node.member for node in nodes]
         try:
-            return await first(attempt(alive, known), until_one_is_lost(alive))
+            return await attempt()
         except (Refused, Unreachable) as error:
             if isinstance(error, Refused) and error.code == "input":
                 raise InputError(str(error)) from None
@@ -106,15 +128,13 @@ async def _sources(
     return sources
 
 
-def _shares(sources: Sequence[Source], alive: Sequence[Member]) -> tuple[Share, ...]:
-    by_machine = {nodes[0].machine: nodes for nodes in placement.by_machine(alive)}
+def _shares(sources: Sequence[Source], lent: Sequence[Member], alive: Sequence[Member]) -> tuple[Share, ...]:
+    """A file that no lent node has is read where it is."""
     pieces: dict[str, list[tuple[Source, int]]] = defaultdict(list)
+    borrowed = set(lent)
     for source in sources:
-        able = (
-            [node for machine in source.machines for node in by_machine[machine]]
-            if source.machines
-            else alive
-        )
+        able = [node for node in alive if not source.machines or node.machine in source.machines]
+        able = [node for node in able if node in borrowed] or able
         for piece in range(source.file.pieces):
             pieces[min(able, key=lambda node: len(pieces.get(node.address, ()))).address].append(
                 (source, piece)

@@ -11,9 +11,11 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
 
+import msgspec
+
 from elastic_cp.model.search.tournament import ENOUGH
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import JobRecord, Source
 from elastic_cp.protocol.core.tasks import Signal, first, now
 from elastic_cp.protocol.nodes.membership import Membership
@@ -29,6 +31,21 @@ LARGE_JOBS_WEIGHT = 2
 MOST_SMALL_JOBS_A_NODE = 3
 CROWDED_FOR_S = 30.0
 """After jobs last ran side by side. A job cannot give nodes back, so in a lull it must not take them all."""
+LOAN_S = 10.0
+
+
+class Loan(msgspec.Struct, frozen=True):
+    workers: list[Member] | None
+    """None while it must wait."""
+
+
+class Borrow(Request[Loan], frozen=True):
+    """Asks for a share to read these files on, as a job would, or keeps it for `seconds` more."""
+
+    name: str
+    asked_at: float
+    sources: Sequence[Source]
+    seconds: float = LOAN_S
 
 
 @dataclass(frozen=True)
@@ -75,6 +92,7 @@ class Allocation:
         self._members, self._leader = members, leader
         self._line: dict[str, Claim] = {}
         self._freed = Signal()
+        self._loan_ends: dict[str, asyncio.TimerHandle] = {}
         self._crowded_until = -math.inf
         self.in_turn = asyncio.Lock()
         """Held while a share is written to the ledger."""
@@ -143,6 +161,21 @@ class Allocation:
         claim.used.update(node.id for node in claim.share.members)
         return claim.share
 
+    def lend(self, request: Borrow) -> Loan:
+        """The ledger knows nothing of a loan, so it ends by itself when its client has gone."""
+        record = JobRecord(id=request.name, submitted_at=request.asked_at, spec=None)
+        claim = self._line.setdefault(record.id, Claim(record, request.sources))
+
+        def end() -> None:
+            del self._loan_ends[record.id]
+            self.leave(claim)
+
+        if record.id in self._loan_ends:
+            self._loan_ends[record.id].cancel()
+        self._loan_ends[record.id] = asyncio.get_running_loop().call_later(request.seconds, end)
+        share = self.take(claim) if self._members.settled() else None
+        return Loan(share.workers if share else None)
+
     async def until_changed(self) -> None:
         await first(self._freed.wait(1.0), self._members.changed.wait())
 
@@ -172,7 +205,6 @@ def _is_large(claim: Claim, everyone: Share) -> bool:
 def _wanted(claim: Claim, everyone: Share, *, is_alone: bool) -> int:
     """Alone, as many workers as make the job any faster. In company, as many as it keeps busy."""
     record, most = claim.record, len(everyone.workers)
-    assert record.spec is not None
     if claim.wants_all or (is_alone and _is_large(claim, everyone)):
         return most
     if record.layout:
@@ -180,8 +212,9 @@ def _wanted(claim: Claim, everyone: Share, *, is_alone: bool) -> int:
     useful = placement.block_count(most, int(claim.rows))
     if not is_alone:
         busy = min(claim.rows / ROWS_A_NODE, LARGE_JOBS_PART * most)
-        useful = min(useful, max(SMALLEST_TEAM * len(record.ranks), math.ceil(busy)))
-    return max(useful, math.prod(record.spec.grid or ()), record.spec.owners or 0)
+        useful = min(useful, max(SMALLEST_TEAM * (len(record.ranks) or 1), math.ceil(busy)))
+    spec = record.spec
+    return max(useful, math.prod(spec.grid or ()), spec.owners or 0) if spec else useful
 
 
 def _around(workers: Collection[Member], ranked: Sequence[Member], claim: Claim) -> Share:

@@ -14,7 +14,7 @@ from elastic_cp.protocol.core.records import ACTIVE, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Scope, every, now
 from elastic_cp.protocol.core.timeline import Timelines
-from elastic_cp.protocol.epochs.allocation import Allocation
+from elastic_cp.protocol.epochs.allocation import Allocation, Borrow
 from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.jobs import memory
 from elastic_cp.protocol.jobs import messages as m
@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 
 
 class Leader:
-    REQUESTS = (m.Nudge, m.ListNodes, m.GetProgress, m.AwaitChange, Ready)
+    REQUESTS = (m.Nudge, m.ListNodes, m.GetProgress, m.AwaitChange, Ready, Borrow)
 
     def __init__(
         self,
@@ -72,6 +72,8 @@ class Leader:
                 if coordinator := self._coordinators.get(request.epoch.job):
                     return await coordinator.ready(request)
                 raise Refused("stale", "the job is not coordinated here")
+            case Borrow():
+                return self._cluster.allocation.lend(request)
             case Sweep():
                 return self._catalog.retentions(request)
             case m.Nudge(job=None):
