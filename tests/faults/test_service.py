@@ -2,13 +2,15 @@
 
 import itertools
 
+import numpy as np
 import pytest
 
 from elastic_cp.protocol.epochs.allocation import MOST_SMALL_JOBS_A_NODE
+from elastic_cp.tensor.source import InputOptions
 from tests.faults.checker import neighbours
 from tests.faults.record import Record
 from tests.faults.scenario import scenario
-from tests.faults.tensors import KIND_FOR_LOSS
+from tests.faults.tensors import KIND_FOR_LOSS, MODES, make, riders_for
 from tests.faults.testbed import IN_ROWS, LEDGER_HOSTS, until
 
 LOSSES = list(KIND_FOR_LOSS)
@@ -142,3 +144,17 @@ def test_a_failure_disturbs_only_the_job_on_that_machine(tmp_path):
         s.finish(struck)
         s.finish(spared)
     assert s.findings.checked[neighbours.RULE] >= 2
+
+
+def test_a_sum_beside_a_job_outlives_a_paused_leader(tmp_path):
+    with scenario(tmp_path, 6) as s:
+        job = s.held_job()
+        with s.bed.paused(s.bed.machine(s.node("coordinator")["machine"])):
+            options = InputOptions(modes=MODES, value="value")
+            margin = s.clients.cluster.margin(list(s.clients.status(job)["inputs"]), options, MODES, ["hour"])
+        s.finish(job)
+    tensor = make("counts", riders_for(1), week=0)
+    wanted = np.bincount(tensor["coordinates"][:, MODES.index("hour")], tensor["values"])
+    assert dict(zip(map(int, margin.labels[0].to_list()), margin.sums, strict=True)) == dict(
+        enumerate(wanted)
+    )
