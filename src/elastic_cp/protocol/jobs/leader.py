@@ -82,7 +82,8 @@ class Leader:
                 if record := await self._cluster.registry.job(job):
                     self._learn(record)
                 return None
-            case m.ListNodes():
+            case m.ListNodes():  # Not before the roster is read, or some machines would seem not to exist.
+                await self._catalog.changed.until(lambda: self._catalog.is_whole)
                 return self._list_nodes()
             case m.AwaitChange():
                 return await self._catalog.await_change(request)
