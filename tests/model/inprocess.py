@@ -178,11 +178,14 @@ class Job:
             rows.flags.writeable = False
         return factors
 
-    def restore(self):
+    def restore(self, survivors=()):
         """Starts an epoch from the latest center that the controller allowed to be saved."""
+        momenta = {index: self.replicas[index].momentum for index in survivors}
         self.center, memory = self.saved
         self.controller = Controller(self.problem, memory, self.setbacks)
         self.replicas = self._map(self._make_replica, range(self.problem.blocks))
+        for index, momentum in momenta.items():
+            self.replicas[index].momentum.take_over(momentum)
         self._idle, self._plan, self._arrivals = range(self.problem.blocks), self.controller.plan, []
         self.controller.seal_at({}, self.now)
 

@@ -18,6 +18,7 @@ import numpy as np
 
 from elastic_cp.model.exchange import Baseline, Decision, Plan, Proposal, Report, Rule, Score, Verdict
 from elastic_cp.model.prediction.held_out import HeldOut
+from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.numerics import Numerics
 
 MOST_BLOCKS = 8
@@ -90,7 +91,7 @@ def combine(problem, rule, proposals):
 class Replica:
     def __init__(self, problem, index, block, witness, spend):
         self._problem, self._index, self._witness, self._spend = problem, index, witness, spend
-        self._values = block.values
+        self._values, self.momentum = block.values, Momentum()
         self._cells = list(block.indices.T)
         self._cells.insert(
             block.slice_mode, np.repeat(np.arange(len(block.starts) - 1), np.diff(block.starts))

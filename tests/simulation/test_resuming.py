@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.train import versions
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play, request, role, scenario, training, written
@@ -52,6 +53,22 @@ def test_survivors_keep_their_work_without_any_version(victim, fault, width):
         (resume or lost.start)()
 
     play(story, without_intermediate_versions(World(0, BLOCKS, width=width)))
+
+
+@pytest.mark.parametrize("diverges", [False, True])
+def test_survivors_keep_their_momentum_unless_the_fit_goes_back(diverges, plant):
+    async def story(world):
+        job = await users.submit(world, grid=(BLOCKS, 1, 1), method="sync", divergences=int(diverges))
+        if not diverges:
+            await after_exchanges(world, job, 3)
+            await asyncio.sleep(0.1)
+            followers(world)[0].kill()
+        await finished(world, job)
+
+    taken = []
+    plant(Momentum, "take_over")(lambda _, new, earlier: taken.append(earlier))
+    play(story, without_intermediate_versions(World(0, BLOCKS)))
+    assert len(set(taken)) == (0 if diverges else BLOCKS - 1)
 
 
 def test_a_fit_ends_although_nodes_keep_failing_between_any_two_versions():

@@ -29,7 +29,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.control.quorum import Quorum
-from elastic_cp.model.control.stationarity import Stationarity
+from elastic_cp.model.control.stationarity import Stationarity, Trend
 from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
@@ -91,6 +91,9 @@ class Memory(msgspec.Struct):
     converged: bool = False
     tolerance: float = 1.0
     share: float = 0.0
+    accelerated: int = 0
+    """Steps since the momentum was dropped."""
+    trend: Trend = Trend()
     guessed: bool = False
     """Whether a last refit has been tried before the fit was known to rest."""
 
@@ -103,15 +106,13 @@ class Controller:
         if self._settings.method == "average" and self._loss.by_counts and not self._settings.period:
             self._memory.step = min(self._memory.step, AVERAGE_STEP)
         self._quorum = Quorum(problem.blocks, GRACE)
-        self._gauges = Stationarity(problem)
+        self._gauges = Stationarity(problem, self._memory.trend)
         self._is_em = self._loss.by_counts and self._settings.method in ("elastic", "sync")
         self._grow_share(first_share(problem))
         self._since_a_share = 0 if problem.warm else math.inf
         """Steps since the center rested on other slices: a share's, or last week's."""
         self._mass: Array | None = None
         self._caution = self._most_caution = 0.5**setbacks
-        self._accelerated = 0
-        """Steps since the momentum was dropped."""
         self._ungauged = math.inf
         """Passes."""
         self._spread = 0.0
@@ -185,7 +186,7 @@ class Controller:
         self.plan = self._next_plan(first=True)
 
     def memory(self) -> bytes:
-        return msgspec.msgpack.encode(self._memory)
+        return msgspec.msgpack.encode(replace(self._memory, trend=self._gauges.trend()))
 
     def status(self) -> dict[str, float]:
         return {"step": self.plan.step, "pull": self.plan.pull, "momentum": self.plan.momentum} | self._status
@@ -210,7 +211,7 @@ class Controller:
         passes = statistics.median(report.passes for report in reports.values())
         memory.passes += min(passes, 1)
         self._ungauged += passes
-        self._accelerated += 1
+        self._memory.accelerated += 1
         self._since_a_share = self._since_a_share + 1 if done.share == 1 else 0
         self._measure_pull(reports)
         self._status["period_passes"] = passes
@@ -223,10 +224,13 @@ class Controller:
         memory.tolerance = min(gauges.explained / gauged, 1.0)
         if gauges.gain >= -self._rise:
             self._caution = min(self._caution * CAUTION_RECOVERY, self._most_caution)
-        elif self._accelerated > 2:
-            self._accelerated = 0
+        elif self._memory.accelerated > 2:
+            self._memory.accelerated = 0
         elif gauges.gain < -PLATEAU:
-            self._caution, self._accelerated = max(self._caution / 2, LEAST_CAUTION * self._most_caution), 0
+            self._caution, self._memory.accelerated = (
+                max(self._caution / 2, LEAST_CAUTION * self._most_caution),
+                0,
+            )
 
         if len(gauges.rounds) > 1:
             self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1)))
@@ -306,7 +310,7 @@ class Controller:
         )
 
     def _momentum(self) -> float:
-        steps = self._accelerated
+        steps = self._memory.accelerated
         if steps < 2 or self._settings.method == "tied":
             return 0.0
         is_early = self._memory.passes <= steps <= 3 and not self._problem.warm
@@ -318,7 +322,7 @@ class Controller:
         """With the momentum this is Kim and Fessler's optimized gradient method (2016), which goes nearly
         twice as far. It needs a step that never overshoots, as EM's does not.
         """
-        return MOMENTUM[0] * self._caution if self._accelerated and self._is_em else 0.0
+        return MOMENTUM[0] * self._caution if self._memory.accelerated and self._is_em else 0.0
 
     def _pull(self) -> float:
         settings = self._settings

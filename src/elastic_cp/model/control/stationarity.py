@@ -8,6 +8,7 @@ is taken over a window of rounds that grows with the fit, so that bounded noise 
 from collections.abc import Mapping
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
@@ -28,6 +29,7 @@ LEAST_NOISY_WINDOW = 3
 STALE = 0.25
 """Rounds, as a mean over the nonzeros. Blocks that are further behind would pin the center where it is."""
 DIVERGENCE = 0.5
+REMEMBERED_PACES = 8
 
 
 class Round(NamedTuple):
@@ -38,8 +40,18 @@ class Round(NamedTuple):
     groups: Array
 
 
+class Trend(msgspec.Struct, frozen=True, array_like=True):
+    """What an epoch leaves to the next. A new replica gauges another sample, so only differences hold."""
+
+    travelled: float = 0.0
+    paces: list[tuple[float, float]] = []
+    rounds: list[bytes] = []
+    """If a window needs several: the travel, the loss and the groups of some, less those of the latest."""
+
+
 class Stationarity:
-    def __init__(self, problem: Problem) -> None:
+    def __init__(self, problem: Problem, earlier: Trend) -> None:
+        self._earlier = earlier
         self.rounds: list[Round] = []
         self._losses = np.zeros((problem.blocks, 2))
         self._gauged = np.zeros(problem.blocks, bool)
@@ -48,11 +60,11 @@ class Stationarity:
         self._heard_in = np.zeros(problem.blocks)
         self._heard_before = self._heard_in
         self.steps = 0
-        self._travelled = 0.0
+        self._travelled = earlier.travelled
         self._first_loss = self._least_loss = np.inf
         self._count = 0
         self._least_window = 1 if loss_of(problem).closed_form else LEAST_NOISY_WINDOW
-        self._group_paces: list[tuple[float, float]] = []
+        self._group_paces = list(earlier.paces)
         self.residual = np.inf
         """At most 1 at rest: what `HORIZON` passes would gain, over what they may."""
         self.fall = 1.0
@@ -75,7 +87,8 @@ class Stationarity:
         if gauged:
             groups = np.asarray(np.sum(list(self._groups.values()), axis=0, dtype=np.float64))
             loss = float(self._losses[:, 0].sum())
-            self.rounds = [*self.rounds[-LONGEST_WINDOW:], Round(self.steps, self._travelled, loss, groups)]
+            latest = Round(self.steps, self._travelled, loss, groups)
+            self.rounds = [*(self.rounds[-LONGEST_WINDOW:] or self._leading_to(latest)), latest]
             self._first_loss = self._first_loss if self._count else loss
             self._least_loss = min(self._least_loss, loss)
             self._count += 1
@@ -108,10 +121,29 @@ class Stationarity:
         # A long fit keeps most of its window, or the top of a swing would pass for rest.
         self._count, self.residual = max(1, self._count - SHORT_FIT), np.inf
 
+    def trend(self) -> Trend:
+        if not self.rounds:
+            return self._earlier
+        count = self._least_window if self._least_window > 1 else 0
+        flat = np.array(
+            [[each.travelled, each.loss, *each.groups.flat] for each in self.rounds[-1 - count :]]
+        )
+        rounds = [(each - flat[-1]).astype(np.float32).tobytes() for each in flat[:-1]]
+        return Trend(float(self._travelled), self._group_paces[-REMEMBERED_PACES:], rounds)
+
     def diverged(self) -> bool:
         loss = self.rounds[-1].loss
         lost = loss - self._least_loss > DIVERGENCE * self.explained
         return lost and loss > max(self._first_loss, self.null) + 0.01 * abs(self.null)
+
+    def _leading_to(self, first: Round) -> list[Round]:
+        """The last epoch's rounds, as if its latest were this one's first."""
+        shifts = [np.frombuffer(each, np.float32).astype(np.float64) for each in self._earlier.rounds]
+        shape = first.groups.shape
+        return [
+            Round(0, first.travelled + s[0], first.loss + s[1], first.groups + s[2:].reshape(shape))
+            for s in shifts
+        ]
 
     def _backdate(self, first: Gauge) -> None:
         """Takes a late block's first gauge to have held in the rounds that it missed."""
@@ -141,8 +173,10 @@ class Stationarity:
         """
         now = self._travelled
         earlier = [(then, its_pace) for then, its_pace in self._group_paces if 0 < then <= now / 2]
-        if len(self.rounds) > 2:  # The first round mostly undoes the smoothing of the start.
-            self._group_paces.append((now, pace))
+        if (
+            len(self.rounds) > 2 or self._earlier.travelled
+        ):  # The first round mostly undoes the smoothing of the start.
+            self._group_paces.append((float(now), pace))
         if not earlier or not 0 < pace < earlier[-1][1]:
             return HORIZON
         power = min(np.log(earlier[-1][1] / pace) / np.log(now / earlier[-1][0]), 1)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.model.training.scoring import poisson_score
 from elastic_cp.model.training.slice_rows import expected_counts
 
@@ -27,7 +28,7 @@ def fixed_rows(problem: Problem, margins: Array, earlier: Array | None) -> Array
 
 class AssigningReplica:
     def __init__(self, problem: Problem, block: Block) -> None:
-        self._problem, self._block = problem, block
+        self._problem, self._block, self.momentum = problem, block, Momentum()
 
     def score(self, factors: list[Array]) -> Score:
         return poisson_score(self._problem, self._block, factors)

@@ -72,7 +72,7 @@ class GeneralReplica:
         self._consensus = Consensus(steps.mean_cells, steps.slice_prior) if steps.mean_cells else None
         self._next_slice = 0
         self._tied: list[Array] = []
-        self._momentum = Momentum()
+        self.momentum = Momentum()
         self._last_step = self._last_caution = 1.0
         self._just_refitted = False
         self._visited_all = False
@@ -216,9 +216,7 @@ class GeneralReplica:
             steps.extrapolate_slices if carries_slices else None,
             *[steps.extrapolate] * (len(center) - 1),
         ]
-        start, *seen = self._momentum.ahead_of(
-            center, min(plan.momentum, steps.momentum * plan.caution), ways
-        )
+        start, *seen = self.momentum.ahead_of(center, min(plan.momentum, steps.momentum * plan.caution), ways)
         seen = [aligned(each) for each in seen]
         rows, others = start.copy(), self._tied or seen
         while True:

@@ -19,6 +19,12 @@ class Momentum:
         """How many plain steps the latest one is worth, along a direction in which the fit creeps."""
         self._before: Sequence[Array] = ()
         self._started: Sequence[Array] = ()
+        self._may_repeat = False
+
+    def take_over(self, earlier: "Momentum") -> None:
+        """From the block's last replica, whose epoch may have ended in the very period that comes next."""
+        self.stride, self._before, self._started = earlier.stride, earlier._before, earlier._started
+        self._may_repeat = bool(self._before)
 
     def ahead_of(
         self, center: Sequence[Array], part: float, ways: Sequence[Extrapolation | None], onward: float = 0.0
@@ -27,10 +33,14 @@ class Momentum:
         from the latest start. A mode without a way starts at the center.
         """
         before, ahead = self._before, list(center)
-        for mode, way in enumerate(ways if before else ()):
-            if way and part and len(before[mode]):
+        may_repeat, self._may_repeat = self._may_repeat, False
+        moving = [mode for mode, way in enumerate(ways if before else ()) if way and len(before[mode])]
+        if may_repeat and all(np.array_equal(center[mode], before[mode]) for mode in moving):
+            return [self._started[mode] if mode in moving else rows for mode, rows in enumerate(center)]
+        for mode in moving:
+            if part and (way := ways[mode]):
                 ahead[mode] = way(center[mode], before[mode], part)
-            if way and onward:
+            if onward:
                 ahead[mode] = ahead[mode] * _growth(center[mode], self._started[mode], onward)
         self.stride = 1 + onward + part * self.stride if before else 1.0
         self._before, self._started = _kept(center, ways), _kept(ahead, ways)

@@ -73,7 +73,7 @@ class PoissonReplica:
         self._groups = Groups(problem, index, block, margins)
         self._nulls: Array | None = None
         self._tolerance = 1.0
-        self._momentum, self._turn = Momentum(), 0
+        self.momentum, self._turn = Momentum(), 0
         self._held: dict[int, Array] = {}
         """By mode: the counts that the center holds for this block."""
         self._unproposed: Array | None = None
@@ -115,7 +115,7 @@ class PoissonReplica:
         moved = _distance(self._started, _sampled(center.shared), center.own_sums)
         ways = [None if self._private and n == mode else extrapolate_positive for n in range(len(factors))]
         carries = budget.planned >= entries and not is_late
-        ahead = self._momentum.ahead_of(factors, plan.momentum * carries, ways, plan.onward * carries)
+        ahead = self.momentum.ahead_of(factors, plan.momentum * carries, ways, plan.onward * carries)
         if plan.share < 1:
             self._kernel.seek(first_slice)
         start = self._start(ahead)
@@ -129,7 +129,7 @@ class PoissonReplica:
             seconds=budget.seconds,
             entries=budget.done,
             passes=budget.passes,
-            stride=self._momentum.stride * weight,
+            stride=self.momentum.stride * weight,
             precise=looseness <= PRECISE,
             finite=bool(np.isfinite(mass).all()),
             gauge=gauge,

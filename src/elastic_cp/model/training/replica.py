@@ -9,6 +9,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.assigning import AssigningReplica
 from elastic_cp.model.training.general import GeneralReplica
+from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.model.training.poisson import PoissonReplica
 
 
@@ -17,6 +18,8 @@ class Replica(Protocol):
 
     `factors` holds, for each mode, the center's rows of the block's layer. They are read-only.
     """
+
+    momentum: Momentum
 
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]

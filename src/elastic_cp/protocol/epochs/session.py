@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Epoch, Host, Threads
@@ -48,6 +49,7 @@ class KeptRows:
     snapshot: bytes
     spans: list[list[Span]]
     factors: list[Array]
+    momentum: Momentum
 
     def of_shard(self, shard: int) -> dict[int, Array]:
         return {

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Plan, Proposal, Report
+from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
@@ -38,13 +39,16 @@ class Link:
         with span("read", block=block):
             return await self._gather(lambda shard: self._shared(m.Read(epoch, shard, block, sequence)))
 
-    async def start_from(self, factors: list[Array]) -> None:
+    async def start_from(self, factors: list[Array], momentum: Momentum) -> None:
         """Takes the first rows, in which the private ones have been refitted if the work said so."""
         session, work = self._session, self.work
         if work.refit:
             mode = work.problem.slice_mode
             refitted = m.Refitted(session.epoch, self._spans[mode][0].shard, {mode: factors[mode]})
             await session.peers.call(session.host.me.address, refitted)
+        if (kept := session.kept.get(work.block)) and kept.snapshot == work.snapshot:
+            momentum.take_over(kept.momentum)
+        self._momentum = momentum
         self._take(factors, work.step, work.snapshot)
 
     async def exchange(
@@ -94,7 +98,9 @@ class Link:
         self._factors, self._step = factors, step
         if snapshot is not None:
             position = AsOf(self._session.epoch.number, step, self.sequence)
-            self._session.kept[self.work.block] = KeptRows(position, snapshot, self._spans, factors)
+            self._session.kept[self.work.block] = KeptRows(
+                position, snapshot, self._spans, factors, self._momentum
+            )
         self._exchanged.notify()
 
     def _shared(self, read: m.Read | m.ReadPinned) -> Request[Rows]:

@@ -30,7 +30,7 @@ class Working:
         replica, factors = await both(self._replica(request.problem, block), link.first_rows())
         if request.refit:
             factors = await self._refit(request, replica, factors)
-        await link.start_from(factors)
+        await link.start_from(factors, replica.momentum)
 
         async def train(plan: Plan, factors: list[Array]) -> tuple[list[Proposal | None], Report]:
             def stopped() -> bool:
