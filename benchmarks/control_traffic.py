@@ -69,10 +69,10 @@ class Controller(counting.Controller):
     def seal_at(self, ready, now):
         return super().seal_at(ready, now) if self.plan.barrier else self._quorum.close_at(ready, now)
 
-    def step(self, reports, now):
-        self._quorum.close(dict.fromkeys(reports, 1), now)
+    def step(self, tally, now):
+        self._quorum.close(dict.fromkeys(tally.work, 1), now)
         mass = np.random.default_rng(self._steps).random((2, RANK))
-        return replace(super().step(reports, now), rule=Rule(mass=mass))
+        return replace(super().step(tally, now), rule=Rule(mass=mass))
 
     def memory(self):
         return np.random.default_rng(self._steps).bytes(100)

@@ -42,8 +42,8 @@ class Rounds:
     def seal_at(self, ready, now):
         return now if len(ready) == self._problem.blocks else math.inf
 
-    def step(self, reports, now):
-        mass = np.full((2, self._problem.settings.rank), len(reports), np.float32)
+    def step(self, tally, now):
+        mass = np.full((2, self._problem.settings.rank), len(tally.work), np.float32)
         return Decision(rule=Rule(anew=True, mass=mass), plan=self.plan)
 
     def memory(self):

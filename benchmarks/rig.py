@@ -208,16 +208,15 @@ def _noting_gauges(path: Path) -> type[Controller]:
 
         def __init__(self, *args) -> None:
             super().__init__(*args)
-            self.gains, self.made_at = {}, time.monotonic()
+            self.gain, self.made_at = 0.0, time.monotonic()
 
-        def step(self, reports, now):
-            gains = {block: r.gauge.null - r.gauge.loss for block, r in reports.items() if r.gauge}
-            self.gains |= gains
-            if gains:
+        def step(self, tally, now):
+            if gauges := [gauge for gauge in (tally.first, tally.change) if gauge]:
+                self.gain += sum(gauge.null - gauge.loss for gauge in gauges)
                 with path.open("a") as file:
-                    print(self.made_at, sum(self.gains.values()), file=file)
+                    print(self.made_at, self.gain, file=file)
             self.made_at = time.monotonic()
-            return super().step(reports, now)
+            return super().step(tally, now)
 
     return Noting
 

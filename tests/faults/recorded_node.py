@@ -33,6 +33,7 @@ from elastic_cp.protocol.jobs import upkeep
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.search.messages import RunTrial
 from elastic_cp.protocol.train import messages as m
+from elastic_cp.protocol.train.link import Link
 from elastic_cp.protocol.train.owner import Shard
 from tests.faults.record import Recorder, sketch
 from tests.faults.switches import BRAKE_AFTER, Switches
@@ -225,6 +226,17 @@ def retention_of(job):
     }
 
 
+def _noting_reports(tap, exchange):
+    """At the worker, since only their sums travel."""
+
+    def noted(link, proposals, report, **options):
+        name = {"block": link.work.block, "sequence": link.sequence + 1}
+        tap.write("announced", **_epoch(link.work.epoch), **name, report=report)
+        return exchange(link, proposals, report, **options)
+
+    return noted
+
+
 class RecordedNode(Node):
     """The owner's side of an exchange. A node's calls to itself pass through here too."""
 
@@ -246,6 +258,7 @@ class RecordedNode(Node):
             disk=RecordedDisk(host.disk, tap),
             ledger=RecordedLedger(host.ledger, tap),
         )
+        Link.exchange = _noting_reports(tap, Link.exchange)
         super().__init__(host, *arguments)
 
     async def handle(self, request):
@@ -291,7 +304,7 @@ class RecordedNode(Node):
             await self._wait_while("momentum")
         if plan.final:
             await self._wait_while("final-refit")
-        if plan.final or max(each.sequence for each in request.exchanges) > BRAKE_AFTER:
+        if plan.final or max(request.exchanges.values()) > BRAKE_AFTER:
             await self._wait_while("brake")
 
     async def _wait_while(self, switch):
@@ -339,10 +352,6 @@ class RecordedNode(Node):
                 write("opened", **_epoch(epoch))
             case RunTrial(epoch=epoch, generation=generation):
                 write("trial", **_epoch(epoch), rank=request.rank, generation=generation)
-            case m.Ready(epoch=epoch, exchanges=exchanges):
-                for each in exchanges:
-                    name = {"block": each.block, "sequence": each.sequence}
-                    write("announced", **_epoch(epoch), **name, report=each.report)
             case m.Collect(epoch=epoch, exchanges=exchanges):
                 write("collected", **_epoch(epoch), exchanges=exchanges)
             case m.Stage(epoch=epoch) if epoch in self._opened:  # A restarted node refuses a retry.

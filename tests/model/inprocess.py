@@ -12,6 +12,7 @@ import numpy as np
 
 from elastic_cp.model.block import Block
 from elastic_cp.model.control.controller import Controller
+from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Plan, Report, Verdict
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.scoring.baseline import baseline
@@ -19,6 +20,17 @@ from elastic_cp.model.search import samples, tournament
 from elastic_cp.model.search.searcher import make_searcher
 from elastic_cp.model.training.center import initial_rows, merge
 from elastic_cp.model.training.replica import make_replica
+
+
+class ToldController(Controller):
+    """Takes each block's own report, which a cluster's nodes add up before it arrives."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._tally = Tallier()
+
+    def step(self, reports, now):
+        return super().step(self._tally(reports), now)
 
 
 def narrowest(values):
@@ -182,7 +194,7 @@ class Job:
         """Starts an epoch from the latest center that the controller allowed to be saved."""
         momenta = {index: self.replicas[index].momentum for index in survivors}
         self.center, memory = self.saved
-        self.controller = Controller(self.problem, memory, self.setbacks)
+        self.controller = ToldController(self.problem, memory, self.setbacks)
         self.replicas = self._map(self._make_replica, range(self.problem.blocks))
         for index, momentum in momenta.items():
             self.replicas[index].momentum.take_over(momentum)

@@ -6,9 +6,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from elastic_cp.model.control.controller import Controller, Memory, Stage
+from elastic_cp.model.control.controller import Memory, Stage
 from elastic_cp.model.exchange import Gauge, Report, Verdict
 from elastic_cp.model.problem import Problem, Settings, Totals
+from tests.model.inprocess import ToldController
 
 BLOCKS, GROUPS = 8, 16
 WITHOUT_A_GUESS = msgspec.msgpack.encode(Memory(guessed=True))
@@ -22,7 +23,7 @@ def controller_for(memory=None, setbacks=0, **settings):
         slice_mode=0,
         totals=Totals(8000, 8000.0, 8000.0, 8000.0, 1.0),
     )
-    return Controller(problem, memory, setbacks)
+    return ToldController(problem, memory, setbacks)
 
 
 def report(explained=1.0, quiet_group=1.0, **fields):

@@ -159,11 +159,11 @@ class Controller:
             return now
         return math.inf if self.plan.barrier or not ready else min(ready.values()) + GATHER_S
 
-    def step(self, reports, now):
-        full = len(reports) == len(self._exchanges)
+    def step(self, tally, now):
+        full = len(tally.work) == len(self._exchanges)
         assert full or not self.plan.barrier, "a step behind a barrier left a block out"
         self._steps += 1
-        for block in reports:
+        for block in tally.work:
             self._exchanges[block] += 1
         enough, verdict = min(self._exchanges) >= self._settings.period, Verdict.CONTINUE
         if enough and self._setbacks < (self._settings.pull or 0):

@@ -20,7 +20,6 @@ The controller does no I/O, and knows no time but the `now` that it is given.
 
 import enum
 import math
-import statistics
 from collections.abc import Mapping
 
 import msgspec
@@ -30,7 +29,8 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.control.stationarity import Stationarity, Trend
-from elastic_cp.model.exchange import Decision, Plan, Report, Rule, Verdict
+from elastic_cp.model.control.tally import Tally
+from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.choice import can_converge
@@ -135,36 +135,36 @@ class Controller:
             return now if len(ready) == self._problem.blocks else math.inf
         return self._quorum.close_at(ready, now)
 
-    def step(self, reports: Mapping[int, Report], now: float) -> Decision:
-        done, rule = self.plan, self._rule(reports)
-        if not all(map(_is_finite, reports.values())):
+    def step(self, tally: Tally, now: float) -> Decision:
+        done, rule = self.plan, self._rule(tally)
+        if not tally.finite:
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
-        self._stopping |= self._is_out_of_time(reports, now)
+        self._stopping |= self._is_out_of_time(tally, now)
         if done.final and done.gauge:
-            self._gauges.record(reports, gauged=True)
+            self._gauges.record(tally, gauged=True)
             if (is_at_rest := self._gauges.residual <= 1) or self._stopping:
                 self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest
         if done.final and self.stage is Stage.FINISH:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
             return Decision(rule=rule, plan=done, verdict=verdict)
-        self._quorum.close({block: report.entries for block, report in reports.items()}, now)
+        self._quorum.close({block: entries for block, (entries, _) in tally.work.items()}, now)
         if self.stage is Stage.START:
             self._memory.started += 1
             if self._memory.started >= _starting_steps(self._problem):
                 self._memory.stage = Stage.TRAIN
         elif self.stage is Stage.TRAIN and not done.refit:
-            self._gauges.record(reports, done.gauge)
+            self._gauges.record(tally, done.gauge)
             if done.gauge and self._gauges.diverged():
                 return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
-            self._adapt(reports, done)
+            self._adapt(tally, done)
         if self.stage is Stage.TRAIN and (self._stopping or self._memory.passes >= MOST_PASSES):
             self._memory.stage = Stage.FINISH
 
-        if self.stage is Stage.FINISH and len(reports) < self._problem.blocks:
+        if self.stage is Stage.FINISH and len(tally.work) < self._problem.blocks:
             # Late blocks would still move the shared rows, so gather them first.
             self.plan = Plan(barrier=True, passes=0, gauge=False)
-        elif self._may_guess(reports):
+        elif self._may_guess(tally):
             self._memory.guessed, self._ungauged = True, 0
             self.plan = self._timed(replace(self._refit_plan(final=True), gauge=True), now)
         else:
@@ -194,9 +194,9 @@ class Controller:
     def stragglers(self) -> list[int]:
         return sorted(self._quorum.behind)
 
-    def _is_out_of_time(self, reports: Mapping[int, Report], now: float) -> bool:
+    def _is_out_of_time(self, tally: Tally, now: float) -> bool:
         """Whether another period and the last refit would end too late. Unless timed, a refit is a period."""
-        took_s = max(report.seconds for report in reports.values())
+        took_s = tally.longest_s
         if self.plan.refit:
             self._refit_s = took_s / 2
             return now + self._refit_s >= self._deadline
@@ -206,16 +206,16 @@ class Controller:
         seconds = min(REFIT_SHARE * self._limit_s, self._deadline - now)
         return replace(plan, seconds=seconds) if plan.refit and math.isfinite(seconds) else plan
 
-    def _adapt(self, reports: Mapping[int, Report], done: Plan) -> None:
+    def _adapt(self, tally: Tally, done: Plan) -> None:
         memory, gauges = self._memory, self._gauges
-        passes = statistics.median(report.passes for report in reports.values())
+        passes = tally.typical.passes
         memory.passes += min(passes, 1)
         self._ungauged += passes
         self._memory.accelerated += 1
         self._since_a_share = self._since_a_share + 1 if done.share == 1 else 0
-        self._measure_pull(reports)
+        self._measure_pull(tally)
         self._status["period_passes"] = passes
-        self._status["pass_seconds"] = statistics.median(r.seconds / r.passes for r in reports.values())
+        self._status["pass_seconds"] = tally.typical.pass_seconds
         if not done.gauge:
             return
         self._status["probe_loss"] = gauges.rounds[-1].loss
@@ -234,7 +234,7 @@ class Controller:
 
         if len(gauges.rounds) > 1:
             self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1)))
-        if not all(report.precise for report in reports.values()):
+        if not tally.precise:
             if gauges.gain < PLATEAU:
                 memory.step /= 2
                 gauges.restart()
@@ -249,14 +249,14 @@ class Controller:
         share = max(share, self._memory.share)
         self._memory.share = min(2.0 ** math.ceil(math.log2(share)), 1.0)
 
-    def _may_guess(self, reports: Mapping[int, Report]) -> bool:
+    def _may_guess(self, tally: Tally) -> bool:
         """A gauge tells of the center before its step, so waiting to know costs a whole pass more."""
         is_cheap = self._is_em and self._problem.has_private_slices and not self._memory.guessed
-        is_whole = len(reports) == self._problem.blocks and self._since_a_share > 1 and self.plan.gauge
+        is_whole = len(tally.work) == self._problem.blocks and self._since_a_share > 1 and self.plan.gauge
         # Falls grow a little milder. The first whole pass takes nearly all that the other slices had to give.
         fall = self._gauges.fall**0.8 if self._since_a_share > 2 else 0
         expected = self._gauges.residual * min(max(fall, 1 / NEAR_REST), 1)
-        is_near = expected <= 1 and all(report.precise for report in reports.values())
+        is_near = expected <= 1 and tally.precise
         return self.stage is Stage.TRAIN and is_cheap and is_whole and is_near
 
     def _refit_plan(self, *, final: bool) -> Plan:
@@ -265,16 +265,16 @@ class Controller:
     def _common_plan(self) -> Plan:
         return Plan(step=self._memory.step, tolerance=self._memory.tolerance, turn=self._gauges.steps)
 
-    def _measure_pull(self, reports: Mapping[int, Report]) -> None:
+    def _measure_pull(self, tally: Tally) -> None:
         """How far a block goes alone is the center's move plus the block's own noise. The pull is the ratio
         of the noise to the move, which shrinks a local step by just as much as it deserves to be doubted.
         """
-        moved = statistics.median(report.moved for report in reports.values())
+        moved = tally.typical.moved
         if self._spread and moved:
             self._memory.pull = min(max(self._spread / moved - 1, PULL[0]), PULL[2])
-        self._spread = statistics.median(report.spread for report in reports.values())
+        self._spread = tally.typical.spread
 
-    def _rule(self, reports: Mapping[int, Report]) -> Rule:
+    def _rule(self, tally: Tally) -> Rule:
         plan, problem = self.plan, self._problem
         if not self._loss.by_counts:
             tied = self._settings.method == "tied" and not plan.refit
@@ -282,7 +282,7 @@ class Controller:
         if plan.refit:
             return Rule(anew=True)
         before = np.zeros(self._settings.rank) if plan.anew or self._mass is None else self._mass
-        added = np.sum([report.mass for report in reports.values() if report.mass is not None], axis=0)
+        added = 0 if tally.mass is None else tally.mass
         self._mass = np.maximum(before + added, LEAST_MASS * problem.totals.total)
         return Rule(anew=plan.anew, mass=np.array([before, self._mass]))
 
@@ -353,7 +353,3 @@ def _recall(saved: bytes | None) -> Memory:
     if stored_format not in (1, FORMAT):
         raise ValueError(f"the controller's state has format {stored_format}, not {FORMAT}")
     return msgspec.msgpack.decode(saved, type=Memory) if saved and stored_format == FORMAT else Memory()
-
-
-def _is_finite(report: Report) -> bool:
-    return report.finite and (report.gauge is None or math.isfinite(report.gauge.loss))

@@ -5,14 +5,14 @@ synchronous pass is the residual of the optimality conditions, in the very terms
 is taken over a window of rounds that grows with the fit, so that bounded noise counts for less and less.
 """
 
-from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.exchange import Gauge, Report
+from elastic_cp.model.control.tally import Tally, add_gauges
+from elastic_cp.model.exchange import Gauge
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 
@@ -53,9 +53,8 @@ class Stationarity:
     def __init__(self, problem: Problem, earlier: Trend) -> None:
         self._earlier = earlier
         self.rounds: list[Round] = []
-        self._losses = np.zeros((problem.blocks, 2))
-        self._gauged = np.zeros(problem.blocks, bool)
-        self._groups: dict[int, Array] = {}
+        self._total = Gauge(0.0, 0.0, np.zeros(()))
+        """Of every block's latest gauge."""
         self._entries = np.zeros(problem.blocks)
         self._heard_in = np.zeros(problem.blocks)
         self._heard_before = self._heard_in
@@ -70,36 +69,29 @@ class Stationarity:
         self.fall = 1.0
         """The residual over the one before, if there was one."""
 
-    def record(self, reports: Mapping[int, Report], gauged: bool) -> None:
+    def record(self, tally: Tally, gauged: bool) -> None:
         """Takes in a step. If it was `gauged`, it ends a round, which tells of the center before it."""
         self.steps += 1
         self._heard_before = self._heard_in.copy()
-        for block, report in reports.items():
-            self._heard_in[block] = self.steps
-            self._entries[block] = report.entries / report.passes
-            if report.gauge is not None:
-                if self.rounds and not self._gauged[block]:
-                    self._backdate(report.gauge)
-                self._gauged[block] = True
-                self._losses[block] = report.gauge.loss, report.gauge.null
-                if report.gauge.groups is not None:
-                    self._groups[block] = report.gauge.groups
+        blocks = list(tally.work)
+        self._heard_in[blocks], self._entries[blocks] = self.steps, [size for _, size in tally.work.values()]
+        if tally.first and self.rounds:
+            self._backdate(tally.first)
+        self._total = add_gauges([self._total, tally.first, tally.change]) or self._total
         if gauged:
-            groups = np.asarray(np.sum(list(self._groups.values()), axis=0, dtype=np.float64))
-            loss = float(self._losses[:, 0].sum())
-            latest = Round(self.steps, self._travelled, loss, groups)
+            loss = self._total.loss
+            latest = Round(self.steps, self._travelled, loss, np.asarray(self._total.groups))
             self.rounds = [*(self.rounds[-LONGEST_WINDOW:] or self._leading_to(latest)), latest]
             self._first_loss = self._first_loss if self._count else loss
             self._least_loss = min(self._least_loss, loss)
             self._count += 1
             before, self.residual = self.residual, self._residual()
             self.fall = self.residual / before if 0 < before < np.inf else 1.0
-        strides = sum(self._entries[block] * report.stride for block, report in reports.items())
-        self._travelled += strides / self._entries.sum()
+        self._travelled += tally.strides / self._entries.sum()
 
     @property
     def null(self) -> float:
-        return float(self._losses[:, 1].sum())
+        return self._total.null
 
     @property
     def explained(self) -> float:
@@ -146,7 +138,7 @@ class Stationarity:
         ]
 
     def _backdate(self, first: Gauge) -> None:
-        """Takes a late block's first gauge to have held in the rounds that it missed."""
+        """Takes late blocks' first gauges to have held in the rounds that they missed."""
         groups = 0 if first.groups is None else first.groups
         self.rounds = [r._replace(loss=r.loss + first.loss, groups=r.groups + groups) for r in self.rounds]
         self._first_loss += first.loss

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.control.controller import Controller
+from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.prediction.splitting import margins_of
 from elastic_cp.model.problem import Problem, Settings, Totals
@@ -31,12 +32,12 @@ def fitted(
     problem = replace(job, settings=settings, shape=block.sizes, grid=grid, totals=totals, warm=False)
     factors = start or _first_rows(problem, block, margins, stopped)
     replica, controller = make_replica(problem, 0, block, margins), Controller(problem, None, 0)
-    plan = controller.plan
+    plan, tally = controller.plan, Tallier()
     for step in itertools.count(1):
         proposals, report = replica.train(plan, factors, bool)
         if step == (MORE_EXCHANGES if start else EXCHANGES) or stopped():
             controller.stop()
-        decision = controller.step({0: replace(report, seconds=1.0)}, float(step))
+        decision = controller.step(tally({0: replace(report, seconds=1.0)}), float(step))
         if decision.verdict is not Verdict.DIVERGED:
             factors = [
                 merge(problem, decision.rule, mode, rows, [proposal] if proposal else [])

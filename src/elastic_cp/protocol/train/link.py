@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Plan, Proposal, Report
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.ports import Request
@@ -30,6 +31,7 @@ class Link:
         self._addresses = work.owners | work.relays
         self.sequence = work.sequence
         self._step = 0
+        self._tally = Tallier()
         self._factors: list[Array] = []
         """As of `_step`, the latest that named this block."""
         self._exchanged = session.scope.signal()
@@ -74,11 +76,9 @@ class Link:
                 with span("stage", block=block):
                     await staged
             with span("await the step", block=block):
-                sealed = await announce(
-                    session,
-                    (m.Announcement(block, sequence, report, self._bytes(proposals)),),
-                    self.work.heads,
-                )
+                tally = self._tally({block: report})
+                ready = m.Ready(session.epoch, {block: sequence}, tally, self._bytes(proposals))
+                sealed = await announce(session, ready, self.work.heads)
             if block in sealed.carried:
                 own = replace(sealed.apply, after=sealed.carried[block], exchanges=((block, sequence),))
                 await session.peers.call(session.host.me.address, own)

@@ -5,7 +5,8 @@ from collections.abc import Iterable, Sequence
 import msgspec
 import numpy as np
 
-from elastic_cp.model.exchange import Baseline, Plan, Proposal, Report, Rule, Score
+from elastic_cp.model.control.tally import Tally
+from elastic_cp.model.exchange import Baseline, Plan, Proposal, Rule, Score
 from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut
 from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core import packing
@@ -223,29 +224,26 @@ class Sealed(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self, carried=carried)
 
 
-class Announcement(msgspec.Struct, frozen=True, array_like=True):
-    """An exchange that is ready for a step."""
+class Ready(Request[Sealed], frozen=True):
+    """Exchanges that are ready. Answered once a step names them: one step takes them all."""
 
-    block: int
-    sequence: int
-    report: Report
+    epoch: Epoch
+    exchanges: dict[int, int]
+    """Sequence numbers by block."""
+    tally: Tally
     sent_bytes: int
     """To and from owners of shared rows."""
 
 
 class Announce(Request[Sealed], frozen=True):
-    """To the first of the heads, which passes it on. The last sends a `Ready`."""
+    """To the first of the heads, which adds it to others and passes them on."""
 
-    epoch: Epoch
-    exchanges: tuple[Announcement, ...]
+    ready: Ready
     heads: tuple[Head, ...]
 
-
-class Ready(Request[Sealed], frozen=True):
-    """To the coordinator. Answered once a step names the exchanges: one step takes them all."""
-
-    epoch: Epoch
-    exchanges: tuple[Announcement, ...]
+    @property
+    def epoch(self) -> Epoch:
+        return self.ready.epoch
 
 
 class Read(Request[dict[int, np.ndarray]], frozen=True):

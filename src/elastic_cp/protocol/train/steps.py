@@ -19,7 +19,8 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from elastic_cp.model.control.controller import Controller
-from elastic_cp.model.exchange import Decision, Report, Verdict
+from elastic_cp.model.control.tally import Tally
+from elastic_cp.model.exchange import Decision, Verdict
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import Signal, every, now
@@ -69,7 +70,7 @@ class Steps:
         self._view = view
         self._layout = layout
         self._controller = controller
-        self._reports: dict[int, Report] = {}
+        self._tallies: list[Tally] = []
         self._arrivals: dict[int, float] = {}
         self._answers: dict[int, m.Sealed] = {}
         self._arrived = Signal()
@@ -117,17 +118,16 @@ class Steps:
                 signal.notify()
 
     async def ready(self, request: m.Ready) -> m.Sealed:
-        for each in request.exchanges:
-            if each.sequence == self.sequences[each.block] + 1 and each.block not in self._reports:
-                self._reports[each.block] = each.report
-                self._arrivals[each.block] = now()
-                self.bytes_exchanged += each.sent_bytes
-                self._arrived.notify()
-        block, sequence = request.exchanges[0].block, request.exchanges[0].sequence
+        block, sequence = next(iter(request.exchanges.items()))
+        if sequence == self.sequences[block] + 1 and block not in self._arrivals:
+            self._tallies.append(request.tally)
+            self._arrivals |= dict.fromkeys(request.exchanges, now())
+            self.bytes_exchanged += request.sent_bytes
+            self._arrived.notify()
         await self._sealed[block].until(lambda: self.sequences[block] >= sequence or self.closed)
         if self.sequences[block] != sequence:
             raise Refused("stale", f"exchange {sequence} of block {block} is not the current one")
-        return self._answers[block].for_blocks(each.block for each in request.exchanges)
+        return self._answers[block].for_blocks(request.exchanges)
 
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
         while True:
@@ -135,18 +135,18 @@ class Steps:
             if wait_s > 0:
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
                 continue
-            reports, self._reports, self._arrivals = self._reports, {}, {}
+            tally, self._tallies, self._arrivals = Tally.add(self._tallies), [], {}
             is_whole = self._controller.plan.share == 1  # Or most private rows are not fitted yet.
-            with span("seal", step=self.step + 1, exchanges=len(reports)):
-                decision = self._controller.step(reports, now())
+            with span("seal", step=self.step + 1, exchanges=len(tally.work)):
+                decision = self._controller.step(tally, now())
             if decision.verdict is Verdict.DIVERGED:
                 raise Diverged
             final = decision.verdict is not Verdict.CONTINUE
-            self._unheard -= reports.keys()
+            self._unheard -= tally.work.keys()
             # A save just before the last step would only hold that up, and then be replaced.
             is_worth_saving = decision.may_save and is_whole and not (self._unheard or decision.plan.final)
             pin = final or (is_worth_saving and wants_pin())
-            self._seal(sorted(reports), decision, pin=pin, final=final)
+            self._seal(sorted(tally.work), decision, pin=pin, final=final)
             if pin:
                 memory = self._controller.memory()
                 pinned(
@@ -156,7 +156,7 @@ class Steps:
                         memory,
                         self.bytes_exchanged,
                         decision.verdict,
-                        frozenset(reports),
+                        frozenset(tally.work),
                     )
                 )
             if final:

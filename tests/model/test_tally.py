@@ -1,0 +1,44 @@
+"""Reports add up to the same, however they are grouped on their way."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.control.tally import Tallier, Tally, add_gauges
+from elastic_cp.model.exchange import Gauge, Report
+
+BLOCKS = 20
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_sums_follow_every_blocks_latest_gauge(seed):
+    draw, talliers = np.random.default_rng(seed), [Tallier() for _ in range(BLOCKS)]
+    latest, total = {}, None
+    for _ in range(30):
+        reports = {
+            int(block): Report(
+                seconds=draw.random(),
+                entries=int(draw.integers(100)),
+                precise=draw.random() < 0.95,
+                gauge=Gauge(*draw.normal(size=2), draw.normal(size=(2, 3))) if draw.random() < 0.7 else None,
+                mass=draw.random(4),
+            )
+            for block in draw.choice(BLOCKS, draw.integers(4, BLOCKS), replace=False)
+        }
+        terms = [talliers[block]({block: report}) for block, report in reports.items()]
+        tally = Tally.add([Tally.add(terms[start::3]) for start in range(3)])
+        newcomers = [r.gauge.loss for block, r in reports.items() if r.gauge and block not in latest]
+        latest |= {block: report.gauge for block, report in reports.items() if report.gauge}
+        total = add_gauges([total, tally.first, tally.change])
+
+        assert tally.work == {block: (r.entries, r.entries) for block, r in reports.items()}
+        assert tally.longest_s == max(report.seconds for report in reports.values())
+        assert tally.precise == all(report.precise for report in reports.values())
+        assert tally.mass == pytest.approx(sum(report.mass for report in reports.values()))
+        assert (tally.first.loss if tally.first else 0) == pytest.approx(sum(newcomers))
+        for field in ("loss", "null", "groups"):
+            assert getattr(total, field) == pytest.approx(sum(getattr(g, field) for g in latest.values()))
+
+
+def test_one_odd_block_does_not_move_what_is_typical():
+    rows = [Tallier()({b: Report(spread=1e9 if b == 0 else 1.0) for b in range(at, at + 5)}) for at in (0, 5)]
+    assert Tally.add(rows).typical.spread == 1.0
