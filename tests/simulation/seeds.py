@@ -6,7 +6,7 @@ import contextlib
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core import mesh, tree
 from elastic_cp.protocol.epochs import allocation
-from elastic_cp.protocol.load import shuffler
+from elastic_cp.protocol.load import loading, shuffler
 from tests.simulation import inputs, users
 from tests.simulation.faults import Faults
 from tests.simulation.world import World, narrow_tree
@@ -46,6 +46,10 @@ def make_world(seed, log=None):
         world.limits += narrow_tree(2)
     if seed % 7 in (1, 4):
         world.limits += narrow_tree(2 if seed % 7 == 1 else 3)
+    if seed % 11 < 3:
+        world.limits.append((loading, "TWINS_AFTER_FAILURES", seed % 11))
+    if seed % 13 < 3:
+        world.limits.append((loading, "NODES_A_SPARE", 3))
     return world
 
 

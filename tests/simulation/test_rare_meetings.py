@@ -250,7 +250,7 @@ async def test_a_search_takes_in_a_machine_that_returns_to_get_round_a_slow_disk
     def has_searched():
         return (found := world.records[job].searches.get(counting.RANK)) and found.standings.done
 
-    await within(world, 15, has_searched, "the search waited for the slow disk")
+    await within(world, 8, has_searched, "the search waited for the slow disk")
     slow.platter.latency_s = 0.005
 
 

@@ -136,9 +136,10 @@ async def test_a_leader_that_stands_still_for_a_moment_blames_nobody(world):
 
 @scenario(machines=MACHINES)
 async def test_a_silence_that_proved_harmless_buys_the_next_more_time(world):
+    world.leader.node._election.leader._members._can_spare = lambda _: False  # As in a load.
     job, (one, other, *_) = await long_job(world), plain_followers(world)
     epoch = world.records[job].epoch
-    for place, seconds in ((one, 1.2), (other, 2.1)):
+    for place, seconds in ((one, 2.3), (other, 3.3)):
         await world.when(
             lambda seen, place=place: (
                 seen.what == "reply"

@@ -22,7 +22,7 @@ from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, TICK_S, Lin
 
 SUSPECT_AFTER_S = 3.0
 """A silence then shows as a stall, which is due within 5 s."""
-SPARE_AFTER_S = LATE_S + INTERVAL_S
+SPARE_AFTER_S = 2.0
 SILENCES_S = {1: SUSPECT_AFTER_S, 2: SPARE_AFTER_S}
 """After which a node is given up, by how many of these hold: a neighbour misses it, and its jobs can go on
 without it at once. With neither, it gets the whole patience."""
