@@ -73,8 +73,8 @@ def real_path(name, content):
     return str(path)
 
 
-_real_list_files, _real_read_piece = files.list_files, reading.read_piece
-_listed = functools.cache(lambda patterns: _real_list_files(patterns, None))
+_real_list_share, _real_read_piece = files.list_share, reading.read_piece
+_listed = functools.cache(lambda patterns: _real_list_share(patterns, None, str, slice(None))[1])
 _schema = functools.cache(reading.read_schema)
 _batches = functools.cache(lambda *arguments: list(_real_read_piece(*arguments)))
 
@@ -113,16 +113,16 @@ def seen_through(mtime_shift, hangs):
             raise InputError(f"{file.path}: the file has vanished or changed")
         return real
 
-    def list_files(patterns, allowed, on_step=lambda path: None):
+    def list_share(patterns, allowed, on_step, share, by_suffix=False):
         seen = list(filter(None, map(as_seen, _listed(tuple(patterns)))))
-        for file in seen:
+        for file in seen[share]:
             on_step(file.path)
             if file.path in indices and hangs(indices[file.path]):
                 break
-        return seen
+        return hash(tuple((indices.get(file.path, -1), file.mtime_ns) for file in seen)), seen[share]
 
     with (
-        mock.patch.object(files, "list_files", list_files),
+        mock.patch.object(files, "list_share", list_share),
         mock.patch.object(reading, "read_schema", lambda file, options: _schema(original(file), options)),
         mock.patch.object(reading, "read_piece", lambda file, *rest: _cut(_batches(original(file), *rest))),
     ):

@@ -45,7 +45,7 @@ def test_other_machines_read_what_hangs_on_one(kind):
 @pytest.mark.parametrize("kind", ["ListInputs", "Describe", "SurveyPiece", "Prepare"])
 def test_input_that_hangs_everywhere_stalls_its_job_by_name_and_no_other(kind, one_host):
     async def story(world):
-        mend = hang_at(world, kind, world.places)
+        mend = hang_at(world, "ListShare" if one_host and kind == "ListInputs" else kind, world.places)
         job = await users.submit(world)
         record = await stalled(world, job, "m0, m1, m2, m3", within_s=2 * NOTICED_S)
         assert f"{inputs.folder()}/day-" in record.reason and " hang" in record.reason

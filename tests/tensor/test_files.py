@@ -1,11 +1,12 @@
 import gzip
 import os
+import shutil
 from pathlib import Path
 
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input.files import full_hash, list_files, refuse_twins, suspected_twins
+from elastic_cp.tensor.input.files import full_hash, list_files, list_share, refuse_twins, suspected_twins
 from elastic_cp.tensor.input.reading import read_piece, read_schema
 from elastic_cp.tensor.input.search import matches
 from elastic_cp.tensor.source import InputOptions
@@ -129,3 +130,15 @@ def test_a_listing_names_each_file_before_it_waits_for_it(tmp_path, count):
     with pytest.raises(InputError, match="not UTF-8"):
         list_files([str(tmp_path)], None, steps.append)
     assert steps == [str(tmp_path)] * (count + 1) + paths[:-1]
+
+
+def test_shares_of_a_listing_tell_a_file_from_a_copy_under_its_name(tmp_path):
+    def share(first):
+        return list_share([str(tmp_path)], None, str, slice(first, None, 2))
+
+    for name in "abc":
+        (tmp_path / f"{name}.csv").write_text(f"x,y\n{name},1\n")
+    (stamp, even), (same, odd) = share(0), share(1)
+    assert stamp == same and [even[0], *odd, even[1]] == list_files([str(tmp_path)], None)
+    shutil.copy2(tmp_path / "a.csv", tmp_path / ".copy").replace(tmp_path / "a.csv")
+    assert share(1)[0] != stamp

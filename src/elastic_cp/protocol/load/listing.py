@@ -143,10 +143,11 @@ async def _describe(view: View, sources: list[Source]) -> Schema:
 
 
 async def _list(view: View) -> list[Source]:
-    if all(map(objects.is_url, view.spec.inputs)) and (found := await list_in_shares(view)):
+    known = [presence.member for presence in view.cluster.members.nodes.values()]
+    one_disk = placement.share_a_host(known) and len(view.workers) == len(known) and not view.hung
+    if (one_disk or all(map(objects.is_url, view.spec.inputs))) and (found := await list_in_shares(view)):
         return list(map(Source, found))
     listings, hangs = await _ask_each_machine(view)
-    known = [presence.member for presence in view.cluster.members.nodes.values()]
     sources, unmatched, absent = compare(view.spec.inputs, listings, known)
     if absent and (hangs or not placement.share_a_host(known)):
         why = f": {some(sorted(hangs), 1)}" if hangs else ""

@@ -1,4 +1,4 @@
-"""Lists input in object storage. An object costs a dozen requests, so the workers share them out."""
+"""Lists input that all workers see alike. A file or an object costs a dozen reads, so they share them out."""
 
 from elastic_cp.protocol.core.ports import Refused, Request
 from elastic_cp.protocol.epochs.view import View
@@ -7,7 +7,7 @@ from elastic_cp.tensor.source import InputFile
 
 
 class ListShare(Request[tuple[int, list[InputFile]]], frozen=True):
-    """Asks for a hash of all the files' names, and for every `step`th file."""
+    """Asks for a hash of all the files' names and stamps, and for every `step`th file."""
 
     patterns: tuple[str, ...]
     first: int
@@ -15,7 +15,7 @@ class ListShare(Request[tuple[int, list[InputFile]]], frozen=True):
 
 
 async def list_in_shares(view: View) -> list[InputFile]:
-    """Nothing unless all see the same objects, and some for each pattern. Whole listings then show why."""
+    """Nothing unless all see the same files, and some for each pattern. Whole listings then show why."""
     patterns, count = view.spec.inputs, len(view.workers)
     try:
         replies = await view.calls(

@@ -37,6 +37,7 @@ class Shuffler:
         self._reader = reader
         self._drafts = drafts
         self._prepared: tuple[m.Prepare, Post[m.Parcel]] | None = None
+        self._has_plan = session.scope.signal()
         self._building = asyncio.Lock()
         """Work waits here and not in threads, since each thread keeps memory of its own."""
         self._reading = asyncio.Semaphore(session.host.cores)
@@ -44,7 +45,9 @@ class Shuffler:
 
     @property
     def plan(self) -> m.Prepare:
-        return self._state()[0]
+        if self._prepared is None:
+            raise Refused("stale", "the node is not loading in this epoch")
+        return self._prepared[0]
 
     async def survey_piece(self, request: m.SurveyPiece) -> Survey | None:
         def first_batch(_: OnStep) -> Survey | None:
@@ -65,9 +68,10 @@ class Shuffler:
             lambda parcels: m.Deliver(request.epoch, parcels),
         )
         self._prepared = request, post
+        self._has_plan.notify()
 
     async def shuffle(self, request: m.Shuffle) -> int:
-        plan, post = self._state()
+        plan, post = await self._state()
         for order in request.orders:
             await self._check_upload(order.source)
         blocks = request.blocks or tuple(plan.destinations)
@@ -101,16 +105,17 @@ class Shuffler:
         return bundle.rows
 
     async def deliver(self, request: m.Deliver) -> None:
-        post = self._state()[1]
+        _, post = await self._state()
         await both(post.pass_on(request.parcels), self._take(post.own(request.parcels)))
 
     async def count_labels(self, _: m.CountLabels) -> tuple[int, ...]:
         extents = [await self._sort(draft) for draft in list(self._drafts.by_block.values())]
         return tuple(map(max, zip(*(extent.layers for extent in extents), strict=True)))
 
-    def _state(self) -> tuple[m.Prepare, Post[m.Parcel]]:
-        if self._prepared is None:
-            raise Refused("stale", "the node is not loading in this epoch")
+    async def _state(self) -> tuple[m.Prepare, Post[m.Parcel]]:
+        """Bundles and chunks may overtake the plan."""
+        await self._has_plan.until(lambda: self._prepared)
+        assert self._prepared is not None
         return self._prepared
 
     async def _take(self, parcels: list[m.Parcel]) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.listing import readers
@@ -83,7 +83,6 @@ async def shuffle(
         max(opened.read_patience_s for opened in view.opened.values()),
         squeeze=not placement.share_a_host(view.members),
     )
-    await view.each(view.members, lambda _: prepare)
 
     sizes = [source.file.rows / source.file.pieces for source, _ in pieces]
     total_rows = max(1.0, sum(sizes[each.piece] for each in work))
@@ -109,7 +108,8 @@ async def shuffle(
                     read += rows
                     view.writer.done = min(1.0, read / total_rows)
 
-    await every(feed(node) for _ in range(BUNDLES_IN_FLIGHT) for node in queues_of)
+    feeding = (feed(node) for _ in range(BUNDLES_IN_FLIGHT) for node in queues_of)
+    await both(view.each(view.members, lambda _: prepare), every(feeding))
 
 
 def _queues(

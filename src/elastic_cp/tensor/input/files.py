@@ -63,7 +63,7 @@ def list_share(
     *,
     by_suffix: bool = False,
 ) -> tuple[int, list[InputFile]]:
-    """A hash of the names of all the files, and some of those files."""
+    """A hash of the names and stamps of all the files, and some of those files."""
     patterns = list(map(objects.absolute, patterns))
     paths, listed = _paths(patterns, Search(allowed, by_suffix=by_suffix), on_step), []
     if not by_suffix:
@@ -74,7 +74,17 @@ def list_share(
         for path in paths[share]:
             on_step(path)
             listed.append(next(described))
-    return xxhash.xxh3_64_intdigest(os.fsencode("\0".join(paths))), listed
+    stamps = [] if share == slice(None) else list(map(_stamp, paths))
+    return xxhash.xxh3_64_intdigest(ascii((paths, stamps)).encode()), listed
+
+
+def _stamp(path: str) -> tuple[int, ...]:
+    """Tells a file from a copy that another container on the host has under the same name."""
+    if objects.is_url(path):
+        return ()
+    with readable(path):
+        status = os.stat(path)
+    return status.st_ino, status.st_size, status.st_mtime_ns
 
 
 def _paths(patterns: Sequence[str], search: Search, on_step: Callable[[str], None] = _ignore) -> list[str]:
