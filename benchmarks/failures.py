@@ -31,7 +31,8 @@ PRIORITY = -15
 SETTLE_S = 12
 GAP_S = 2
 PAUSE_S = 30
-PHASES = ("search", "train")
+PHASES = {"search": {}, "train": {"method": "tied", "period": 1, "batch": 256, "time_limit": 45}}
+"""With the options that make each last long enough."""
 
 
 @contextlib.contextmanager
@@ -103,8 +104,7 @@ def main():
         for node in [*everyone[: 4 * OWNERS], *everyone[-2:], *having("coordinator")]:
             os.setpriority(os.PRIO_PROCESS, node.pid, PRIORITY)
         time.sleep(SETTLE_S)
-        method = "tied" if args.phase == "train" else "elastic"  # That one trains for long enough.
-        job = cluster.submit([args.input], rank=32, owners=OWNERS, seed=1, method=method)
+        job = cluster.submit([args.input], rank=32, owners=OWNERS, seed=1, **PHASES[args.phase])
         until(job, lambda status: status.phase == args.phase)
         for name, victims, how in (
             ("an owner, killed", lambda: having("owner")[:1], signal.SIGKILL),

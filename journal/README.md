@@ -65,11 +65,12 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [protocol-as-coroutines](protocol-as-coroutines.md) | Coroutines over ports, and requests that can be repeated | Stands |
 | [one-tree](one-tree.md) | One tree for calls, heartbeats and announcements | Stands |
 | [relays](relays.md) | Exchanges added up in rows | Relays stand; one-tree replaced heads and the owners' places |
-| [suspicion](suspicion.md) | Telling a failure from load | The second opinion stands; one-tree replaced observers |
+| [suspicion](suspicion.md) | Telling a failure from load | The second opinion stands; one-tree replaced observers, and cheaper-failures the times |
 | [jobs-side-by-side](jobs-side-by-side.md) | Which nodes each job gets, and who waits | Stands |
 | [resuming-from-memory](resuming-from-memory.md) | Recovery from the workers' rows | Stands |
 | [repeated-kills](repeated-kills.md) | Not waiting for a dead process; trials that outlive an epoch | Stands; continued by gaps-between-failures |
-| [gaps-between-failures](gaps-between-failures.md) | What must fit between two failures | Stands |
+| [gaps-between-failures](gaps-between-failures.md) | What must fit between two failures | Stands; cheaper-failures ended its limits on the stopping rule and the load |
+| [cheaper-failures](cheaper-failures.md) | Earlier verdicts, spare nodes, twins, and a trend that outlives an epoch | Stands |
 | [cost-of-a-failure](cost-of-a-failure.md) | How often to save | Superseded by resuming-from-memory |
 | [slow-disk](slow-disk.md) | A slow disk deposed the leader | Stands |
 

@@ -513,7 +513,7 @@ The long form now kills, pauses and cuts off inner nodes, partitions the cluster
 | A queue scenario | After a takeover, waiting jobs took the places of running ones | Mended |
 | The long form on 40 nodes | With a whole machine paused, only its speaker was suspected. Jobs on its other nodes said `running` for all 8 s. | Mended. `--rows` had not shown it in any run. |
 
-The last pass, on 5f02128, is in [testing](../docs/testing.md#fault-tests). Three of its nine long runs failed, and one of 2,000 simulator seeds. These are open.
+The last pass, on 5f02128, is in [testing](../docs/testing.md#fault-tests). Three of its nine long runs failed, and one of 2,000 simulator seeds. [All but the checker's error are mended](cheaper-failures.md).
 
 | Run | Failure | Cause |
 |---|---|---|

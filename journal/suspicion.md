@@ -1,6 +1,6 @@
 # Telling a failure from load
 
-[One tree](one-tree.md) has replaced the observers: a node's neighbours in it now give the second opinion. The rules on silence stand.
+[One tree](one-tree.md) has replaced the observers: a node's neighbours in it now give the second opinion. [The waits are now shorter](cheaper-failures.md).
 
 ## The problem
 
