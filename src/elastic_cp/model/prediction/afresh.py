@@ -25,6 +25,8 @@ def fitted(
     job: Problem, seed: int, stopped: Callable[[], bool], block: Block, start: list[Array] | None
 ) -> list[Array]:
     """The factors, from random ones unless there is a `start`."""
+    if start and stopped():
+        return start
     x, given = block.values.astype(np.float64), job.settings
     settings = Settings(rank=given.rank, loss=given.loss, ridge=given.ridge, seed=given.seed + seed + 1)
     totals = Totals(len(x), float(x.sum()), float(np.abs(x).sum()), float(x @ x), float(np.abs(x).max()))

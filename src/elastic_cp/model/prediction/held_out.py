@@ -25,12 +25,11 @@ MOST_AFRESH = {"dense": (40, 50_000), "poisson": (40, 2_000_000), "other": (100,
 """Nonzeros for each number in the shared rows, above which their optimism can be estimated to within 0.02;
 and nonzeros in all, above which one node's fit would outlast the job."""
 MOST_FOLDS, FOLDED_ENTRIES = 4, 2000
-"""The nodes that fit afresh, and the entries that they hold out between them if that many folds allow."""
+"""A small tensor is held out of up to so many times, until about so many entries have been scored."""
 MOST_BLOCKS = 16
 """The cost is mostly a block's, whatever its sample, and a save waits for the slowest."""
 SAMPLED_ENTRIES = (240_000, 60_000)
 """Over all blocks, with the Poisson kernel and without. The standard error is then about 0.002."""
-MOST_DRAWS = 4
 GIANT = 0.01
 """A slice with this part of the tensor's values, and ten times the mean slice's, stands for no other."""
 
@@ -77,15 +76,13 @@ def gain_afresh(
     """Of the folds that fall to this block's node. Once `stopped()`, their fits end as a job's would."""
     nodes, method = validated_blocks(problem), _method(problem, tensor, counts_rows)
     tensor, gains = method.listed(tensor), list[float]()
+    gain = (poisson if method.has_kernel else general).gain_afresh
     for number in range(nodes.index(index), _folds(problem), len(nodes)):
         if gains and stopped():
             break
-        held, fit = (
-            splitting.fold(tensor, number, method.are_events),
-            partial(fitted, problem, number, stopped),
-        )
+        held = splitting.fold(tensor, number, method.are_events)
         with np.errstate(all="ignore"):
-            gains.append((poisson if method.has_kernel else general).gain_afresh(problem, tensor, held, fit))
+            gains.append(gain(problem, tensor, held, partial(fitted, problem, number, stopped)))
     return HeldOut(sum(gains), (baseline.null - baseline.saturated) * len(gains))
 
 
@@ -105,7 +102,7 @@ def held_out(
     if not len(sample.values):
         return HeldOut(0.0, deviance, beyond_fit=True)
     sample, optimism = method.listed(sample), (poisson if method.has_kernel else general).optimism
-    draws = range(min(round(part), MOST_DRAWS) or 1)
+    draws = range(min(round(part), MOST_FOLDS) or 1)
     helds = (splitting.one_of_each_slice(sample, draw, method.are_events) for draw in draws)
     with np.errstate(all="ignore"):
         mean = np.mean([optimism(problem, sample, held, margins, factors, whole.sums) for held in helds])
