@@ -123,6 +123,17 @@ def test_an_equal_total_is_not_called_fewer(tmp_path):
     assert "The whole input has as many taps as before, 4,000." in what_changed(result)
 
 
+@pytest.mark.parametrize(("standard_error", "is_listed"), [(0, True), (2000, False)])
+def test_a_change_that_sampling_could_have_made_is_not_listed(tmp_path, standard_error, is_listed):
+    same, counted = (
+        (LABELS, matrices(), [3e6, 5e4]),
+        [Change(0, 3e6, 3e6), Change(1, 5e4, 55e3, standard_error)],
+    )
+    assert (
+        "5,000 more taps" in what_changed(warm_result(tmp_path, *same, *same, changes=counted))
+    ) == is_listed
+
+
 def test_a_warm_report_opens_with_taps_and_blames_no_group_whose_share_alone_moved(tmp_path):
     renamed = {**LABELS, "station": [*LABELS["station"][:5], "Closed", *LABELS["station"][6:]]}
     now, before = (LABELS, matrices(), [1000.0, 1010.0]), (renamed, matrices(), [3000.0, 1000.0])

@@ -198,7 +198,8 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
             if loss_named(spec.settings.loss).nonnegative
         },
         changes=[
-            Change(number, *pair) for number, pair in enumerate(zip(before, found.counts, strict=False))
+            Change(number, before[number], after, *found.errors[number : number + 1])
+            for number, after in enumerate(found.counts)
         ],
         date_orders={mode.name: mode.date_order for mode in layout.schema.modes if mode.date_order},
     )

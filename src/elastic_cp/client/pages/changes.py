@@ -16,7 +16,7 @@ from elastic_cp.model.block import Array
 
 LEAST_CHANGE = 0.05
 LEAST_DEVIATIONS = 5.0
-"""Of a Poisson count. A change is worth a sentence only if it passes both."""
+"""Of a Poisson count and of its sampling. A change is worth a sentence only if it passes both."""
 MOST_OF_A_KIND = 4
 MOST_NAMES = 20
 
@@ -26,6 +26,7 @@ class Change:
     name: str
     now: float
     before: float
+    standard_error: float = 0.0
 
     @property
     def by(self) -> float:
@@ -67,7 +68,10 @@ def changes(result: ResultFolder, compared: Sequence[Comparison]) -> Changes | N
     now, before = result.weights, np.array(origin.weights)
     turnover = [each for mode in compared for each in _turnover(mode, np.abs(now), np.abs(before))]
     total, groups, uncompared = None, [], {mode: plural(mode) for mode in result.modes}
-    if counted := [Change(result.components[c.component], c.after, c.before) for c in result.summary.changes]:
+    if counted := [
+        Change(result.components[c.component], c.after, c.before, c.standard_error)
+        for c in result.summary.changes
+    ]:
         groups.append(Group("Components", _largest(counted), True))
     if result.summary.has_counts and origin.has_counts:
         total = Change("", now.sum(), before.sum())
@@ -98,13 +102,13 @@ def _groups(mode: Comparison, now: Array, before: Array) -> Iterator[Group]:
         yield Group(heading, _largest(list(map(Change, names, *sums))))
 
 
-def _matters(now: Array | float, before: Array | float) -> Array:
-    noise = LEAST_DEVIATIONS * np.sqrt(now + before)
+def _matters(now: Array | float, before: Array | float, standard_error: float = 0.0) -> Array:
+    noise = LEAST_DEVIATIONS * np.sqrt(now + before + standard_error**2)
     return np.asarray(np.abs(now - before) > np.maximum(LEAST_CHANGE * before, noise))
 
 
 def _largest(found: list[Change]) -> list[Change]:
-    found = [each for each in found if _matters(each.now, each.before)]
+    found = [each for each in found if _matters(each.now, each.before, each.standard_error)]
     return sorted(found, key=lambda each: -abs(each.by))[:MOST_OF_A_KIND]
 
 

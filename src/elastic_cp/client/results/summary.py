@@ -89,6 +89,8 @@ class Change(msgspec.Struct, frozen=True):
     component: int
     before: float
     after: float
+    standard_error: float = 0.0
+    """Of `after`, where a sample was counted."""
 
 
 class Summary(msgspec.Struct, frozen=True, kw_only=True):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.model.kernel import Kernel
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.search.samples import Sample
+from elastic_cp.model.search.samples import COUNTED, Sample
 from elastic_cp.model.search.tournament import RENAMING_GAIN
 from elastic_cp.model.training.assigning import UNKNOWN
 from elastic_cp.model.training.scoring import poisson_null_losses
@@ -31,7 +31,8 @@ class Counted(msgspec.Struct, frozen=True, eq=False):
     """A sample's terms, in mean values."""
 
     counts: np.ndarray
-    """By component."""
+    variances: np.ndarray
+    """By component. The second come of the choice of slices."""
     gain: float
     distance: float
     """The largest between a mode's margins and those of the earlier result. The same for every sample."""
@@ -49,7 +50,7 @@ def counted(
     ]
     distance = float(np.sqrt(max(0.0, 1 - min(overlaps))))
     if not len(block.values):
-        return Counted(np.zeros(rank), 0.0, distance)
+        return Counted(np.zeros(rank), np.zeros(rank), 0.0, distance)
     # One more row stands for the labels that have gone, as in an assignment.
     shared = [np.vstack([each, np.maximum(1 - each.sum(axis=0), 0)]) for each in shared]
     sizes = tuple(size + (mode != block.slice_mode) for mode, size in enumerate(block.sizes))
@@ -63,12 +64,17 @@ def counted(
     loss = kernel.gauge(len(own)).sum()
     all_margins = [*margins[: block.slice_mode], totals, *margins[block.slice_mode :]]
     null = poisson_null_losses(block, all_margins, len(own), margins[0].sum(), unit).sum()
-    return Counted(own.sum(axis=0, dtype=np.float64) / unit, float(null - loss), distance)
+    chances = np.minimum(min(1, COUNTED / problem.totals.nnz) / sample.scales, 1)
+    variances = (1 - chances) @ np.square(own / unit, dtype=np.float64)
+    return Counted(own.sum(axis=0, dtype=np.float64) / unit, variances, float(null - loss), distance)
 
 
-def judge(problem: Problem, earlier: Earlier, terms: Sequence[Counted]) -> tuple[tuple[float, ...], bool]:
-    """The tensor's counts in each pattern, and whether a search could be worth its cost."""
+def judge(
+    problem: Problem, earlier: Earlier, terms: Sequence[Counted]
+) -> tuple[tuple[float, ...], tuple[float, ...], bool]:
+    """The tensor's counts in each pattern, their standard errors, and whether a search could pay."""
     counts = np.sum([term.counts for term in terms], axis=0)
     gain = sum(term.gain for term in terms) / counts.sum()
     has_changed = terms[0].distance > SAME_MARGINS or gain < (1 - RENAMING_GAIN) * earlier.gain
-    return tuple((counts * (problem.totals.total / counts.sum())).tolist()), bool(has_changed)
+    scale, errors = problem.totals.total / counts.sum(), np.sqrt(sum(term.variances for term in terms))
+    return tuple((counts * scale).tolist()), tuple((errors * scale).tolist()), bool(has_changed)

@@ -160,9 +160,11 @@ class Found(msgspec.Struct, frozen=True):
     models: tuple[Folder, ...] = ()
     """Those that the standings keep, stored as a warm start's rows are, until the first version."""
     stability: tuple[float, ...] = ()
-    """How well the first's components recur in the rest. Empty after a warm start, or with one searcher."""
+    """How well the first's components recur in the rest. Empty after a warm start."""
     counts: tuple[float, ...] = ()
     """The tensor's, in each of a warm start's patterns."""
+    errors: tuple[float, ...] = ()
+    """Their standard errors, where a sample was counted."""
 
 
 class Norms(msgspec.Struct, frozen=True):
@@ -386,7 +388,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def given_up(self, state: State, reason: str | None, *, bad_input: bool = False) -> "JobRecord":
         """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
-        searches = {rank: Found(each.standings, counts=each.counts) for rank, each in self.searches.items()}
+        searches = {
+            rank: Found(each.standings, counts=each.counts, errors=each.errors)
+            for rank, each in self.searches.items()
+        }
         return msgspec.structs.replace(
             self, state=state, reason=reason, bad_input=bad_input, layout=layout, searches=searches
         )

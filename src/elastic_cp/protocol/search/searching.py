@@ -81,7 +81,8 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
     steadiness, _ = await both(
         _stability(view, nodes[0], found), view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank))
     )
-    found = Found(replace(found.standings, done=True), found.models[:1], steadiness, found.counts)
+    ended = replace(found.standings, done=True)
+    found = replace(found, standings=ended, models=found.models[:1], stability=steadiness)
     await view.writer.write(commit)
 
 
@@ -103,8 +104,10 @@ async def _continue(view: View, layout: Layout, searchers: list[int]) -> Found:
     else:
         replies = await every(calls)
     terms = [term for term in replies if term]
-    counts, has_changed = continuing.judge(problem, earlier, terms) if earlier and terms else ((), True)
-    return Found(Standings(done=not (has_changed and samples.is_searched(problem))), counts=counts)
+    counts, errors, changed = (
+        continuing.judge(problem, earlier, terms) if earlier and terms else ((), (), True)
+    )
+    return Found(Standings(done=not (changed and samples.is_searched(problem))), counts=counts, errors=errors)
 
 
 def _found(view: View, rank: int) -> Found:
@@ -183,7 +186,7 @@ async def _generation(
     wanted = sorted(each.searcher for each in winners if each.searcher is not None)
     kept = dict(zip(wanted, await every(map(keep, wanted)), strict=True))
     await view.confirm({holder for folder in kept.values() for holder in folder.files[0].holders})
-    return Found(standings, tuple(map(model, winners)), counts=found.counts)
+    return replace(found, standings=standings, models=tuple(map(model, winners)))
 
 
 def _setting(

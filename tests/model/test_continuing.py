@@ -1,0 +1,31 @@
+import numpy as np
+
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.search import continuing, samples
+from tests.model.inprocess import Partitioned, sample
+
+
+def test_a_sampled_count_is_as_far_off_as_its_standard_error_says(monkeypatch):
+    """Each of 40 groups of riders has a station and an hour of its own."""
+    random = np.random.default_rng(0)
+    groups, taps = random.integers(40, size=20_000), random.integers(1, 9, size=20_000)
+    tensor = Partitioned(
+        np.column_stack([np.arange(20_000), groups, groups]), taps, (20_000, 40, 40), (4, 1, 1)
+    )
+    problem, truth = tensor.problem(Settings(rank=40), warm=True), np.bincount(groups, taps)
+    earlier, orders = continuing.Earlier(tuple(truth), 1.0), [rows[0] for rows in tensor.rows[1:]]
+    patterns = [np.eye(40, dtype=np.float32)[order] for order in orders]
+
+    def count():
+        (cuts,) = samples.counting_cuts(problem, False, [0])
+        some = sample(tensor, problem, False, cuts)
+        term = continuing.counted(problem, earlier, some, [truth[order] for order in orders], patterns)
+        return np.array(continuing.judge(problem, earlier, [term])[:2])
+
+    counts, errors = count()
+    assert np.allclose(counts, truth, rtol=1e-3) and not errors.any()
+    for module in (samples, continuing):
+        monkeypatch.setattr(module, "COUNTED", 1000)
+    counts, errors = count()
+    assert abs(counts / truth - 1).max() > 0.2
+    assert 0.7 < np.sqrt(np.mean(((counts - truth) / errors) ** 2)) < 1.4
