@@ -199,7 +199,6 @@ class Job:
         for index, momentum in momenta.items():
             self.replicas[index].momentum.take_over(momentum)
         self._idle, self._plan, self._arrivals = range(self.problem.blocks), self.controller.plan, []
-        self.controller.seal_at({}, self.now)
 
     def _train(self, index):
         plan, slowdown = self._plan, self.slowdowns.get(index, 1)

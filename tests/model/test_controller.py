@@ -136,8 +136,7 @@ def test_a_setback_shortens_the_steps():
 def test_only_the_elastic_rules_seal_without_a_late_block(method):
     controller = controller_for(method=method)
     ready = dict.fromkeys(range(BLOCKS - 1), 1.0)
-    assert controller.seal_at({}, 0.0) == math.inf
-    assert controller.seal_at(ready, 1.0) == (2.5 if method == "elastic" else math.inf)
+    assert controller.seal_at(ready, 1.0) == math.inf
     controller.step(dict.fromkeys(range(BLOCKS), report()), 1.0)
     assert (controller.seal_at(ready, 2.0) < math.inf) == (method in ("elastic", "tied"))
 
@@ -191,8 +190,9 @@ def test_late_blocks_get_three_halves_of_the_time_that_the_quorum_took():
     assert controller.seal_at(dict.fromkeys(range(BLOCKS - 1), 2.0), 2.0) == 3.5
 
 
-def test_a_block_that_joins_late_is_no_rise_and_no_rest_comes_without_it():
+def test_exchanges_wait_for_their_parts_only_while_a_block_is_behind():
     controller = controller_for()
-    assert run(controller, lambda _: report(), 20, lambda _: range(BLOCKS - 1))[0] is Verdict.CONTINUE
-    assert run(controller, lambda _: report())[0] is Verdict.CONVERGED
-    assert controller.status()["step"] == 1
+    run(controller, lambda step: report(1 + 0.1 * step), steps=2)
+    assert controller.plan.prompt and not controller.plan.barrier
+    run(controller, lambda _: report(1.2), steps=1, blocks=lambda _: range(BLOCKS - 1))
+    assert not controller.plan.prompt

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from elastic_cp.model.control.controller import barriers_in
+from elastic_cp.model.control.controller import PULL, barriers_in
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.training import budget
@@ -285,7 +285,7 @@ def test_the_pull_holds_replicas_together_over_a_long_period():
         for _ in range(3):
             running.step()
         fits[pull] = running.fit(refit=True)
-    assert fits[0.0] < 0.998 * best_fit() < 0.9999 * best_fit() < fits[None]
+    assert fits[0.0] < 0.997 * best_fit() < 0.9999 * best_fit() < fits[None]
 
 
 @pytest.mark.parametrize("rank", [RANK - 2, RANK])
@@ -303,7 +303,7 @@ def test_the_pull_rises_as_the_centers_moves_shrink():
         return msgspec.msgpack.decode(running.controller.memory())["pull"]
 
     far, near = [0.5 * rows + 0.5 / len(rows) for rows in TRUTH], job(tensor()).run().factors()
-    assert pull_from(far) < 3 and pull_from(near) > 20
+    assert pull_from(far) == PULL[0] and pull_from(near) > 20
 
 
 @pytest.mark.parametrize("method", ["elastic", "sync"])

@@ -26,15 +26,13 @@ def test_the_sums_follow_every_blocks_latest_gauge(seed):
         }
         terms = [talliers[block]({block: report}) for block, report in reports.items()]
         tally = Tally.add([Tally.add(terms[start::3]) for start in range(3)])
-        newcomers = [r.gauge.loss for block, r in reports.items() if r.gauge and block not in latest]
         latest |= {block: report.gauge for block, report in reports.items() if report.gauge}
-        total = add_gauges([total, tally.first, tally.change])
+        total = add_gauges([total, tally.change])
 
         assert tally.work == {block: (r.entries, r.entries) for block, r in reports.items()}
         assert tally.longest_s == max(report.seconds for report in reports.values())
         assert tally.precise == all(report.precise for report in reports.values())
         assert tally.mass == pytest.approx(sum(report.mass for report in reports.values()))
-        assert (tally.first.loss if tally.first else 0) == pytest.approx(sum(newcomers))
         for field in ("loss", "null", "groups"):
             assert getattr(total, field) == pytest.approx(sum(getattr(g, field) for g in latest.values()))
 

@@ -157,7 +157,7 @@ class Controller:
     def seal_at(self, ready, now):
         if len(ready) == len(self._exchanges):
             return now
-        return math.inf if self.plan.barrier or not ready else min(ready.values()) + GATHER_S
+        return math.inf if self.plan.barrier else min(ready.values()) + GATHER_S
 
     def step(self, tally, now):
         full = len(tally.work) == len(self._exchanges)
@@ -174,7 +174,9 @@ class Controller:
             self.plan = Plan(barrier=True, refit=full, final=full)
         else:
             barrier = self._settings.method == "sync" or self._steps % BARRIER_EVERY == 0
-            self.plan = Plan(barrier=barrier, passes=0.5 if self._steps % 7 > 3 else 1.0)
+            self.plan = Plan(
+                barrier=barrier, prompt=self._steps % 4 == 3, passes=0.5 if self._steps % 7 > 3 else 1.0
+            )
         return Decision(rule=Rule(), plan=self.plan, verdict=verdict)
 
     def keep_to(self, limit_s, left_s, now):

@@ -15,8 +15,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     barrier: bool = False
     """The step that takes this exchange waits for every block."""
+    prompt: bool = False
+    """Announce the exchange while its parts are on their way, as behind a barrier."""
     anew: bool = False
-    """Propose the block's whole part of the center, and not the change in that part."""
+    """With `barrier`: propose the block's whole part of the center, and not the change in that part."""
     refit: bool = False
     """Fit every row of the slice mode, and leave the other modes alone. The passes do not apply."""
     final: bool = False

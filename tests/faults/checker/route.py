@@ -54,11 +54,8 @@ class Epoch:
     def check_steps(self, findings, name):
         """The owners may not all have heard of an epoch's last step."""
         first = self._plans[self._first + 1]
-        # Counts add up in any order, where every block has all the shared rows. `_is_at_rest` needs each.
-        grid, settings = self._problem["grid"], self._problem["settings"]
-        may_join_late = settings["loss"] == "poisson" and grid[self._problem["slice_mode"]] == self._blocks
         findings.require(
-            first["anew"] and (first["barrier"] or may_join_late) and not first["momentum"],
+            first["barrier"] and not first["momentum"],
             "an epoch begins with every block, from a standstill",
             name,
         )
@@ -103,7 +100,6 @@ class Epoch:
             return False
         reports = {(e["block"], e["sequence"]): e["report"] for e in self._events["announced"]}
         gauges, entries, travelled, rounds = np.zeros((self._blocks, 2)), np.zeros(self._blocks), 0.0, []
-        ungauged = set(range(self._blocks))
         for step in range(self._first + 1, last + 1):
             if self._plan(step, "refit") and not self._plan(step, "gauge"):
                 continue
@@ -111,9 +107,6 @@ class Epoch:
             for block, report in heard.items():
                 entries[block] = report["entries"] / report["passes"]
                 if report["gauge"]:
-                    if block in ungauged:
-                        rounds = [(passes, loss + report["gauge"]["loss"]) for passes, loss in rounds]
-                        ungauged.remove(block)
                     gauges[block] = report["gauge"]["loss"], report["gauge"]["null"]
             if self._plan(step, "gauge"):
                 rounds.append((travelled, gauges[:, 0].sum()))
@@ -124,7 +117,7 @@ class Epoch:
         null = gauges[:, 1].sum()
         allowed = MOST_GAIN * (abs(null - losses.min()) + 1e-5 * abs(null)) / HORIZON
         paces = (np.polyfit(passes[start:], losses[start:], 1)[0] for start in range(len(rounds) - 1))
-        return is_precise and not ungauged and any(abs(pace) <= allowed for pace in paces)
+        return is_precise and any(abs(pace) <= allowed for pace in paces)
 
     def _plan(self, step, field):
         return step in self._plans and self._plans[step][field]

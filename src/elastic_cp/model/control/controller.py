@@ -91,6 +91,8 @@ class Memory(msgspec.Struct):
     converged: bool = False
     tolerance: float = 1.0
     share: float = 0.0
+    whole: int = 0
+    """Steps in a row that took every slice."""
     accelerated: int = 0
     """Steps since the momentum was dropped."""
     trend: Trend = Trend()
@@ -109,8 +111,6 @@ class Controller:
         self._gauges = Stationarity(problem, self._memory.trend)
         self._is_em = self._loss.by_counts and self._settings.method in ("elastic", "sync")
         self._grow_share(first_share(problem))
-        self._since_a_share = 0 if problem.warm else math.inf
-        """Steps since the center rested on other slices: a share's, or last week's."""
         self._mass: Array | None = None
         self._caution = self._most_caution = 0.5**setbacks
         self._ungauged = math.inf
@@ -212,7 +212,7 @@ class Controller:
         memory.passes += min(passes, 1)
         self._ungauged += passes
         self._memory.accelerated += 1
-        self._since_a_share = self._since_a_share + 1 if done.share == 1 else 0
+        memory.whole = memory.whole + 1 if done.share == 1 else 0
         self._measure_pull(tally)
         self._status["period_passes"] = passes
         self._status["pass_seconds"] = tally.typical.pass_seconds
@@ -238,9 +238,7 @@ class Controller:
             if gauges.gain < PLATEAU:
                 memory.step /= 2
                 gauges.restart()
-        elif (
-            residual := gauges.residual
-        ) <= 1 and self._since_a_share > 1:  # A share can miss a few busy slices.
+        elif (residual := gauges.residual) <= 1 and memory.whole > 1:  # A share can miss a few busy slices.
             memory.stage, memory.converged = Stage.FINISH, can_converge(self._problem)
         elif math.isfinite(residual):
             self._status["residual"] = residual
@@ -252,9 +250,11 @@ class Controller:
     def _may_guess(self, tally: Tally) -> bool:
         """A gauge tells of the center before its step, so waiting to know costs a whole pass more."""
         is_cheap = self._is_em and self._problem.has_private_slices and not self._memory.guessed
-        is_whole = len(tally.work) == self._problem.blocks and self._since_a_share > 1 and self.plan.gauge
-        # Falls grow a little milder. The first whole pass takes nearly all that the other slices had to give.
-        fall = self._gauges.fall**0.8 if self._since_a_share > 2 else 0
+        is_whole = len(tally.work) == self._problem.blocks and self._memory.whole > 1 and self.plan.gauge
+        fall = self._gauges.fall**0.8  # Falls grow a little milder.
+        if self._problem.warm or first_share(self._problem) <= 1 / 2:
+            # Of what other slices left to gain, the first whole pass takes nearly all. Or the data differ.
+            fall = 0 if self._memory.whole == 2 else 1
         expected = self._gauges.residual * min(max(fall, 1 / NEAR_REST), 1)
         is_near = expected <= 1 and tally.precise
         return self.stage is Stage.TRAIN and is_cheap and is_whole and is_near
@@ -287,20 +287,21 @@ class Controller:
         return Rule(anew=plan.anew, mass=np.array([before, self._mass]))
 
     def _next_plan(self, *, first: bool) -> Plan:
-        """An epoch's `first` training builds the center anew. A block that has all rows may join later."""
+        """The `first` training of an epoch hears from every block, and later ones build on that."""
         memory, settings = self._memory, self._settings
         if self.stage is not Stage.TRAIN:
             return self._refit_plan(final=self.stage is Stage.FINISH)
         # Only counts can be kept up block by block. Other steps add up to the right one only all together.
-        waits = settings.method in ("sync", "average")
+        waits = first or settings.method in ("sync", "average")
         waits |= settings.method == "elastic" and not self._loss.by_counts
         gauge = self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1
         if gauge:
             self._ungauged = 0
         return replace(
             self._common_plan(),
-            barrier=waits or (first and not (self._is_em and self._problem.has_private_slices)),
-            anew=waits or first,
+            barrier=waits,
+            prompt=not self._quorum.behind,
+            anew=waits,
             caution=self._caution,
             momentum=self._momentum(),
             onward=self._onward(),

@@ -23,9 +23,7 @@ class Quorum:
         members = len(self._work)
         if len(ready) == members:
             return now
-        if self._began_at is None:
-            self._began_at = now
-        if len(ready) < QUORUM * members:
+        if self._began_at is None or len(ready) < QUORUM * members:
             return math.inf
         if self._reached_at is None:
             if sum(self._work[member] for member in ready) < QUORUM * sum(self._work):

@@ -75,9 +75,7 @@ class Stationarity:
         self._heard_before = self._heard_in.copy()
         blocks = list(tally.work)
         self._heard_in[blocks], self._entries[blocks] = self.steps, [size for _, size in tally.work.values()]
-        if tally.first and self.rounds:
-            self._backdate(tally.first)
-        self._total = add_gauges([self._total, tally.first, tally.change]) or self._total
+        self._total = add_gauges([self._total, tally.change]) or self._total
         if gauged:
             loss = self._total.loss
             latest = Round(self.steps, self._travelled, loss, np.asarray(self._total.groups))
@@ -137,18 +135,11 @@ class Stationarity:
             for s in shifts
         ]
 
-    def _backdate(self, first: Gauge) -> None:
-        """Takes late blocks' first gauges to have held in the rounds that they missed."""
-        groups = 0 if first.groups is None else first.groups
-        self.rounds = [r._replace(loss=r.loss + first.loss, groups=r.groups + groups) for r in self.rounds]
-        self._first_loss += first.loss
-        self._least_loss += first.loss
-
     def _residual(self) -> float:
         first = len(self.rounds) - 1 - self.window
         while first >= 0 and self._staleness(self.rounds[first].step) > STALE:
             first -= 1
-        if first < 0 or not self._heard_before.all():
+        if first < 0:
             return np.inf
         _, travelled, losses, groups = map(np.array, zip(*self.rounds[first:], strict=True))
         loss_slope, doubt = _slopes(travelled, losses[:, None])

@@ -31,10 +31,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     precise: bool
     finite: bool
     mass: np.ndarray | None
-    first: Gauge | None
-    """The gauges of the blocks that had given none before."""
     change: Gauge | None
-    """What the others' have changed by."""
+    """What the gauges have changed by, from none at first."""
 
     @classmethod
     def add(cls, terms: Sequence["Tally"]) -> "Tally":
@@ -51,7 +49,6 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
             all(term.precise for term in terms),
             all(term.finite for term in terms),
             np.sum(masses, axis=0) if masses else None,
-            add_gauges(term.first for term in terms),
             add_gauges(term.change for term in terms),
         )
 
@@ -77,8 +74,7 @@ class Tallier:
             report.precise,
             report.finite and (gauge is None or bool(np.isfinite(gauge.loss))),
             report.mass,
-            None if last else gauge,
-            _plus(gauge, last, -1) if gauge and last else None,
+            _plus(gauge, last, -1) if gauge and last else gauge,
         )
 
 

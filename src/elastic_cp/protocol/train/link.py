@@ -54,7 +54,7 @@ class Link:
         self._take(factors, work.step, work.snapshot)
 
     async def exchange(
-        self, proposals: list[Proposal | None], report: Report, *, barrier: bool
+        self, proposals: list[Proposal | None], report: Report, *, prompt: bool
     ) -> tuple[Plan | None, list[Array]]:
         """Returns the plan for the next period, if there is one, and the center's rows."""
         session, block = self._session, self.work.block
@@ -64,7 +64,7 @@ class Link:
             for shard, part in self._cut(proposals).items()
         }
         with span("exchange", block=block, sequence=sequence) as details:
-            if barrier:
+            if prompt:
                 fresh = session.scope.spawn(self._gather(lambda shard: m.StageAndRead(stages[shard])))
             else:
                 stagings = [session.peers.insist(self._addresses[s], each) for s, each in stages.items()]

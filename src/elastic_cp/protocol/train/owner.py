@@ -74,7 +74,7 @@ class Owner:
         return own
 
     async def parts(self, exchanges: Mapping[int, int]) -> list[Part]:
-        """Behind a barrier a step is sealed without waiting for acknowledgements, so parts may be late."""
+        """A step may be sealed without waiting for acknowledgements, so parts may be late."""
         await self._arrived.until(lambda: exchanges.keys() <= self._staged.keys())
         return [self._staged[block] for block in exchanges]
 

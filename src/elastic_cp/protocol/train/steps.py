@@ -5,7 +5,7 @@ Rules:
 - Every node gets the steps that concern it. Each names the one before, so it may travel by any route:
   with the answer to the node's own worker if no other node waits for it, and else as a call.
 - A step that carries the order to save reaches every owner, so all shards are pinned as of that one step.
-- No step carries that order before every block has been in one, since its private rows may not be fitted.
+- No step carries that order while some block's private rows are yet to be fitted.
 """
 
 import asyncio
@@ -66,7 +66,7 @@ class Steps:
         self.step = start.snapshot.step
         self._start = start
         self._resumable = resumable
-        self._unheard = set(range(count))
+        self._unfitted = set(start.unfitted)
         self._view = view
         self._layout = layout
         self._controller = controller
@@ -98,7 +98,7 @@ class Steps:
             sequence, owners, refit = (
                 self.sequences[block],
                 self._owners[block],
-                block in self._start.unfitted,
+                block in self._unfitted,
             )
             return m.Work(
                 epoch, problem, block, sequence, owners, plan, relays[block], head, step, snapshot, refit
@@ -131,7 +131,7 @@ class Steps:
 
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
         while True:
-            wait_s = self._controller.seal_at(self._arrivals, now()) - now()
+            wait_s = self._controller.seal_at(self._arrivals, now()) - now() if self._arrivals else math.inf
             if wait_s > 0:
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
                 continue
@@ -142,9 +142,9 @@ class Steps:
             if decision.verdict is Verdict.DIVERGED:
                 raise Diverged
             final = decision.verdict is not Verdict.CONTINUE
-            self._unheard -= tally.work.keys()
+            self._unfitted -= tally.work.keys()
             # A save just before the last step would only hold that up, and then be replaced.
-            is_worth_saving = decision.may_save and is_whole and not (self._unheard or decision.plan.final)
+            is_worth_saving = decision.may_save and is_whole and not (self._unfitted or decision.plan.final)
             pin = final or (is_worth_saving and wants_pin())
             self._seal(sorted(tally.work), decision, pin=pin, final=final)
             if pin:

@@ -45,7 +45,8 @@ class Working:
 
         plan: Plan | None = request.plan
         while plan is not None:
-            plan, factors = await link.exchange(*await train(plan, factors), barrier=plan.barrier)
+            prompt = plan.barrier or plan.prompt
+            plan, factors = await link.exchange(*await train(plan, factors), prompt=prompt)
 
     async def hurry(self, request: m.Hurry) -> None:
         self._hurried.add((request.block, request.sequence))
