@@ -26,10 +26,12 @@ from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from tests.model import planted
+from tests.model.counts import cosines
 from tests.model.inprocess import Job, Partitioned
 
 MOST_SHORTFALL = MOST_GAIN = 0.01
 MOST_GROUP_GAIN = 0.25
+LEAST_LIKENESS = 0.9
 NOTHING = 1e-6
 """Of the tensor's sum. A model that gains less on the null model has no gain to take a ratio of."""
 
@@ -107,6 +109,8 @@ class Case:
     settings: dict = field(default_factory=dict)
     slowdowns: dict[int, float] = field(default_factory=dict)
     most_exchanges: int = 400
+    distinct: bool = False
+    """Whether the planted components are so distinct that each must be found."""
     fast: bool = False
     """Whether the tests run it too."""
 
@@ -141,6 +145,9 @@ CASES = {
     "districts, gaussian": Case(DISTRICTS, 16, (2, 8, 1), True, {"loss": "gaussian"}, fast=True),
     "districts, gaussian, 8x1": Case(DISTRICTS, 16, (8, 1, 1), True, {"loss": "gaussian"}),
 }
+for _loss in ("poisson", *LOSSES.split()):
+    _draw = partial(of_loss, loss=_loss, shape=(300, 30, 24), rank=8)
+    CASES[f"eight, {_loss}"] = Case(_draw, 8, (4, 1, 1), settings={"loss": _loss}, distinct=True)
 for _loss in LOSSES.split():
     _draw = partial(of_loss, loss=_loss, shape=(200, 20, 12), rank=3)
     CASES[_loss] = Case(_draw, 3, (4, 1, 1), settings={"loss": _loss})
@@ -175,6 +182,8 @@ def judged(name: str, seed: int) -> dict:
             figures["shortfall"] = (ours - best).sum() / abs((null - best).sum())
     limits = {"shortfall": MOST_SHORTFALL, "gain": MOST_GAIN, "group": MOST_GROUP_GAIN}
     faults = [key for key, most in limits.items() if not figures[key] <= most]
+    likeness = np.abs(np.prod(list(map(cosines, drawn.truth[1:], found.factors[1:])), axis=0))
+    faults += ["missed"] * bool(case.distinct and likeness.max(axis=1).min() < LEAST_LIKENESS)
     faults += ["rollback"] if job.setbacks else ["stopped"] * (job.verdict is not Verdict.CONVERGED)
     return figures | {"faults": faults}
 

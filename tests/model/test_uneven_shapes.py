@@ -97,13 +97,13 @@ def test_rows_that_the_same_slices_use_are_tied_and_their_counts_are_kept():
 
 def test_a_search_beats_one_that_ties_no_rows_where_most_rows_are_quiet(monkeypatch):
     week = Neighbourhoods(20_000, 3000, seed=3)
-    draws = [week.draw(day, cohort) for day in range(3) for cohort in range(week.cohorts)]
+    draws = [week.draw(day, cohort) for day in range(7) for cohort in range(week.cohorts)]
     *coords, values = (np.concatenate([draw[name] for draw in draws]) for name in COLUMNS)
-    tensor = Partitioned(np.column_stack(coords), values, (20_000, 3000, 72, 9), (4, 1, 1, 1))
+    tensor = Partitioned(np.column_stack(coords), values, (20_000, 3000, 168, 9), (4, 1, 1, 1))
 
     def fit():
         return Job(tensor, Settings(rank=24), entry_s=1e-6, searchers=6).run().fit()
 
     tied = fit()
     monkeypatch.setattr(grouping, "GROUPS", 3000)
-    assert tied > 1.002 * fit()
+    assert tied > 1.005 * fit()

@@ -9,10 +9,8 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.losses import Loss, loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.scoring.zeros import ZERO, AllCells, beyond_absent, in_float64
+from elastic_cp.model.scoring.zeros import CHUNK, ZERO, AllCells, beyond_absent, in_float64
 
-CHUNK = 1 << 15
-"""Entries handled at a time, so that the temporary arrays stay in the cache."""
 ALWAYS_VISITED_ENTRIES = 10_000_000
 NEGLIGIBLE_AN_ENTRY = 1e-4
 

@@ -25,6 +25,7 @@ EXACT_TENSOR_CELLS = 1 << 23
 EVEN_SHARE = 0.25
 """The share of each mode's draws that ignores the margins, so that quiet rows are seen too."""
 CHUNK = 1 << 15
+"""Entries handled at a time, so that the temporary arrays stay in the cache."""
 ZERO = np.zeros(1)
 
 

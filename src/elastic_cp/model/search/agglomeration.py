@@ -5,8 +5,8 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.kernel import column_sums, entropies
 
-COMPARED_ROWS = 1 << 14
-"""Leading rows of each mode, which are a fair sample."""
+COMPARED_ROWS = 1 << 12
+"""Leading rows of each mode, slices included, which are a fair sample."""
 
 
 class Agglomeration:

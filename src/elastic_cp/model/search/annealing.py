@@ -16,14 +16,14 @@ import numpy as np
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.search.agglomeration import merged_down
+from elastic_cp.model.search.agglomeration import COMPARED_ROWS, merged_down
 from elastic_cp.model.search.grouping import Grouping
-from elastic_cp.model.search.samples import Sample
+from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.training.slice_rows import slice_totals
 
 INNER = Inner(8, 0.05)
-MEMORY_PER_ROW, MEMORY_SLICES_PER_COMPONENT = 5, 16
+MEMORY_PER_ROW = 5
 LEAST_MEMORY, MOST_MEMORY = 30_000, 800_000
 """The running average's memory is in nonzeros."""
 MOST_EFFORT = 4
@@ -38,7 +38,6 @@ those that the model itself prefers."""
 COOL = 0.15
 """The most heat at which trials are compared, and at which a sample's model is handed on."""
 MOST_SPLITS = 64
-COMPARED_SLICES = 3000
 MISFITS = 0.005
 """The part of the slices from which a trial starts one new component."""
 
@@ -123,7 +122,7 @@ class _Oven:
     @property
     def memory(self) -> float:
         entries, slices = len(self._sample.values), max(1, len(self._sample.starts) - 1)
-        by_slices = self.effort * MEMORY_SLICES_PER_COMPONENT * self._rank * entries / slices
+        by_slices = self.effort * SLICES_PER_COMPONENT * self._rank * entries / slices
         wanted = max(MEMORY_PER_ROW * int(self._sizes.sum()), by_slices, LEAST_MEMORY)
         return max(1.0, min(wanted, MOST_MEMORY, entries))
 
@@ -161,7 +160,7 @@ class _Oven:
     @functools.cached_property
     def _watched(self) -> tuple[Block, Array, Array]:
         """The slices on which components are compared, with their totals and the null model's losses."""
-        some = run_of_slices(self._sample, 0, min(COMPARED_SLICES, len(self._sample.starts) - 1))
+        some = run_of_slices(self._sample, 0, min(COMPARED_ROWS, len(self._sample.starts) - 1))
         return some, slice_totals(some), self.null_losses(some)
 
     def surveyed(self, counts: list[Array]) -> tuple[list[Array], list[Array]]:

@@ -15,7 +15,7 @@ GROUPS = 150
 DIMENSIONS = 16
 ROUNDS = 8
 """Of the power method, and then of k-means."""
-GLIMPSE, MOST_STRIDE = 16, 4
+GLIMPSE = 16
 """With few rows to learn, more slices are worth more than all the entries of each. So the sample keeps only
 every few entries, and at least so many of a mean slice's."""
 
@@ -43,10 +43,6 @@ class Grouping:
         sizes.insert(sample.slice_mode, len(sample.starts) - 1)
         self.sample = replace(sample, sizes=tuple(sizes))
 
-    @property
-    def ties_any(self) -> bool:
-        return bool(self._groups)
-
     def summed(self, counts: list[Array]) -> list[Array]:
         found = list(counts)
         for mode, (groups, _) in self._groups.items():
@@ -62,7 +58,7 @@ class Grouping:
 
 def _thinned(sample: Block) -> Block:
     """A copy."""
-    stride = min(max(len(sample.values) // (len(sample.starts) * GLIMPSE), 1), MOST_STRIDE)
+    stride = max(len(sample.values) // (len(sample.starts) * GLIMPSE), 1)
     indices, values = sample.indices[::stride].copy(), sample.values[::stride].copy()
     return replace(sample, starts=-(-sample.starts // stride), indices=indices, values=values)
 

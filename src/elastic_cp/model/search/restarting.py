@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array, run_of_slices
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.problem import Problem, Totals
-from elastic_cp.model.search.samples import Sample, wanted_entries
+from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample, wanted_entries
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
 from elastic_cp.model.training.center import initial_rows
@@ -21,7 +21,6 @@ from elastic_cp.model.training.general import GeneralReplica
 
 ENTRIES = (15, 50_000, 1_000_000)
 """As in `samples.py`."""
-SLICES_PER_COMPONENT = 16
 STEPS = (1, 1, 1, 1, 1, 1 / 2, 1 / 4, 1 / 8)
 MOMENTUM = 0.5
 GENERATIONS = 2

@@ -20,6 +20,8 @@ SIGNED_TRAINING = (10, 1_000_000, 4_000_000)
 VALIDATION = (4, 400_000, 6_000_000)
 """A sample's nonzeros: for each entry of the shared rows, at least, and at most. A trial takes a step on the
 common one before it is scored there. With a third as many, the trial that learns them by heart would win."""
+SLICES_PER_COMPONENT = 16
+"""The least that a step of a trial rests on."""
 COUNTED = 64_000_000
 """The nonzeros, over all searchers, on which an earlier result's patterns are counted."""
 ALIKE = 1.25

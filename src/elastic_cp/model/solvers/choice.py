@@ -12,11 +12,8 @@ from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
 from elastic_cp.model.solvers.newton import NewtonSteps
 from elastic_cp.model.solvers.pooled import PooledLogLinkSteps, TiltedLogLinkSteps
 from elastic_cp.model.solvers.squares import ExactGaussianSteps, GaussianSteps, SparseHuberSteps
-from elastic_cp.model.solvers.steps import Steps, are_listed, lists_its_cells
+from elastic_cp.model.solvers.steps import JOINT_PACE, Steps, are_listed, lists_its_cells
 from elastic_cp.model.solvers.units import ridge_in_units, unit_of
-
-JOINT_PACE = 1.2
-"""Shared among the modes that move at once. Their steps can add up, and past 4/3 the momentum swings."""
 
 
 def can_converge(problem: Problem) -> bool:

@@ -18,8 +18,6 @@ from elastic_cp.model.solvers.newton import NewtonSteps, Term
 
 LARGEST_SLICE_CHANGE = 2.0
 """Of the model at any cell that a slice's step looks at."""
-HOT = 1000.0
-"""A slice whose model expects this many times its count has run away."""
 EXTREME_DEVIATIONS = 3.0
 SAMPLED_SLICE_STEP = 0.3
 EXTREME_SHARE = 0.3
@@ -39,14 +37,7 @@ class LogLinkSteps(NewtonSteps):
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
         if not rows.any():
             rows = self._level_rows(chunk)
-        terms = self._terms(chunk, rows)
-        moved = self._newton_step(chunk, rows, terms, step)
-        # Newton's method lowers an exponent by only 1 a step. The loss is convex in a row, so a row that is
-        # far too high gains more by going half of the way to a harmless one.
-        hot = terms[-1].cells.per_slice(terms[-1].slope) > HOT * (chunk.nonzeros.per_slice(chunk.x) + 1)
-        if hot.any():
-            moved[hot] = ((rows + self._level_rows(chunk)) / 2)[hot]
-        return moved
+        return super().refit(chunk, rows, step)
 
     def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
         # Taking the scale's part out of a gradient would spread the busy rows' noise over the quiet ones.

@@ -16,7 +16,7 @@ from elastic_cp.model.solvers.absent import drop_nonzeros
 from elastic_cp.model.solvers.arithmetic import all_but_each, blend, column_sums, row_dots
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
-from elastic_cp.model.solvers.steps import Steps
+from elastic_cp.model.solvers.steps import JOINT_PACE, Steps
 
 LEAST_MODEL = np.float32(1e-25)
 TINY = np.float32(1e-30)
@@ -35,8 +35,6 @@ LEAST_ABSENT = 1e-3
 MOST_GROWTH = 2.0
 """Of an entry in a step, under the beta loss or with damping. Its ratio has no bound where the model is far
 below a value, and all modes take their steps at once."""
-MODES_AT_ONCE = 1.5
-"""Unless a step is nearly EM's, those of the modes together correct a cell's error at most so many times."""
 LEAST_RISE = 0.2
 """A sampled rise is not believed below this part of what the component would have alone."""
 
@@ -66,7 +64,7 @@ class MultiplicativeSteps(Steps):
         self._anchored = self._discounted or (self._power > 1 and not self.listed)
         """Whether only the rise's ratio to a closed form is sampled."""
         if self._power != 1 or self.listed:
-            self.pace = min(1.0, MODES_AT_ONCE / len(block.sizes))
+            self.pace = min(1.0, JOINT_PACE / (len(block.sizes) - (not replicated)))
         if self._power > 1:
             self.momentum = Steps.momentum  # Its sampled rise is too noisy for more.
         self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0

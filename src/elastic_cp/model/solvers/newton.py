@@ -71,9 +71,7 @@ class NewtonSteps(Steps):
         self._systems: Sequence[System] = ()
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        return self._newton_step(chunk, rows, self._terms(chunk, rows), step)
-
-    def _newton_step(self, chunk: Chunk, rows: Array, terms: Sequence[Term], step: float) -> Array:
+        terms = self._terms(chunk, rows)
         gradient = self._slice_gradient(terms, rows)
         move = self._slice_hessian.solve(gradient, self._slice_curvatures(chunk, terms))
         changes = [term.cells.predict(move, self.others) for term in terms]

@@ -15,6 +15,8 @@ LISTED_TENSOR_CELLS = 1 << 17
 """A block that is this dense, or part of a tensor this small, visits all its cells and samples none."""
 LEAST_DRAWS = 1 << 14
 """In a pass over the whole tensor. A small one can afford them, and would not come to rest with fewer."""
+JOINT_PACE = 1.2
+"""Shared among the modes that move at once. Their steps can add up, and past 4/3 the momentum swings."""
 NO_VALUE = np.zeros(1, np.float32)
 
 

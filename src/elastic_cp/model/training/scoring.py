@@ -10,11 +10,10 @@ from elastic_cp.model.exchange import Score
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.losses import Loss, loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.scoring.zeros import AllCells, beyond_absent
+from elastic_cp.model.scoring.zeros import CHUNK, AllCells, beyond_absent
 from elastic_cp.model.solvers.cells import Cells, padded
 from elastic_cp.model.solvers.chunks import slices_holding
 
-CHUNK_ENTRIES = 1 << 15
 LEAST_KERNEL_EPSILON = 1e-30
 
 
@@ -59,7 +58,7 @@ def predictions(block: Block, factors: Sequence[Array]) -> Iterator[tuple[slice,
     """Runs of slices, each with its nonzeros, their values and the model there."""
     others, first = [other for mode, other in enumerate(factors) if mode != block.slice_mode], 0
     while first < block.sizes[block.slice_mode]:
-        last = slices_holding(block, first, CHUNK_ENTRIES)
+        last = slices_holding(block, first, CHUNK)
         cells, run = Cells.of_slices(block, first, last), slice(first, last)
         x = block.values[block.starts[first] : block.starts[last]].astype(np.float64)
         yield run, cells, x, cells.predict(factors[block.slice_mode][run], others, exactly=True)
