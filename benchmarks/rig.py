@@ -179,7 +179,7 @@ class SlowReplica:
     """Sleeps whenever the replica asks whether to stop, so that its own clock sees a slow processor."""
 
     def __init__(self, replica, slowdown: float) -> None:
-        self._replica, self._slowdown = replica, slowdown
+        self._replica, self._slowdown, self.momentum = replica, slowdown, replica.momentum
 
     @contextlib.contextmanager
     def _paced(self) -> Iterator:
@@ -211,8 +211,8 @@ def _noting_gauges(path: Path) -> type[Controller]:
             self.gain, self.made_at = 0.0, time.monotonic()
 
         def step(self, tally, now):
-            if gauges := [gauge for gauge in (tally.first, tally.change) if gauge]:
-                self.gain += sum(gauge.null - gauge.loss for gauge in gauges)
+            if tally.change:
+                self.gain += tally.change.null - tally.change.loss
                 with path.open("a") as file:
                     print(self.made_at, self.gain, file=file)
             self.made_at = time.monotonic()
