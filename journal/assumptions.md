@@ -56,7 +56,7 @@ Sources: the 3.4 configuration page, `CHANGELOG/README.md`, `isTxnReadonly` in t
 
 ## TLS
 
-Source: Python's `ssl` documentation. uvloop's own TLS is used only under aiohttp.
+Source: Python's `ssl` documentation. uvloop's own TLS is used only for the ledger.
 
 | Assumed | Found | Now |
 |---|---|---|

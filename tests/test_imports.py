@@ -94,7 +94,7 @@ def test_the_protocol_has_no_sockets_threads_or_database_of_its_own():
             "cluster.processes.parent protocol.node",
             "elastic_cp.client elastic_cp.cli cryptography jinja2 pandas rich typer",
         ),
-        ("cluster.local", "numpy aiohttp"),
+        ("cluster.local cluster.ledger.etcd_ledger", "numpy aiohttp"),
         ("client.api.fitting", "numpy"),
         ("cli", "numpy"),
         ("__main__", "asyncio msgspec typer"),

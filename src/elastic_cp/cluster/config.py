@@ -98,7 +98,7 @@ class ClusterConfig:
         return None if self.is_local else self._tls(ssl.PROTOCOL_TLS_SERVER)
 
     def open_ledger(self) -> Ledger:
-        # Imported here because aiohttp is slow to import, and a local cluster never needs it.
+        # Imported here so that a client pays only for the ledger that it uses.
         if self.caller_tls is None:
             from elastic_cp.cluster.ledger.sqlite_ledger import SqliteLedger
 

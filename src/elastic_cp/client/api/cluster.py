@@ -37,7 +37,7 @@ _JOIN_TIMEOUT_S = 120.0
 
 
 async def _why_waiting(config: ClusterConfig, network: Network) -> list[str]:
-    from elastic_cp.cluster.ledger.operating import why_waiting  # aiohttp is slow to import.
+    from elastic_cp.cluster.ledger.operating import why_waiting  # Only a ledger that waits needs it.
 
     return await why_waiting(config, network)
 

@@ -10,9 +10,9 @@ import ssl
 from collections.abc import Sequence
 from typing import Any
 
-import aiohttp
 import msgspec
 
+from elastic_cp.cluster.ledger.https import NotSent, Poster
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.tasks import abandon, now
 
@@ -23,7 +23,7 @@ HEDGE_AFTER_S = 0.4
 """Or twice what the last answer took, so that a slow ledger is not given more work."""
 PAGE_KEYS = 1024
 PROBE_S = 6.0
-_FAILURES = (aiohttp.ClientError, OSError, ValueError)
+_FAILURES = (OSError, ValueError)
 
 
 class _AnswerTooLarge(LedgerUnavailable):
@@ -35,10 +35,9 @@ class Gateway:
 
     def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext) -> None:
         self._addresses = addresses
-        self._tls = tls
+        self._poster = Poster(tls)
         self._preferred = random.randrange(len(addresses))
         self._took_s = 0.0
-        self._session: aiohttp.ClientSession | None = None
 
     async def post(self, path: str, request: dict[str, Any]) -> tuple[Any, bool]:
         """The first answer, and whether another attempt may have had an effect, or may have one yet.
@@ -62,7 +61,7 @@ class Gateway:
                     try:
                         answer = attempt.result()
                     except _FAILURES as error:
-                        in_doubt |= not isinstance(error, aiohttp.ClientConnectorError)
+                        in_doubt |= not isinstance(error, NotSent)
                         failures[member] = f"{self._addresses[member]}: {_cause(error)}"
                     else:
                         self._preferred, self._took_s = member, now() - began
@@ -82,17 +81,12 @@ class Gateway:
             raise LedgerUnavailable(f"the ledger is unavailable ({address}: {_cause(error)})") from None
 
     async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
+        self._poster.close()
 
     async def _post_once(self, address: str, path: str, body: bytes) -> Any:
-        if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=self._tls, keepalive_timeout=120)
-            self._session = aiohttp.ClientSession(connector=connector)
-        url, deadline = f"https://{address}/v3/{path}", aiohttp.ClientTimeout(total=ATTEMPT_S)
-        async with self._session.post(url, data=body, timeout=deadline) as response:
-            text = await response.read()
-        if response.status != 200:
+        async with asyncio.timeout(ATTEMPT_S):
+            status, text = await self._poster.post(address, f"/v3/{path}", body)
+        if status != 200:
             if b"received message larger than max" in text:
                 raise _AnswerTooLarge(text[:200].decode(errors="replace"))
             raise ValueError(text[:200].decode(errors="replace"))
@@ -175,8 +169,8 @@ def _entries(found: dict[str, Any]) -> dict[str, Entry]:
 
 
 def _cause(error: Exception) -> str:
-    if isinstance(error, aiohttp.ClientConnectorCertificateError):
-        detail = getattr(error.certificate_error, "verify_message", error.certificate_error)
+    if isinstance(error.__cause__, ssl.SSLCertVerificationError):
+        detail = error.__cause__.verify_message
         return f"its certificate fails against these keys, which may be another cluster's ({detail})"
     return str(error) or "no answer in time"
 

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import secrets
+import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from elastic_cp import objects
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import placement
@@ -28,6 +30,7 @@ from elastic_cp.protocol.core.registry import Explain, Registry
 from elastic_cp.protocol.core.tasks import every, first, now
 from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
 from elastic_cp.protocol.load.messages import ListInputs
+from elastic_cp.protocol.load.object_listing import ListShare
 from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
@@ -198,14 +201,15 @@ class Control:
 
     async def sees(self, patterns: Sequence[str]) -> bool | None:
         """Whether any node may read, and finds, a file for these patterns. None if a silent one might."""
-        request = ListInputs(tuple(patterns))
+        whole, first_object = ListInputs(tuple(patterns)), ListShare(tuple(patterns), 0, sys.maxsize)
+        request: Request[Any] = first_object if all(map(objects.is_url, patterns)) else whole
 
         async def finds(member: Member) -> bool | None:
             try:
                 listing = await ask(self.network, member.address, request, LISTING_TIMEOUT_S)
             except InputError:
                 return False
-            return None if listing is None else bool(listing)
+            return None if listing is None else bool(listing if request is whole else listing[1])
 
         one_a_machine = [nodes[0] for nodes in placement.by_machine(await self.alive())]
         answers = await every(map(finds, one_a_machine[:1]))
