@@ -115,6 +115,7 @@ def main():
             time.sleep(GAP_S)
             time_recovery(job, args.phase, name, victims(), how)
         job.wait()
+        print(*(event.text for event in job.logs() if event.kind == "failure"), sep="\n")
         result = job.export(Path(folder, "result"))
         print(f"fit {result.summary.fit:.5f}, verified: {verify(result, args.input).agrees}")
 

@@ -23,7 +23,7 @@ How can survivors keep stepping while a machine is paused?
 | A standby owner takes over within the epoch | It needs the same verdict, and then does what a new epoch does in 0.14 s |
 | **Give the node up about as soon as a recovery is cheaper than more waiting** | Chosen: 2 s for jobs past loading. A load waits 3 s, since a wrong verdict there costs a reading of the input. |
 | The same at 1.75 s | 0.25 s better. But the parent's and the leader's clocks both tick at 0.25 s, and a pause of 1.2 s was judged a failure. |
-| Start the survivors before the lost block is fetched | Not built. It saves at most the fetch, and a late block costs a step or two. Its refit no longer holds up the first step under `elastic`. |
+| Start the survivors before the lost block is fetched | Not built. A first step without a barrier was tried: a block that joined four steps late knocked the center back, and the fit took 16 exchanges in place of 13. |
 
 A node that is only missed by the leader, and speaks through another host, still gets the whole patience: a path that has been idle can take seconds to wake, and a paused speaker must not take its row along.
 That also showed that a paused machine of many nodes had always cost the whole patience, 8 s at 512 nodes, since no neighbour on another host could miss it. It now costs 3 s.
@@ -33,7 +33,7 @@ The cost: a healthy node that freezes for about 1.5 s in training ends an epoch,
 ## Two blocks on one core
 
 A lost block went to a node that had one, so every later barrier, the score, the last refit and the export waited for twice the work. Now one node in 64 gets no block, the leader first. So the loss of 1% of the machines
-finds room, and a killed coordinator loses no block. It costs 1.6% of every pass, and the block crosses the network. **The gain is reasoned, not measured**: `--grid` gives a job without spares to compare.
+finds room, and a killed coordinator loses no block. It costs 1.6% of every pass, and the block crosses the network. On 64 VMs two clean jobs took 10.1 and 8.3 s, against 10.2 and 8.5 without. **The gain is reasoned, not measured**: `--grid` gives a job without spares to compare.
 Grids that split several modes keep all nodes, since they need a number with many factors.
 
 ## The stopping rule and the momentum
