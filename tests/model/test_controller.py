@@ -179,9 +179,8 @@ def test_a_last_refit_that_was_guessed_ends_the_fit_only_if_its_own_gauge_shows_
     assert not controller_for(controller.memory()).plan.final
     assert run(controller, lambda _: report(explained[3], stride=0.0), steps=1)[0] is verdict
     if verdict is Verdict.CONTINUE:
-        for step in range(10):
-            assert not controller.plan.refit
-            run(controller, lambda _, step=step: report(explained[3] + 6e-5 * step), steps=1)
+        creeping = run(controller, lambda step: report(explained[3] + 1e-4 * step), steps=2)
+        assert creeping[0] is Verdict.CONTINUE and not controller.plan.refit
 
 
 def test_late_blocks_get_three_halves_of_the_time_that_the_quorum_took():

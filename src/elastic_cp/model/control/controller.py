@@ -13,7 +13,7 @@ In TRAIN, each round of gauges leads to one of these:
     the loss rose markedly       drop the momentum; if there was none, halve the caution
     a plateau, and not precise   halve the step
     at rest, and precise         finish
-    the next is expected to be   let the last refit gauge it, once in a fit; if it is not, train on
+    the next is expected to be   let the last refit gauge it; if it is not, train on
 
 The controller does no I/O, and knows no time but the `now` that it is given.
 """
@@ -97,7 +97,7 @@ class Memory(msgspec.Struct):
     """Steps since the momentum was dropped."""
     trend: Trend = Trend()
     guessed: bool = False
-    """Whether a last refit has been tried before the fit was known to rest."""
+    """Whether a last refit was begun before the fit was known to rest, and has not ended."""
 
 
 class Controller:
@@ -143,6 +143,7 @@ class Controller:
         self._stopping |= self._is_out_of_time(tally, now)
         if done.final and done.gauge:
             self._gauges.record(tally, gauged=True)
+            self._memory.guessed = False
             if (is_at_rest := self._gauges.residual <= 1) or self._stopping:
                 self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest
         if done.final and self.stage is Stage.FINISH:
@@ -250,11 +251,11 @@ class Controller:
     def _may_guess(self, tally: Tally) -> bool:
         """A gauge tells of the center before its step, so waiting to know costs a whole pass more."""
         is_cheap = self._is_em and self._problem.has_private_slices and not self._memory.guessed
-        is_whole = len(tally.work) == self._problem.blocks and self._memory.whole > 1 and self.plan.gauge
+        is_whole = len(tally.work) == self._problem.blocks and self._memory.whole > 1 and not self.plan.refit
         fall = self._gauges.fall**0.8  # Falls grow a little milder.
         if self._problem.warm or first_share(self._problem) <= 1 / 2:
             # Of what other slices left to gain, the first whole pass takes nearly all. Or the data differ.
-            fall = 0 if self._memory.whole == 2 else 1
+            fall = {2: 0, 3: fall}.get(self._memory.whole, 1)
         expected = self._gauges.residual * min(max(fall, 1 / NEAR_REST), 1)
         is_near = expected <= 1 and tally.precise
         return self.stage is Stage.TRAIN and is_cheap and is_whole and is_near
