@@ -77,7 +77,7 @@ async def test_a_small_job_runs_beside_a_large_one_and_a_large_one_waits(world):
 async def test_a_large_job_leaves_room_for_the_leader_and_the_small_ones_that_are_there(world):
     small = await training(world, exchanges=ENDLESS)
     large = await training(world, **LARGE)
-    assert len(machines(world, large)) == 20 and not machines(world, large) & machines(world, small)
+    assert len(machines(world, large)) == 25 - 2 * 4 and not machines(world, large) & machines(world, small)
     assert world.leader.machine not in machines(world, large) | machines(world, small)
     await cancel_all(world)
 
@@ -91,7 +91,7 @@ async def test_a_large_job_leaves_room_in_a_lull_and_none_after_a_lone_trial(wor
         await world.control.cancel(large)
         return len(machines(world, large))
 
-    assert [await machines_after(jobs) for jobs in (1, 2)] == [25, 20]
+    assert [await machines_after(jobs) for jobs in (1, 2)] == [25, 25 - 25 // 2]
 
 
 @shared(9)

@@ -13,7 +13,7 @@ from operator import attrgetter
 
 import msgspec
 
-from elastic_cp.model.search.tournament import ENOUGH
+from elastic_cp.model.search.tournament import ENOUGH, LEAST_COST, USUAL_RANK
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import JobRecord, Source
@@ -24,13 +24,11 @@ SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
 """With fewer searchers a search needs more generations, so nothing is gained by dividing them further."""
 ROWS_A_NODE = 2_000_000
 """With fewer, a node's passes over its block take less time than its exchanges."""
-LARGE_JOBS_PART = 0.8
-"""Of the nodes, if small jobs are there when it starts. Its steps wait for any node that it shares."""
-LARGE_JOBS_WEIGHT = 2
-"""So small jobs double up on the other nodes before they slow it."""
+HEADROOM = 2
+"""A large job leaves this many times the nodes that small ones lately kept busy, and at most half of all."""
 MOST_SMALL_JOBS_A_NODE = 3
 CROWDED_FOR_S = 30.0
-"""After jobs last ran side by side. A job cannot give nodes back, so in a lull it must not take them all."""
+"""How long jobs that ran side by side count. A job cannot give nodes back, so it leaves room in a lull."""
 LOAN_S = 10.0
 
 
@@ -93,7 +91,8 @@ class Allocation:
         self._line: dict[str, Claim] = {}
         self._freed = Signal()
         self._loan_ends: dict[str, asyncio.TimerHandle] = {}
-        self._crowded_until = -math.inf
+        self._crowds: list[tuple[float, int]] = []
+        """When a job lately started beside others, and how many nodes the small ones then kept busy."""
         self.in_turn = asyncio.Lock()
         """Held while a share is written to the ledger."""
 
@@ -125,7 +124,7 @@ class Allocation:
         """The nodes for the job's next epoch, unless it must wait. It keeps those that it had."""
         everyone = Share.of_all(self._members.usable())
         others = [each for each in self._line.values() if each is not claim]
-        large = {each.record.id for each in self._line.values() if _is_large(each, everyone)}
+        large = {each.record.id for each in self._line.values() if _is_large(each, len(everyone.workers))}
         is_large, small_jobs, load = claim.record.id in large, Counter[str](), Counter[str]()
         for other in others:
             ids = [node.id for node in other.share.workers] if other.share else []
@@ -135,12 +134,24 @@ class Allocation:
         holders = {node for each in claim.sources if each.upload for node in each.upload.stored.holders}
         load[self._leader.id] += 1  # Every job's steps wait for it.
 
-        def busyness(node: Member) -> tuple[bool, int, int, bool, bool]:
-            jobs = LARGE_JOBS_WEIGHT * load[node.id] + small_jobs[node.id]
-            return node.id not in had, jobs, load[node.id], node == self._leader, node.id not in holders
+        def busyness(node: Member) -> tuple[int, ...]:
+            """Small jobs crowd the other nodes before they share one with a large job, and slow all of it."""
+            jobs = small_jobs[node.id]
+            return (
+                node.id not in had,
+                jobs >= MOST_SMALL_JOBS_A_NODE,
+                load[node.id],
+                jobs,
+                node.id not in holders,
+            )
 
         company = [other for other in others if not (is_large and other.record.id in large)]
-        count = max(len(had), _wanted(claim, everyone, is_alone=not company and now() > self._crowded_until))
+        most = len(everyone.workers)
+        crowd = sum(_kept_busy(each, most, most) for job, each in self._line.items() if job not in large)
+        self._crowds = [(at, nodes) for at, nodes in self._crowds if now() - at < CROWDED_FOR_S]
+        left = min(most // 2, HEADROOM * max([crowd, *(nodes for _, nodes in self._crowds)]))
+        room = most - left if is_large else sum(not load[node.id] for node in everyone.workers)
+        count = max(len(had), _wanted(claim, most, room if company or self._crowds else None))
         ranked = sorted(placement.spread(everyone.members), key=busyness)
         workers = [node for node in ranked if node.works][:count]
         if claim.share is None:
@@ -155,7 +166,7 @@ class Allocation:
                 return None
             claim.waits = False
             if any(other.share for other in company):
-                self._crowded_until = now() + CROWDED_FOR_S
+                self._crowds.append((now(), crowd))
             self._freed.notify()  # The next in line may fit too.
         claim.share = everyone if len(workers) == len(everyone.workers) else _around(workers, ranked, claim)
         claim.used.update(node.id for node in claim.share.members)
@@ -198,23 +209,28 @@ class Allocation:
         return all(taken[host] + wanted <= free[host] for host, wanted in claim.memory.items() if taken[host])
 
 
-def _is_large(claim: Claim, everyone: Share) -> bool:
-    return claim.rows / ROWS_A_NODE > max(SMALLEST_TEAM, len(everyone.workers) / 2)
+def _is_large(claim: Claim, most: int) -> bool:
+    return claim.rows / ROWS_A_NODE > max(SMALLEST_TEAM, most / 2)
 
 
-def _wanted(claim: Claim, everyone: Share, *, is_alone: bool) -> int:
-    """Alone, as many workers as make the job any faster. In company, as many as it keeps busy."""
-    record, most = claim.record, len(everyone.workers)
-    if claim.wants_all or (is_alone and _is_large(claim, everyone)):
+def _wanted(claim: Claim, most: int, room: int | None) -> int:
+    """Alone, with no limit to its room, as many workers as make the job any faster."""
+    record, spec = claim.record, claim.record.spec
+    if claim.wants_all or (room is None and _is_large(claim, most)):
         return most
     if record.layout:
         return record.layout.grid.blocks * record.layout.grid.threads
-    useful = placement.block_count(most, int(claim.rows))
-    if not is_alone:
-        busy = min(claim.rows / ROWS_A_NODE, LARGE_JOBS_PART * most)
-        useful = min(useful, max(SMALLEST_TEAM * (len(record.ranks) or 1), math.ceil(busy)))
-    spec = record.spec
+    useful = placement.block_count(most, int(claim.rows)) if room is None else _kept_busy(claim, most, room)
     return max(useful, math.prod(spec.grid or ()), spec.owners or 0) if spec else useful
+
+
+def _kept_busy(claim: Claim, most: int, room: int) -> int:
+    """By its rows, or by searches that are to end in their fewest generations."""
+    costs = (min(max(rank / USUAL_RANK, LEAST_COST), 1) for rank in claim.record.ranks)
+    searchers = sum(math.ceil(ENOUGH[1] / ENOUGH[0] / cost) for cost in costs)
+    by_rows = math.ceil(claim.rows / ROWS_A_NODE)
+    busy = min(by_rows, room) if _is_large(claim, most) else max(by_rows, min(searchers, room))
+    return min(placement.block_count(most, int(claim.rows)), max(SMALLEST_TEAM, busy))
 
 
 def _around(workers: Collection[Member], ranked: Sequence[Member], claim: Claim) -> Share:
