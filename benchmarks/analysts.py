@@ -17,7 +17,7 @@ import random
 import statistics
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -36,13 +36,15 @@ RANK = 16
 WEEKLY_AFTER_S = 5.0
 WORSE_FIT = 0.01
 SLOWEST_SHOWN = 8
+SPANS_SHOWN = 8
 STAGES = {"takeover": "recover", "survey": "load", "shuffle": "load", "labels": "load", "build": "load"}
 SECONDS = ("all", "submit", "list", "queue", "load", "search", "train", "save", "recover", "notice", "export")
 CAUSES = ("ledger", "leader", "client", "workers", "others", "weekly")
 LEGEND = """Seconds by stage. notice: from the job's end until its client knew. ledger: all its writes.
 leader, client: how busy the leader's process and this machine were, from 0 to 1.
 others: how many other analysts' jobs its most shared worker had, on average.
-weekly: the part of its time in which the weekly fit worked on one of its workers."""
+weekly: the part of its time in which the weekly fit worked on one of its workers.
+Below a single job: its longest kinds of span, each on its slowest node, and how busy that node was."""
 
 
 @dataclass
@@ -58,6 +60,7 @@ class Run:
     spent: Counter[str]
     """The columns of the table."""
     workers: set[str] = field(default_factory=set)
+    longest: str = ""
     working: tuple[float, float] = (0.0, 0.0)
 
 
@@ -104,6 +107,17 @@ def read_trace(cluster: elastic_cp.Cluster, run: Run) -> None:
         spent["leader"] = 1e3 * sum(bar["args"]["cpu_ms"] for bar in calls) / sum(bar["dur"] for bar in calls)
     run.workers = {nodes[bar["pid"]] for bar in bars if bar["name"] == "Work"}
     spent["workers"] = len(run.workers)
+    by_node: dict[tuple[str, int], list[dict]] = defaultdict(list)
+    for bar in bars:
+        if bar["pid"] != 1 and not bar["name"].startswith("call "):
+            by_node[bar["name"], bar["pid"]].append(bar)
+    longest = {}
+    for (name, pid), own in sorted(by_node.items(), key=lambda item: -sum(bar["dur"] for bar in item[1])):
+        micros, cpu_ms = sum(bar["dur"] for bar in own), sum(bar["args"]["cpu_ms"] for bar in own)
+        longest.setdefault(
+            name, f"{name} {micros / 1e6:.1f} on {nodes[pid]} ({1e3 * cpu_ms / max(1, micros):.1f})"
+        )
+    run.longest = ", ".join(list(longest.values())[:SPANS_SHOWN])
     start = next(bar["ts"] for bar in phases if bar["name"] == "survey")
     run.working = submitted_at + start / 1e6, submitted_at + (phases[-1]["ts"] + phases[-1]["dur"]) / 1e6
 
@@ -122,6 +136,8 @@ def print_times(alone: dict[int, list[Run]], runs: list[Run], slowest: list[Run]
     def row(name: str, some: list[Run]) -> None:
         medians = (statistics.median(run.spent[column] for run in some) for column in SECONDS + CAUSES)
         print(f"{name:26}", *(f"{median:7.2f}" for median in medians))
+        if len(some) == 1:
+            print(f"      {some[0].longest}")
 
     print(LEGEND, f"\n{'':26}", *(f"{column:>7}" for column in SECONDS + CAUSES))
     for size, own in alone.items():
