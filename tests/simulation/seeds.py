@@ -7,6 +7,7 @@ from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core import mesh, tree
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import loading, shuffler
+from elastic_cp.protocol.search import teams
 from tests.simulation import inputs, users
 from tests.simulation.faults import Faults
 from tests.simulation.world import World, narrow_tree
@@ -14,6 +15,8 @@ from tests.simulation.world import World, narrow_tree
 CROWDED_FROM = 10**9
 """From this seed on jobs are small, so they run side by side, and there are more of them."""
 GRIDS = (None, None, None, (1, 1, 1), (2, 1, 1), (3, 1, 1), (2, 2, 1), (1, 3, 1), (1, 1, 5), (3, 2, 1))
+SMALL_TEAMS = [(allocation, "SMALLEST_TEAM", 2), (teams, "SMALLEST_TEAM", 2)]
+"""So that ranks are searched side by side on the few blocks that the counting model can have."""
 
 
 def is_subtle(seed):
@@ -50,6 +53,8 @@ def make_world(seed, log=None):
         world.limits.append((loading, "TWINS_AFTER_FAILURES", seed % 11))
     if seed % 13 < 3:
         world.limits.append((loading, "NODES_A_SPARE", 3))
+    if seed % 5 == 4 and len(world.places) > 6:
+        world.limits += SMALL_TEAMS
     return world
 
 

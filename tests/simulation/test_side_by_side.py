@@ -1,6 +1,7 @@
 """Several jobs at once: who gets which nodes, who waits, and whom a failure disturbs."""
 
 import asyncio
+from collections import defaultdict
 
 import pytest
 
@@ -18,14 +19,14 @@ ENDLESS = 10**6
 LARGE = {"grid": (8, 1, 1), "exchanges": ENDLESS}
 
 
-def shared(machines):
+def shared(machines, *limits):
     """Every job has the same input, so in this world the grid `LARGE` is what makes one large."""
 
     def make_test(story):
         def test():
             world = World(0, machines)
             world.rows_a_node = allocation.ROWS_A_NODE
-            world.limits.append((allocation.Claim, "rows", property(rows_by_grid)))
+            world.limits += [(allocation.Claim, "rows", property(rows_by_grid)), *limits]
             play(story, world)
 
         return test
@@ -122,6 +123,26 @@ async def test_a_file_on_one_machine_is_read_there(world):
     world.input_holders = [["m7"]] * inputs.FILE_COUNT
     record = await finished(world, await users.submit(world))
     assert "m7" in record.machines and len(record.machines) == 5
+
+
+@shared(10)
+async def test_a_machine_that_only_reads_for_a_job_keeps_none_of_its_files(world):
+    world.input_holders = [[f"m{index}"] for index in range(6, 6 + inputs.FILE_COUNT)]
+    record = await finished(world, await users.submit(world))
+    keepers = {file.place.id for files in world.written.values() for file in files}
+    assert len(record.machines) > len(record.workers) and keepers == set(record.workers)
+
+
+@shared(14, *seeds.SMALL_TEAMS)
+async def test_the_ranks_of_a_tiny_job_are_searched_side_by_side(world):
+    searching = defaultdict(set)
+    world.watchers.append(
+        lambda seen: request("RunTrial")(seen) and searching[seen.detail.request.rank].add(seen.place)
+    )
+    await finished(world, await users.submit(world, ranks=3))
+    assert [len(team) for team in searching.values()] == [2, 2, 2] and len(
+        set().union(*searching.values())
+    ) == 6
 
 
 @shared(4)

@@ -10,7 +10,6 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.tensor.grid import Sharding
 
 STAND_IN_KEEPERS = 3
-ROWS_PER_SMALLEST_BLOCK = 5_000
 
 
 def share_a_host(members: Sequence[Member]) -> bool:
@@ -56,11 +55,6 @@ def keepers(members: Sequence[Member], known: Sequence[Member] = ()) -> dict[str
         for slot, node in enumerate(present.get(name, ())):
             chosen[node.id] = [nodes[slot % len(nodes)] for nodes in machines]
     return chosen
-
-
-def block_count(workers: int, rows: int) -> int:
-    """One block a node, unless the tensor is too small to give each something to do."""
-    return min(workers, max(4, rows // ROWS_PER_SMALLEST_BLOCK))
 
 
 def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int, mesh: Mesh) -> int:

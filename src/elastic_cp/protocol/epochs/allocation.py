@@ -7,7 +7,7 @@ busy nodes. Each kind starts in order: loaded jobs first, then the rest as they 
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
 
@@ -22,6 +22,7 @@ from elastic_cp.protocol.nodes.membership import Membership
 
 SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
 """With fewer searchers a search needs more generations, so nothing is gained by dividing them further."""
+ROWS_PER_SMALLEST_BLOCK = 5_000
 ROWS_A_NODE = 2_000_000
 """With fewer, a node's passes over its block take less time than its exchanges."""
 HEADROOM = 2
@@ -51,10 +52,12 @@ class Share:
     members: list[Member]
     """With those that only read the input or keep copies."""
     workers: list[Member]
+    keepers: list[Member]
+    """Not the mere readers, whose disks belong to other jobs."""
 
     @classmethod
     def of_all(cls, usable: list[Member]) -> "Share":
-        return cls(usable, [node for node in usable if node.works])
+        return cls(usable, [node for node in usable if node.works], usable)
 
 
 @dataclass
@@ -209,6 +212,12 @@ class Allocation:
         return all(taken[host] + wanted <= free[host] for host, wanted in claim.memory.items() if taken[host])
 
 
+def block_count(record: JobRecord, workers: int, rows: int) -> int:
+    """One a node, unless the tensor is too small to give each something to do, and each rank has its team."""
+    teams = min(len(record.ranks), workers // SMALLEST_TEAM)
+    return min(workers, max(teams * SMALLEST_TEAM if teams > 1 else 4, rows // ROWS_PER_SMALLEST_BLOCK))
+
+
 def _is_large(claim: Claim, most: int) -> bool:
     return claim.rows / ROWS_A_NODE > max(SMALLEST_TEAM, most / 2)
 
@@ -220,7 +229,9 @@ def _wanted(claim: Claim, most: int, room: int | None) -> int:
         return most
     if record.layout:
         return record.layout.grid.blocks * record.layout.grid.threads
-    useful = placement.block_count(most, int(claim.rows)) if room is None else _kept_busy(claim, most, room)
+    useful = (
+        block_count(claim.record, most, int(claim.rows)) if room is None else _kept_busy(claim, most, room)
+    )
     return max(useful, math.prod(spec.grid or ()), spec.owners or 0) if spec else useful
 
 
@@ -230,21 +241,22 @@ def _kept_busy(claim: Claim, most: int, room: int) -> int:
     searchers = sum(math.ceil(ENOUGH[1] / ENOUGH[0] / cost) for cost in costs)
     by_rows = math.ceil(claim.rows / ROWS_A_NODE)
     busy = min(by_rows, room) if _is_large(claim, most) else max(by_rows, min(searchers, room))
-    return min(placement.block_count(most, int(claim.rows)), max(SMALLEST_TEAM, busy))
+    return min(block_count(claim.record, most, int(claim.rows)), max(SMALLEST_TEAM, busy))
 
 
-def _around(workers: Collection[Member], ranked: Sequence[Member], claim: Claim) -> Share:
-    """Adds a reader for each file that only some nodes have, and machines enough for three copies."""
-    members = set(workers)
+def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim) -> Share:
+    """Adds machines enough for three copies, and a reader for each file that only some nodes have."""
+    keepers = set(workers)
+    for place in (attrgetter("machine"), attrgetter("host")):
+        places = set(map(place, keepers))
+        for node in ranked:
+            if len(places) < 3 and place(node) not in places:
+                places.add(place(node))
+                keepers.add(node)
+    members = set(keepers)
     for source in claim.sources:
         holders, machines = source.upload.stored.holders if source.upload else (), source.machines or ()
         able = [node for node in ranked if node.id in holders or node.machine in machines]
         if members.isdisjoint(able):
             members.update(able[:1])
-    for place in (attrgetter("machine"), attrgetter("host")):
-        places = set(map(place, members))
-        for node in ranked:
-            if len(places) < 3 and place(node) not in places:
-                places.add(place(node))
-                members.add(node)
-    return Share(sorted(members, key=lambda node: node.id), sorted(workers, key=lambda node: node.id))
+    return Share(*(sorted(nodes, key=attrgetter("id")) for nodes in (members, workers, keepers)))

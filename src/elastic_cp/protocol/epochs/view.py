@@ -176,7 +176,7 @@ class View:
         self.epoch = Epoch(writer.record.id, writer.record.epoch)
         self.generation = cluster.members.generation
         self.usable = cluster.members.usable()
-        self.members, self.workers = share.members, share.workers
+        self.share, self.members, self.workers = share, share.members, share.workers
         self.down = Downward(cluster.forwarder, tree.grow(cluster.members.known(), self.members))
         self.mesh = arrange(cluster.members.known(), self.workers)
         self.by_id = {member.id: member for member in self.members}
@@ -198,10 +198,8 @@ class View:
         machines = {member.machine for member in self.members}
         if len(machines) < 2 or not self.workers:
             raise Stall(f"a job needs nodes on two machines, and {len(machines)} can be used")
-        keepers, copies = (
-            placement.keepers(self.members, self.cluster.members.known()),
-            placement.copy_count(self.members),
-        )
+        keepers = placement.keepers(self.share.keepers, self.cluster.members.known())
+        copies = placement.copy_count(self.members)
         layout_epoch = record.layout.epoch if record.layout else self.epoch.number
 
         files, timeout_s = record.files(), 2 * self.cluster.members.patience_s
@@ -212,7 +210,7 @@ class View:
         searches = tuple(rank for rank in record.ranks if rank not in ended)
 
         def request(member: Member) -> m.Open:
-            its_keepers = tuple(map(Keeper.of, keepers[member.id]))
+            its_keepers = tuple(map(Keeper.of, keepers.get(member.id, ())))
             return m.Open(
                 self.epoch,
                 member.incarnation,

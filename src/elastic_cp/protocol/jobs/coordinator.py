@@ -199,7 +199,7 @@ class Coordinator:
         attempt = await self._open(share or Share.of_all(members.usable()))
         if share is None and not ranks.are_fitted(writer.record):
             share = await self._take_share()
-            if share != Share(attempt.view.members, attempt.view.workers):
+            if share != attempt.view.share:
                 await self._raise_epoch(None)
                 attempt = await self._open(await self._take_share() or await self._queue())
         await self._watch.over(attempt, attempt.fit(self._earned.get(writer.record.rank), self._on_running))

@@ -15,6 +15,7 @@ from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout, Source
 from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.epochs.allocation import block_count
 from elastic_cp.protocol.epochs.view import View, by_node, some
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import room, shuffling
@@ -130,7 +131,11 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
 def _resume(view: View, inputs: Inputs) -> Grid | None:
     """The grid of an interrupted load, whose blocks then stay where they are."""
     drafted = shuffling.drafted(view)
-    least = 0 if view.spec.grid else KEPT_GRID_SHARE * placement.block_count(len(view.workers), _rows(inputs))
+    least = (
+        0
+        if view.spec.grid
+        else KEPT_GRID_SHARE * block_count(view.writer.record, len(view.workers), _rows(inputs))
+    )
     grid = max(
         (each for each in drafted if each.blocks * each.threads >= least),
         key=lambda g: len(drafted[g]),
@@ -179,7 +184,7 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     if spec.grid is None and spec.assigns is None:
         threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
     places = sum(nodes // threads for nodes in by_host)
-    blocks = placement.block_count(places, rows)
+    blocks = block_count(view.writer.record, places, rows)
     grid = choose_grid(merged, rows, inputs.schema, blocks, spec.grid, spec.partition, threads)
     # Other grids need a number with many factors.
     if spec.grid is None and len(by_host) > 1 and grid.counts[grid.slice_mode] == blocks:
