@@ -12,7 +12,7 @@ from elastic_cp.protocol.storage.sweeping import Retentions
 from elastic_cp.tensor import needs
 from tests.simulation import inputs, seeds, users
 from tests.simulation.checkers import Violation
-from tests.simulation.scenarios import finished, play, request, training, written
+from tests.simulation.scenarios import finished, followers, play, request, training, written
 from tests.simulation.world import World
 
 ENDLESS = 10**6
@@ -93,6 +93,20 @@ async def test_a_large_job_leaves_room_in_a_lull_and_none_after_a_lone_trial(wor
         return len(machines(world, large))
 
     assert [await machines_after(jobs) for jobs in (1, 2)] == [25, 25 - 25 // 2]
+
+
+@shared(12)
+async def test_jobs_double_up_before_they_use_a_ledger_host(world):
+    hosts = followers(world)[:3]
+    for place in hosts:
+        place.on_ledger_host = True
+        place.kill()
+        place.start()
+    await asyncio.sleep(5)
+    jobs = [await training(world, exchanges=ENDLESS) for _ in range(4)]
+    used = set().union(*(machines(world, job) for job in jobs))
+    assert len(used) == 8 and used.isdisjoint(place.machine for place in (world.leader, *hosts))
+    await cancel_all(world)
 
 
 @shared(9)

@@ -26,7 +26,7 @@ from elastic_cp.protocol.core.records import ACTIVE, JobRecord
 from elastic_cp.protocol.core.tasks import both, now
 
 _POLL_S = 0.25
-"""A write to the job's record, such as its end, cuts the pause short."""
+"""The job's end cuts the pause short."""
 _NO_NODES = "no node of the cluster is running"
 _NO_COORDINATOR = "no answer from the coordinator"
 _ROLL_CALL_S = 0.5

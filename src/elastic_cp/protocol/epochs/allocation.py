@@ -28,6 +28,8 @@ ROWS_A_NODE = 2_000_000
 HEADROOM = 2
 """A large job leaves this many times the nodes that small ones lately kept busy, and at most half of all."""
 MOST_SMALL_JOBS_A_NODE = 3
+SERVING_AS_JOBS = 2
+"""The leader, and one node of each ledger host. Ten analysts' requests take up to two thirds of its core."""
 CROWDED_FOR_S = 30.0
 """How long jobs that ran side by side count. A job cannot give nodes back, so it leaves room in a lull."""
 LOAN_S = 10.0
@@ -135,16 +137,19 @@ class Allocation:
         had = {node.id for node in claim.share.workers} if claim.share else set(claim.record.workers)
 
         holders = {node for each in claim.sources if each.upload for node in each.upload.stored.holders}
-        load[self._leader.id] += 1  # Every job's steps wait for it.
+        ledgers = {node.host: node for node in everyone.workers if node.on_ledger_host}
+        serving = {node.id for node in (self._leader, *ledgers.values())}
 
         def busyness(node: Member) -> tuple[int, ...]:
             """Small jobs crowd the other nodes before they share one with a large job, and slow all of it."""
-            jobs = small_jobs[node.id]
+            jobs = small_jobs[node.id] + SERVING_AS_JOBS * (node.id in serving)
+            is_full = small_jobs[node.id] >= MOST_SMALL_JOBS_A_NODE
             return (
                 node.id not in had,
-                jobs >= MOST_SMALL_JOBS_A_NODE,
+                is_full,
                 load[node.id],
                 jobs,
+                node.id in serving,
                 node.id not in holders,
             )
 
@@ -153,7 +158,7 @@ class Allocation:
         crowd = sum(_kept_busy(each, most, most) for job, each in self._line.items() if job not in large)
         self._crowds = [(at, nodes) for at, nodes in self._crowds if now() - at < CROWDED_FOR_S]
         left = min(most // 2, HEADROOM * max([crowd, *(nodes for _, nodes in self._crowds)]))
-        room = most - left if is_large else sum(not load[node.id] for node in everyone.workers)
+        room = most - left if is_large else most - len(serving | load.keys())
         count = max(len(had), _wanted(claim, most, room if company or self._crowds else None))
         ranked = sorted(placement.spread(everyone.members), key=busyness)
         workers = [node for node in ranked if node.works][:count]

@@ -8,13 +8,15 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Epoch, Refused
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import Signal, first
+from elastic_cp.protocol.core.tasks import Signal, every, first
 from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.messages import Retention, Sweep
 
 RESCAN_EVERY_S = 5.0
 """Clients nudge the leader after they write, so this only covers a lost nudge."""
+GATHER_NEWS_S = 0.25
+"""A client that hears of a write reads the record, which costs the ledger as much as the write did."""
 
 log = logging.getLogger(__name__)
 
@@ -82,7 +84,9 @@ class Catalog:
         def has_changed() -> bool:
             return request.job in self.records and self.records[request.job].serial > request.serial
 
-        await first(self.changed.until(has_changed), asyncio.sleep(request.at_most_s))
+        ended = self.changed.until(lambda: has_changed() and self.records[request.job].ended)
+        gathered = every([self.changed.until(has_changed), asyncio.sleep(GATHER_NEWS_S)])
+        await first(ended, gathered, asyncio.sleep(request.at_most_s))
         return has_changed()
 
     async def rescan(self, learn: Callable[[JobRecord], None]) -> None:

@@ -44,7 +44,7 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class AwaitChange(Request[bool], frozen=True):
-    """Answered as soon as the leader knows of a later write to the job's record. False if none came."""
+    """Answered after a later write to the job's record, and at once if that ends it. False if none came."""
 
     job: str
     serial: int
