@@ -108,6 +108,19 @@ def test_a_lost_coordinator_is_replaced_and_the_job_runs_again(fault, limit_s, s
 
 
 @scenario(machines=MACHINES)
+async def test_a_client_that_finds_no_leader_does_not_call_every_node(world):
+    job, lost, called = await long_job(world), world.leader, set()
+    world.watchers.append(lambda seen: request("Probe")(seen) and called.add(seen.place))
+    world.ledger.stranded.extend(world.places)  # So that no other node takes the lease.
+    lost.kill()
+    assert (await status_of(world.control, world.records[job])).reason == "no answer from the coordinator"
+    assert len(called) <= 3
+    world.ledger.stranded.clear()
+    await world.control.cancel(job)
+    lost.start()
+
+
+@scenario(machines=MACHINES)
 async def test_heartbeats_that_queue_up_before_the_leader_are_no_stall(world):
     job, late = await long_job(world), set(plain_followers(world)[::3])
     until = world.now + 5

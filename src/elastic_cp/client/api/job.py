@@ -263,6 +263,6 @@ async def _undeleted(control: Control, job: str) -> JobRecord | None:
 async def _no_node_runs(control: Control, timeout_s: float | None) -> bool:
     """False if that is not known in time."""
     try:
-        return not await asyncio.wait_for(control.alive(), timeout_s)
+        return not await asyncio.wait_for(control.any_node_runs(), timeout_s)
     except TimeoutError:
         return False

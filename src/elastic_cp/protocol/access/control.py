@@ -27,7 +27,7 @@ from elastic_cp.protocol.core.records import (
     Spec,
 )
 from elastic_cp.protocol.core.registry import Explain, Registry
-from elastic_cp.protocol.core.tasks import every, first, now
+from elastic_cp.protocol.core.tasks import every, first, first_found, now
 from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
 from elastic_cp.protocol.load.messages import ListInputs
 from elastic_cp.protocol.load.object_listing import ListShare
@@ -46,7 +46,7 @@ LEAST_TIMEOUT_S = 0.75
 """What the leader gets, however much of the time the ledger has taken."""
 LEASE_KEPT_S = 0.5
 """Each reading of the ledger is a commit, on machines that may be training."""
-PROBES_AT_ONCE = 64
+FEW_PROBES, PROBES_AT_ONCE = 3, 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
 LISTING_TIMEOUT_S = 60.0
 LARGEST_UPLOAD_BYTES = 1 << 30
@@ -172,6 +172,14 @@ class Control:
             NodeStatus(member, answer == member, drained=roster.is_drained(member))
             for member, answer in zip(members, answers, strict=True)
         ]
+
+    async def any_node_runs(self) -> bool:
+        """Asks a few first, since a handshake with every node would slow a takeover."""
+        if await self.ask_leader(Probe()):
+            return True
+        members = placement.spread(list((await self.registry.roster()).members.values()))
+        few = (ask(self.network, member.address, Probe(), ASK_TIMEOUT_S) for member in members[:FEW_PROBES])
+        return bool(await first_found(few) or await self.alive())
 
     async def alive(self) -> list[Member]:
         return [node.member for node in await self.nodes() if node.alive]
