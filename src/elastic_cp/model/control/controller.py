@@ -28,7 +28,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.control.quorum import Quorum
-from elastic_cp.model.control.stationarity import Stationarity, Trend
+from elastic_cp.model.control.stationarity import SHORT_FIT, Stationarity, Trend
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
@@ -254,8 +254,9 @@ class Controller:
         is_whole = len(tally.work) == self._problem.blocks and self._memory.whole > 1 and not self.plan.refit
         fall = self._gauges.fall**0.8  # Falls grow a little milder.
         if self._problem.warm or first_share(self._problem) <= 1 / 2:
-            # Of what other slices left to gain, the first whole pass takes nearly all. Or the data differ.
-            fall = {2: 0, 3: fall}.get(self._memory.whole, 1)
+            # Of what other slices left to gain, the first whole pass takes nearly all. If much more is needed
+            # the data differ, and the pace may swing.
+            fall = 0 if self._memory.whole == 2 else fall if self._memory.whole < SHORT_FIT else 1
         expected = self._gauges.residual * min(max(fall, 1 / NEAR_REST), 1)
         is_near = expected <= 1 and tally.precise
         return self.stage is Stage.TRAIN and is_cheap and is_whole and is_near
