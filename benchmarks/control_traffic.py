@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from elastic_cp.model.control.controller import GRACE
 from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.exchange import Gauge, Proposal, Report, Rule
+from elastic_cp.model.prediction import held_out
 from elastic_cp.model.search import samples
 from elastic_cp.model.training.groups import GROUPS, REPORTED_GROUPS
 from elastic_cp.protocol.core import packing, placement
@@ -155,6 +156,7 @@ def main():
         (counting, "Replica", Idle),
         (counting, "Controller", Controller),
         (counting, "Searcher", Searcher),
+        (held_out, "is_fitted_afresh", lambda problem: False),
         (loading, "are_alike", lambda *_: True),
         (samples, "_part", lambda problem, *sizes: sizes[-1] / FULL_SIZE),
     ]
