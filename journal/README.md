@@ -11,7 +11,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [searching-on-groups](searching-on-groups.md) | A search in a fifth of the time | Stands |
 | [samples-by-weight](samples-by-weight.md) | Samples that miss no heavy slice | Stands |
 | [training](training.md) | Local steps, steps without a barrier, and one stopping measure | Stands; fewer-passes replaced its extrapolation of the pace |
-| [fewer-passes](fewer-passes.md) | Longer steps, a growing share of the slices, and waiting near rest | Stands |
+| [fewer-passes](fewer-passes.md) | Longer steps, a growing share of the slices, and waiting near rest | Stands; last-refit changed its schedule and its grace |
+| [last-refit](last-refit.md) | The least number of whole passes, ending on the last refit, and slow blocks | Stands |
 | [right-fits](right-fits.md) | A suite of fits, and the wrong ones that it found | Stands |
 | [poisson-kernel](poisson-kernel.md) | Counts in a second array, and what each trick gave | Stands |
 | [large-modes](large-modes.md) | Threads on one replica, where several modes are large | Stands |

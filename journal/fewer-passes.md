@@ -1,7 +1,7 @@
 # Fewer exchanges, and fewer whole passes
 
 A cold fit took 10 to 12 exchanges on 512 machines, at half a second each, and 20 s of passes on one machine. The targets were 6, and 3 for a warm start.
-This adds to [training](training.md), and replaces its Aitken extrapolation.
+This adds to [training](training.md), and replaces its Aitken extrapolation. [The last refit](last-refit.md) has since changed the schedule of shares and the grace.
 
 Figures are from `tests/model/inprocess.py` at rank 32, on three `neighbourhoods` tensors, each from one fixed start. They were tuned on. [Convergence](../docs/convergence.md) has others.
 
