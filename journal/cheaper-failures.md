@@ -30,6 +30,16 @@ That also showed that a paused machine of many nodes had always cost the whole p
 
 The cost: a healthy node that freezes for about 1.5 s in training ends an epoch, and is listed as a failure. Four clean jobs on 64 VMs had no node missed. It is not counted on 512.
 
+## On real nodes
+
+| Cluster | Result |
+|---|---|
+| 64 VMs, the four failures, one run on 5991b2e | 16.5 s against 9.0 clean. The first kill came before the copies, and cost a reading: 2.1 s. The coordinator's cost 0.9 s, and the last silence 2.0. |
+| 64 nodes with TLS and etcd on three cores (`benchmarks/failures.py`), one run each, verified | A step came 1.0 s after an owner was killed (1.5 on 3c045e6), and 2.6 s after one was paused (3.1). Only the four true failures were listed, also when the paused node returned. |
+| 30 million nonzeros on three nodes and cores, a kill every 3 to 5 s (`benchmarks/kills.py`) | 1.2, 1.4 and 1.5 times the clean time |
+
+After a coordinator's kill the job ran again in 0.8 s, but `status` took up to 2.8 s to answer. Finding no leader, it began a handshake with every node, only to learn whether any ran. It now asks three first. That was not timed again.
+
 ## Two blocks on one core
 
 A lost block went to a node that had one, so every later barrier, the score, the last refit and the export waited for twice the work. Now one node in 64 gets no block, the leader first. So the loss of 1% of the machines

@@ -19,8 +19,8 @@ from elastic_cp.protocol.core.tasks import abandon, now
 ATTEMPT_S = 10.0
 """An attempt that is given up takes its connection with it, and the next costs the member a handshake."""
 ROUNDS = 3
-HEDGE_AFTER_S = 0.4
-"""Or twice what the last answer took, so that a slow ledger is not given more work."""
+HEDGE_AFTER_S, LATEST_HEDGE_S = 0.4, 1.5
+"""Between them it is twice what the last answer took, so that a slow ledger is not given more work."""
 PAGE_KEYS = 1024
 PROBE_S = 6.0
 _FAILURES = (OSError, ValueError)
@@ -54,7 +54,7 @@ class Gateway:
                 if turns:
                     posting = self._post_once(self._addresses[member := turns.pop(0)], path, body)
                     attempts[asyncio.ensure_future(posting)] = member, now()
-                wait_s = max(HEDGE_AFTER_S, 2 * self._took_s) if turns else None
+                wait_s = min(max(HEDGE_AFTER_S, 2 * self._took_s), LATEST_HEDGE_S) if turns else None
                 done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 for attempt in [each for each in attempts if each in done]:
                     member, began = attempts.pop(attempt)
