@@ -390,10 +390,16 @@ def a_start_before_the_search_has_ended(story):
             search["done"] = False
 
 
-@breaks("an epoch begins with every block, from a standstill")
-def momentum_that_outlives_its_epoch(story):
+@breaks("an epoch begins with every block")
+def a_first_step_without_a_barrier(story):
     for work in story.in_last_epoch("work"):
-        work["plan"]["momentum"] = 0.75
+        work["plan"]["barrier"] = False
+
+
+@breaks("an epoch begins with the momentum of the step that it resumes from")
+def momentum_that_is_lost_or_made_up(story):
+    for work in story.in_last_epoch("work"):
+        work["plan"]["momentum"] = 0.0 if work["plan"]["momentum"] else 0.75
 
 
 @breaks("a step behind a barrier waits for every block")
@@ -445,7 +451,7 @@ def convergence_without_a_gauge(story):
 @breaks("jobs start in order")
 def a_later_job_that_starts_first(story):
     """By a millisecond."""
-    turn = min(event["t"] for event in story.history if event["has_workers"])
+    turn = min(event["t"] for event in story.history if event["workers"])
     for event in story.where("ledger", job=story.warm):
         event["t"] = turn - 0.001
 

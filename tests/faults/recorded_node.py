@@ -4,7 +4,8 @@ FAULTS_RECORD names the record's folder. FAULTS_PACE_S delays each exchange, so 
 be checked cell by cell takes long enough to meet faults. With FAULTS_OWN_HOSTS each machine claims a host of
 its own, so that blocks are copied as on a real cluster. FAULTS_SCRUB_S replaces the 12 hours between scrubs.
 FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them. FAULTS_WIDEST gives a few nodes
-the relays and the tree of a large cluster.
+the relays and the tree of a large cluster, and FAULTS_NODES_A_SPARE its spare nodes. With FAULTS_SAMPLE the
+search sees only so many entries, so that it leaves training as much to do as on a large tensor.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ from msgspec.structs import replace
 from elastic_cp.cluster.processes import parent
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.exchange import Plan
+from elastic_cp.model.search import samples
 from elastic_cp.protocol.access.rendering import Render
 from elastic_cp.protocol.core import packing, tree
 from elastic_cp.protocol.core import registry as registry
@@ -30,11 +32,13 @@ from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs.messages import Open
 from elastic_cp.protocol.jobs import upkeep
+from elastic_cp.protocol.load import loading
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.search.messages import RunTrial
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.link import Link
 from elastic_cp.protocol.train.owner import Shard
+from elastic_cp.protocol.train.versions import Versions
 from tests.faults.record import Recorder, sketch
 from tests.faults.switches import BRAKE_AFTER, Switches
 
@@ -42,8 +46,6 @@ ENTRY = (__file__,)
 OTHER_PARTS_S = 0.3
 """A node that is trapped at a request waits this long, so that the other nodes get theirs."""
 SLOW_EXPORTS = 0.25
-CRAWL_S = 2.0
-"""Longer than the least wait between saves."""
 
 
 class Tap:
@@ -201,7 +203,7 @@ def summary_of(job):
         "epoch": job.epoch,
         "reason": job.reason,
         "coordinator": job.coordinator,
-        "has_workers": bool(job.workers),
+        "workers": len(job.workers),
         "latest": latest,
         "outdone": any("came to rest below" in event.text for event in job.events),
         "labels": labels,
@@ -243,11 +245,15 @@ class RecordedNode(Node):
     def __init__(self, host, *arguments):
         self._tap = tap = Tap(host.me)
         tree.WIDEST = int(os.environ.get("FAULTS_WIDEST", tree.WIDEST))
+        loading.NODES_A_SPARE = int(os.environ.get("FAULTS_NODES_A_SPARE", loading.NODES_A_SPARE))
+        if entries := int(os.environ.get("FAULTS_SAMPLE", 0)):
+            samples.TRAINING = samples.SIGNED_TRAINING = (1, entries, entries)
         self._pace_s = float(os.environ.get("FAULTS_PACE_S", 0))
         self._slow_export_s = float(os.environ.get("FAULTS_SLOW_EXPORT_S", 0))
         self._random = random.Random(host.me.id)
         self._unread = set()
         self._opened = set()
+        self._saved_with_momentum = set()
         self._shardings = {}
         self._plans = defaultdict(Plan)
         """By job, the latest that this node has handed out as a coordinator."""
@@ -259,7 +265,19 @@ class RecordedNode(Node):
             ledger=RecordedLedger(host.ledger, tap),
         )
         Link.exchange = _noting_reports(tap, Link.exchange)
+        Versions.wants_pin = self._saving_with_momentum(Versions.wants_pin)
         super().__init__(host, *arguments)
+
+    def _saving_with_momentum(self, wants_pin):
+        def wanted(versions):
+            if "momentum" not in self._tap.switches:
+                return wants_pin(versions)
+            epoch = versions._view.epoch
+            if is_due := bool(self._plans[epoch.job].momentum and versions._steps._controller.plan.momentum):
+                self._saved_with_momentum.add(epoch)
+            return is_due
+
+        return wanted
 
     async def handle(self, request):
         if not isinstance(request, m.Stage) or self._is_shared(request):
@@ -298,9 +316,7 @@ class RecordedNode(Node):
     async def _hold_back(self, request):
         await asyncio.sleep(self._pace_s * self._random.uniform(0.75, 1.25))
         plan = self._plans[request.epoch.job]
-        if plan.momentum and "crawl" in self._tap.switches:
-            await asyncio.sleep(CRAWL_S)
-        if plan.momentum:
+        if request.epoch in self._saved_with_momentum:
             await self._wait_while("momentum")
         if plan.final:
             await self._wait_while("final-refit")

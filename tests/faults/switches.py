@@ -4,8 +4,7 @@ full-MACHINE        writes fail as on a full disk
 cut-MACHINE-HOST    the machine's calls to that host get no answer
 no-ledger-MACHINE   its nodes' calls to the ledger get none
 brake               workers wait after BRAKE_AFTER exchanges or before the last, so that the job cannot end
-crawl               steps with momentum are slow, so that versions are saved among them
-momentum            no step with momentum is sealed
+momentum            the first step between two with momentum is saved, and no later one is sealed
 final-refit         the last step is not sealed
 generation-N        that generation's trials wait
 rank-N              training at that rank cannot begin

@@ -2,8 +2,6 @@
 
 import pytest
 
-from tests.faults.checker import Ledger
-from tests.faults.checker.findings import Findings
 from tests.faults.clients import RANKS
 from tests.faults.record import Record
 from tests.faults.scenario import audit, scenario
@@ -21,28 +19,12 @@ def await_hold(s, switch, since=0.0):
 
 
 def held_with_momentum(s, **options):
-    """A job that is held, with a version of a step that had momentum. None if it came to rest first."""
-    s.bed.switches.off("momentum")
-    s.bed.switches.on("crawl")
-    job, since = s.submit(**options), s.bed.recorder.now()
-
-    def has_ended():
-        return (s.clients.status(job) or {}).get("ended")
-
-    def is_saved():
-        record = Record(s.bed.record)
-        latest = Ledger(record, Findings()).histories.get(job, [{}])[-1].get("latest")
-        return latest and any(
-            (event["job"], event["epoch"], event["step"] + 1) == (job, latest["epoch"], latest["step"])
-            for event in record["sealed"]
-            if event["plan"] and event["plan"]["momentum"]
-        )
-
-    assert until(lambda: is_saved() or has_ended()), s.clients.status(job)
+    """A job that is held at a step with momentum, and whose only version is of the step before."""
     s.bed.switches.on("momentum")
-    s.bed.switches.off("crawl")
-    assert until(lambda: is_held(s, "momentum", since) or has_ended()), s.clients.status(job)
-    return None if has_ended() else job
+    since, job = s.bed.recorder.now(), s.submit(**options)
+    assert not s.wait(job, lambda status: status["version"])["ended"]
+    await_hold(s, "momentum", since)
+    return job
 
 
 def test_a_searcher_the_coordinator_and_then_all_are_killed_in_the_search(tmp_path):
@@ -76,10 +58,9 @@ def test_a_searcher_the_coordinator_and_then_all_are_killed_in_the_search(tmp_pa
 )
 def test_an_owner_and_the_coordinator_are_killed_in_training_with_momentum(tmp_path, loss, method, grid):
     """A job for each, since a fit may come to rest before it has momentum again."""
-    with scenario(tmp_path, 4) as s:
-        jobs = (held_with_momentum(s, loss=loss, method=method, grid=grid, seed=seed) for seed in range(6))
+    with scenario(tmp_path, 4, environment={"FAULTS_SAMPLE": "2000"}) as s:
         for role, but in VICTIMS:
-            job = next(filter(None, jobs))
+            job = held_with_momentum(s, loss=loss, method=method, grid=grid)
             epoch = s.running(job)["epoch"]
             s.bed.kill_nodes([s.node(role, but)["id"]])
             s.running(job, epoch)

@@ -1,8 +1,8 @@
-"""The rule on how soon a stall shows, and what excuses a late one, on made-up records."""
+"""The rules on how soon a stall shows, and on what may cause one, on made-up records."""
 
 import pytest
 
-from tests.faults.checker import stalls
+from tests.faults.checker import neighbours, stalls
 from tests.faults.checker.findings import Findings
 from tests.faults.checker.ledger import Ledger
 from tests.faults.record import Record, Recorder
@@ -89,3 +89,18 @@ def test_an_epoch_may_run_again_only_if_its_trapped_owner_wakes(tmp_path, until,
     write("status", began=2.9, t=3.0, job="job", reply={"state": "stalled", "epoch": 1})
     write("status", began=8.1, t=8.2, job="job", reply=RUNNING)
     assert is_found_broken(tmp_path) == is_broken
+
+
+@pytest.mark.parametrize(("struck_at", "is_broken"), [(1.9, False), (2.01, True)])
+def test_a_stall_is_blamed_on_the_jobs_own_machine_from_when_that_is_struck(tmp_path, struck_at, is_broken):
+    write = Recorder(tmp_path, node="owner", machine="own").write
+    common = {"job": "job", "epoch": 1, "run": 0, "latest": None, "kept": [], "holds": {}}
+    write("opened", t=-1.0, **common)
+    write("ledger", t=-1.0, revision=1, state="running", coordinator="owner", **common)
+    write("ledger", t=2.0, revision=2, state="stalled", reason="lost owner", **common)
+    write("fault", t=0.0, what="kill", silent=["another job's"])
+    write("fault", struck_at=struck_at, t=2.03, until=9.0, what="machine down", silent=["owner"])
+    record, findings = Record(tmp_path), Findings()
+    neighbours.check(record, Ledger(record, findings), findings)
+    assert findings.checked[neighbours.RULE] == 1
+    assert bool(findings.broken) == is_broken

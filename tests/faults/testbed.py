@@ -22,7 +22,9 @@ SCRUBBING = {"FAULTS_SCRUB_S": "4"}
 """The environment of a cluster that must find damage by itself."""
 IN_ROWS = {"FAULTS_WIDEST": "2"}
 """That of a small cluster with the relays and heads of a large one."""
-LONG_FORM = SCRUBBING | {"FAULTS_SLOW_EXPORT_S": "8"}
+WITH_SPARES = {"FAULTS_NODES_A_SPARE": "4"}
+"""That of a small cluster whose jobs keep spare nodes, unless they are given a grid."""
+LONG_FORM = SCRUBBING | WITH_SPARES | {"FAULTS_SLOW_EXPORT_S": "8"}
 
 
 def until(condition, timeout_s=300):
@@ -113,27 +115,30 @@ class Testbed:
         return {machine.name: list_files(self.node_folders(machine)) for machine in self.machines}
 
     @contextlib.contextmanager
-    def noted(self, what, *, silent=(), damaged=(), **more):
+    def noted(self, what, strike=lambda: None, *, silent=(), damaged=(), **more):
         """`silent` are ids of nodes that answer nobody; `damaged` are machines whose files were touched."""
-        began = self.recorder.now()
+        times = self._timed(strike)
         try:
             yield
         finally:
-            damaged = [machine.name for machine in damaged]
-            self.recorder.write(
-                "fault", what=what, t=began, until=self.recorder.now(), silent=silent, damaged=damaged, **more
-            )
+            more |= {"silent": silent, "damaged": [machine.name for machine in damaged]}
+            self.recorder.write("fault", what=what, **times, until=self.recorder.now(), **more)
+
+    def _timed(self, strike):
+        """A fault may have effects from `struck_at`, and is sure to have them from `t`."""
+        struck_at = self.recorder.now()
+        strike()
+        return {"struck_at": struck_at, "t": self.recorder.now()}
 
     def kill_nodes(self, ids, what="kill"):
         """Their machines start them again."""
-        self._signal(ids, signal.SIGKILL)
-        self.recorder.write("fault", what=what, silent=ids)
+        times = self._timed(lambda: self._signal(ids, signal.SIGKILL))
+        self.recorder.write("fault", what=what, **times, silent=ids)
 
     @contextlib.contextmanager
     def paused_nodes(self, ids, what="pause"):
-        self._signal(ids, signal.SIGSTOP)
         try:
-            with self.noted(what, silent=ids):
+            with self.noted(what, lambda: self._signal(ids, signal.SIGSTOP), silent=ids):
                 yield
         finally:
             self.resume_nodes(ids)
@@ -142,9 +147,8 @@ class Testbed:
     def paused(self, machine):
         """With its ledger member, if it has one."""
         ids = [member.id for member in machine.members()]
-        machine.pause()
         try:
-            with self.noted("pause machine", silent=ids):
+            with self.noted("pause machine", machine.pause, silent=ids):
                 yield
         finally:
             machine.resume()
@@ -155,9 +159,7 @@ class Testbed:
     @contextlib.contextmanager
     def down(self, machines, what="machine down"):
         ids = [member.id for member in self.members(machines)]
-        for machine in machines:
-            machine.kill()
-        with self.noted(what, silent=ids):
+        with self.noted(what, lambda: [machine.kill() for machine in machines], silent=ids):
             yield
         self._start(machines)
 
@@ -246,9 +248,8 @@ class Testbed:
 
     @contextlib.contextmanager
     def _switched(self, what, names):
-        self.switches.on(*names)
         try:
-            with self.noted(what):
+            with self.noted(what, lambda: self.switches.on(*names)):
                 yield
         finally:
             for name in names:

@@ -29,6 +29,8 @@ class Trial(NamedTuple):
     warm: bool = False
     upload: bool = False
     ranks: bool = False
+    gridless: bool = False
+    """The job chooses its nodes, and keeps some spare."""
 
 
 class Workload:
@@ -41,6 +43,7 @@ class Workload:
             self._trials.append(Trial(loss, METHODS[n % 4], ("cancel", "delete")[n % 2], upload=n % 3 == 0))
         self._trials.append(Trial("poisson", "elastic", "wait", warm=True))
         self._trials.insert(1, Trial("poisson", "elastic", "wait", ranks=True))
+        self._trials.insert(2, Trial("poisson", "elastic", "wait", gridless=True))
         self.owed = set(self._trials)
         """The trials that have not yet recovered from a fault."""
         # Then every third job is the main one, Poisson by the default method.
@@ -79,11 +82,7 @@ class Workload:
 
     def _run_trial(self, trial, choices):
         clients, warm_start = self._clients, self._earlier if trial.warm else None
-        if not (
-            job := self._submit(
-                trial.loss, trial.method, warm_start, trial.upload, None, choices, trial.ranks
-            )
-        ):
+        if not (job := self._submit(trial, warm_start, None, choices)):
             return
         if recovered := self._await_recovery(job) and trial.warm == (warm_start is not None):
             self.owed.discard(trial)
@@ -121,19 +120,20 @@ class Workload:
         loss, method = next(self._kinds)
         warm_start = self._earlier if loss == "poisson" and choices.random() < 0.5 else None
         time_limit_s = None if (loss, method) == ("poisson", "elastic") else self._time_limit_s
-        if job := self._submit(loss, method, warm_start, choices.random() < 0.3, time_limit_s, choices):
+        kind = Trial(loss, method, "wait", upload=choices.random() < 0.3, gridless=choices.random() < 0.3)
+        if job := self._submit(kind, warm_start, time_limit_s, choices):
             self._follow(job, loss == "poisson", choices)
 
-    def _submit(self, loss, method, warm_start, upload, time_limit_s, choices, ranks=False):
+    def _submit(self, kind, warm_start, time_limit_s, choices):
         splits = 2 if self._blocks % 2 == 0 and choices.random() < 0.3 else 1
         job = self._clients.submit(
-            loss=loss,
-            method=method,
+            loss=kind.loss,
+            method=kind.method,
             week=int(warm_start is not None),
             warm_start=warm_start,
-            upload=upload,
-            ranks=ranks,
-            grid=(self._blocks // splits, splits, 1, 1),
+            upload=kind.upload,
+            ranks=kind.ranks,
+            grid=None if kind.gridless else (self._blocks // splits, splits, 1, 1),
             owners=choices.choice([2, 3]),
             seed=choices.randrange(1000),
             time_limit=time_limit_s,

@@ -13,19 +13,19 @@ def check(record, ledger, findings):
     for event in record["opened"]:
         used[event["job"], event["epoch"]].add(event["machine"])
 
-    def spares(fault, revision):
+    def misses(fault, revision):
         """Of a fault that silences nobody, such as a cut, the record does not say whom it concerns."""
         needed = used[revision["job"], revision["epoch"]] | {machine_of[revision["coordinator"]]}
         return fault.get("silent") and not needed & {machine_of.get(node) for node in fault["silent"]}
 
     for fault in record["fault"]:
-        found = (ledger.at(job, fault["t"]) for job in ledger.histories)
+        found = (ledger.at(job, _start(fault)) for job in ledger.histories)
         running = [then for then in found if then and then["state"] == "running"]
         findings.seen["faults under several running jobs"] += len(running) > 1
-        for then in (then for then in running if spares(fault, then)):
-            others = [each for each in record["fault"] if _end(each) > fault["t"] and not spares(each, then)]
-            until = min([_end(fault), *(each["t"] for each in others)])
-            if until > fault["t"]:
+        for then in (then for then in running if misses(fault, then)):
+            others = (each for each in record["fault"] if _end(each) > _start(fault))
+            until = min([_end(fault), *(_start(each) for each in others if not misses(each, then))])
+            if until > _start(fault):
                 history = ledger.histories[then["job"]]
                 later = [
                     each for each in history if each["revision"] > then["revision"] and each["t"] < until
@@ -34,6 +34,11 @@ def check(record, ledger, findings):
                 reasons = [each["reason"] for each in epoch if each["state"] == "stalled"]
                 detail = f"job {then['job']}, after {fault['what']} at {fault['t']:.3f}: {reasons[:1]}"
                 findings.require(not reasons, RULE, detail)
+
+
+def _start(fault):
+    """A machine's first process may be missed before its last has ended."""
+    return fault.get("struck_at", fault["t"])
 
 
 def _end(fault):

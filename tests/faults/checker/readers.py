@@ -71,6 +71,13 @@ def _check_losses(job, told, ledger, findings):
             findings.require(first[line["version"]] == said, "P3 a version has one fit", detail)
 
 
+def _last_of_each_rank(events, but):
+    """As far as clients were told, for a job of several. Its result may repeat an earlier rank's version."""
+    listed = (line for event in events if event["kind"] == "versions" for line in event["reply"] or ())
+    last = {rank: n for n, rank in sorted((line["version"], line["rank"]) for line in listed) if n != but}
+    return last.values() if len(last) > 1 else ()
+
+
 def _check_ending(job, events, ledger, findings):
     deletes = [event for event in events if event["kind"] == "delete"]
     delete_began = min((event["began"] for event in deletes), default=math.inf)
@@ -95,6 +102,8 @@ def _check_ending(job, events, ledger, findings):
             final = (success["reply"]["state"], success["reply"]["version"])
             commit = ledger.commits.get((job, event["reply"]["version"]))
             ends_a_rank = commit and commit["latest"]["outcome"] == "converged"
+            if not ledger.histories:
+                ends_a_rank = event["reply"]["version"] in _last_of_each_rank(events, but=final[1])
             findings.require(
                 ends_a_rank or final == ("converged", event["reply"]["version"]),
                 "P4 only the last version converged",

@@ -25,6 +25,7 @@ def check(record, ledger, findings):
             run = runs[job, opening["run"], its_events["serve"][0]["rank"]]
             run[number] = epoch = Epoch(its_events, list(run.values()), opening["outdone"])
             epoch.check_steps(findings, f"job {job}, epoch {number}")
+            findings.seen["epochs with spare nodes"] += opening["workers"] > epoch.blocks
 
     for (job, version), commit in ledger.commits.items():
         latest = commit["latest"]
@@ -42,7 +43,7 @@ class Epoch:
     def __init__(self, events, earlier, is_outdone):
         self._events, self._earlier, self._is_outdone = events, earlier, is_outdone
         self._problem, work = events["serve"][0]["problem"], events["work"][0]
-        self._blocks = int(np.prod(self._problem["grid"]))
+        self.blocks = int(np.prod(self._problem["grid"]))
         self._first = work["step"]
         self._plans = {self._first + 1: work["plan"]}
         """By the step that ends the period."""
@@ -54,11 +55,9 @@ class Epoch:
     def check_steps(self, findings, name):
         """The owners may not all have heard of an epoch's last step."""
         first = self._plans[self._first + 1]
-        findings.require(
-            first["barrier"] and not first["momentum"],
-            "an epoch begins with every block, from a standstill",
-            name,
-        )
+        findings.require(first["barrier"], "an epoch begins with every block", name)
+        rule = "an epoch begins with the momentum of the step that it resumes from"
+        findings.require(bool(first["momentum"]) in self._inherited_momenta(first), rule, name)
         for step in sorted(self._steps)[:-1]:
             if self._plan(step, "barrier"):
                 rule = "a step behind a barrier waits for every block"
@@ -66,6 +65,17 @@ class Epoch:
         if any(epoch._plan(self._first + 1, "momentum") for epoch in self._earlier[-1:]):
             findings.seen["fits resumed from a step with momentum"] += 1
         findings.seen["final refits that were resumed"] += bool(first["final"] and not self._is_outdone)
+
+    def _inherited_momenta(self, first):
+        """Whether there is to be any. A refit has none, and where one was next the record cannot tell."""
+        if first["refit"] or not self._first:
+            return {False}
+        found = set()
+        for epoch in self._earlier:
+            if self._first in (epoch._first, *epoch._steps):
+                plan = epoch._plans.get(self._first + 1)
+                found |= {bool(plan["momentum"])} if plan and not plan["refit"] else {False, True}
+        return found
 
     def is_final_refit(self, step):
         """Every block starts from the final shared rows, and proposes the slice mode's rows alone."""
@@ -99,7 +109,7 @@ class Epoch:
         if not self._plan(last, "gauge"):
             return False
         reports = {(e["block"], e["sequence"]): e["report"] for e in self._events["announced"]}
-        gauges, entries, travelled, rounds = np.zeros((self._blocks, 2)), np.zeros(self._blocks), 0.0, []
+        gauges, entries, travelled, rounds = np.zeros((self.blocks, 2)), np.zeros(self.blocks), 0.0, []
         for step in range(self._first + 1, last + 1):
             if self._plan(step, "refit") and not self._plan(step, "gauge"):
                 continue
@@ -123,4 +133,4 @@ class Epoch:
         return step in self._plans and self._plans[step][field]
 
     def _has_all(self, step):
-        return len({block for block, _ in self._steps.get(step, ())}) == self._blocks
+        return len({block for block, _ in self._steps.get(step, ())}) == self.blocks

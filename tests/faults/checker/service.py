@@ -18,14 +18,12 @@ def _check_queue(record, ledger, submits, findings):
     """
     listed_at = {event["job"]: event["t"] for event in reversed(record["listed"])}
     first_turns = {
-        job: next(
-            (event["t"] for event in history if event["has_workers"] or event["state"] != "queued"), None
-        )
+        job: next((event["t"] for event in history if event["workers"] or event["state"] != "queued"), None)
         for job, history in ledger.histories.items()
     }
     deleted = {event["job"] for event in record["delete"]}
     for job, submit in submits.items():
-        started = next((event for event in ledger.histories.get(job, ()) if event["has_workers"]), None)
+        started = next((event for event in ledger.histories.get(job, ()) if event["workers"]), None)
         for earlier, before in submits.items():
             if started and max(before["t"], listed_at.get(earlier, math.inf)) < submit["began"]:
                 turn = first_turns[earlier]
