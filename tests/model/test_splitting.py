@@ -24,7 +24,7 @@ def test_a_block_with_its_zeros_lists_every_cell_once(block):
 
 
 @pytest.mark.parametrize("are_events", [False, True])
-def test_a_fold_is_a_tenth_and_is_gone_from_the_rest(block, are_events):
+def test_a_fold_is_its_part_and_is_gone_from_the_rest(block, are_events):
     held_once = np.zeros(block.sizes)
     for number in range(splitting.FOLDS):
         held = splitting.fold(block, number, are_events)

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.training.slice_rows import selected, slice_of_entries
 
-FOLDS = 10
+FOLDS = 20
+"""Without a tenth, a week of trips predicts up to 0.02 worse than with it."""
 ENOUGH_HELD = 15_000
 """For a standard error of about 0.003. To hold out more would only make the fit worse."""
 ENTRIES_FOR_EACH_HELD = 100
@@ -57,7 +58,7 @@ def with_zeros(block: Block) -> Block:
 
 
 def fold(block: Block, number: int, are_events: bool) -> Held:
-    """A tenth, or less of a block that is large. Folds of whole entries do not overlap."""
+    """A twentieth, or less of a block that is large. Folds of whole entries do not overlap."""
     folds, x = max(FOLDS, len(block.values) // ENOUGH_HELD), block.values
     if are_events:
         entries = np.flatnonzero(x := np.random.default_rng(number).binomial(x.astype(np.int64), 1 / folds))
