@@ -48,3 +48,6 @@ That errs towards a needless search where one is cheap. The times are single run
 
 On 64 machines with one core each and blocks of the full size, `Continue` took 0.8 s of a warm fit's 11.9 s. At 149 million nonzeros on four busy cores, the warm fit took 14.3 s against 15.3 s at 56597c8, in one run each.
 A pass of `assign` over the whole tensor would have no sampling error. It was not built into the fit or timed there.
+
+At full size the sample has 2% of the riders. By arithmetic, a component with a thousandth of them is then about 4% off, and Poisson noise alone would let the report list that. So each count now has
+the standard error of Horvitz and Thompson, from the squares of its slices' counts, and a change must pass five deviations of both kinds.

@@ -45,3 +45,4 @@ doubts and a hash of its first entries.
 
 Re-saving two samples in 132 other forms found no misread. Left as they are: spreadsheet serials in a column that is not named as a
 time are numbers, full-width digits are other labels, and UTF-16 is refused rather than detected.
+Two more samples in 143 forms found one: a spreadsheet's `#DIV/0!` or `#REF!` became a label, so a broken column would be one very busy card. From edition 4 those are missing cells.

@@ -3,7 +3,7 @@
 A week of bike trips with each column shuffled has a fit of 0.21 at rank 32, because every bike's row is fitted to its own fifteen trips. A figure that can be
 trusted must score entries that the rows have not seen, within 5% of a job's time.
 
-The first method, under the next three headings, is superseded but for its smoothing and its scale. The one in use begins at "Why it was wrong".
+The first method, under the next three headings, is superseded but for its smoothing and its scale. The two in use begin at "Why it was wrong", and "Closing the gaps" has their present form.
 
 ## What is held out
 
@@ -100,22 +100,98 @@ against 0.043. Fitted afresh, `wide-two` with half a million has 0.085 against 0
 
 Small whole numbers are taken for events because tables of counts are the usual input. Amounts of money would look predictable if each cent were held out singly, so a mean of 2 or more is not.
 
-## Every loss
+## Closing the gaps
 
-`python -m experiments.predictive_truth 4`, a seed that nothing was tuned on: `predictive_fit` less the gain on a second draw, at ranks 4 (the planted one) and 8. One draw each, so the truth is noisy too.
+At 3c045e6 the figure was up to 0.07 too high with several long modes, off for dense data, cost over a quarter of a middling job's processor time, and ignored `--time-limit`.
 
-| Loss | Sparse, 41,000 nonzeros | Sparse, 4,000 | Dense, 18,000 cells | Dense, 2,400 |
+**One method that is right by construction** was looked for first, and not found.
+
+| Candidate | Why not |
+|---|---|
+| Hold 10,000 entries out of the job itself (on paper) | A label whose only entry is held gets a row of zeros, so the shared rows need training afterwards. A warm start may have seen them. |
+| Always fit afresh | Within 0.016 on all ten Poisson tensors tried, but it is a whole fit on one node. On dense tables it is also further from a second draw than the other method, at 20 times the cost. |
+| Never fit afresh | 0.03 too high on a month of trips and on noise, and up to 0.17 on small tensors at twice their rank. No local step undoes a choice of optimum. |
+| Subtract a count's part from the slices too, with no refit | 0.07 too low where riders have three trips |
+
+So both stay, and each was mended.
+
+### Shared rows
+
+The errors are of the second method, forced on every tensor, against a true split. All are at rank 32 but the month, at 16.
+
+| What a shared row loses with a count | Month | Half a year | `three-large`, 2M | `wide-two`, 1M | `wide-three`, 1M |
+|---|---|---|---|---|---|
+| The count's part | +0.049 | +0.021 | +0.012 | +0.030 | +0.036 |
+| Times Σp / Σp² of the counts' shares p, a diagonal Newton step | +0.044 | +0.018 | +0.010 | +0.025 | +0.032 |
+| The same, with the shares after the subtraction | +0.044 | +0.017 | +0.009 | +0.023 | +0.029 |
+| **Twice the part** | +0.028 | +0.014 | -0.001 | +0.004 | -0.003 |
+
+We expected the derived factor to do. It is only 1.1 to 1.4, probably because the count also moved its neighbours' rows in the other modes. So 2, which the first attempt rejected for having no reason, is kept as a measurement.
+Where a grid cuts the slices, a block cannot refit them. Subtracting the part once erred by up to +0.02 and twice by up to -0.07, so they take 1.5.
+
+Through real jobs, on another seed and three times the size, as said less true:
+
+| Tensor, rank, grid | 3c045e6 | Now |
+|---|---|---|
+| `wide-two` at 8, 32 and 64 | +0.010, +0.028, +0.046 | -0.002, +0.002, +0.009 |
+| `wide-two`, 32, 2×2×1 | +0.009 | +0.001 |
+| `wide-three`, 32, whole and 2×2×2 | +0.029, +0.010 | -0.003, -0.004 |
+| `three-large`, 32, 2×2×1 | +0.005 | -0.003 |
+| `few-trips`, 16, 1×2×2 | +0.041 | -0.012 |
+| `wide-two` shuffled, 32 | +0.060 | +0.016 |
+| `wide-three` shuffled, 16 | +0.066 | **+0.042**: -0.010 for -0.052 |
+
+Components that fit only noise still leak. A planted rank of 4, fitted at 8 with five counts for each shared number, was 0.02 to 0.035 too high.
+
+### Other losses
+
+Each change was judged on 216 fits of seeds 11 and 12, in one process.
+
+| Change | Its own gain |
+|---|---|
+| A dense tensor's zeros are held out too | `bernoulli-odds` at the true rank: +0.032 to +0.005 |
+| A sparse tensor's null model loses the held entry, as the model does | Log links at the true rank: -0.018 to +0.002, and -0.053 to -0.028 on 4,000 nonzeros |
+| The same for a dense tensor (dropped) | +0.01 to +0.04 worse for counts: the null model misses a busy cell by its form, and not by noise |
+| Afresh up to 100 nonzeros a number, and 500,000 in all | `beta` at twice its rank: +0.087 to +0.004. `poisson-log`: +0.038 to +0.009. It costs about a quarter of such a job's processor time. |
+| One filling from the saved model, in place of up to 12 (dropped) | A quarter of the cost, but up to +0.08 at twice the rank |
+
+`python -m experiments.predictive_truth 21 22` then ran real jobs on two new seeds, for all ten losses. The table counts those within 0.02 of the gain on new draws, before and after.
+Dense truths were first divided by the first draw's deviance, which a few cells decide under `rayleigh`. Dividing by each draw's own was chosen after seeing that, and raised both counts, from 59 to 68 and from 68 to 78 of 120.
+
+| Tensor | At the true rank | At twice that |
+|---|---|---|
+| Sparse, 4,000 to 30,000 nonzeros, of 48 | 42, 44 | 37, 38 |
+| Dense, 144,000 cells, of 20 | 17, 17 | 18, 19 |
+| Dense, 18,000 | 18, 19 | 7, 10 |
+| Dense, 2,400 | 5, 10 | 3, 3 |
+
+A missing cell is harder to predict than a second draw of it, so small dense tables come out low. Against cells that an independent masked fit left out, `poisson` and `gaussian` on 2,400 cells
+were 0.003 to 0.019 low as means of three seeds, and up to 0.075 off singly.
+
+The worst are these. `beta` weighs a few cells very heavily, and was 0.10 too low once. Dense `poisson-log` is up to 0.056 too low. The Bernoulli losses on a small dense table at too high a rank can send odds to infinity,
+which a short fit afresh does not do: the figure is then far too high.
+
+### The bias of a fit afresh
+
+Once the search found better fits, nine weeks at rank 8 came out 0.023 too low. These are mean errors over 16 other weeks, and the year.
+
+| | Rank 4 | 8 | 16 | The year, 32 |
 |---|---|---|---|---|
-| `poisson` | +0.005, +0.011 | +0.004, +0.016 | +0.003, -0.025 | -0.025, -0.093 |
-| `gaussian` | -0.016, -0.025 | +0.081, +0.066 | -0.021, -0.007 | -0.071, -0.123 |
-| `huber` | -0.020, -0.034 | +0.051, +0.036 | -0.004, +0.024 | -0.050, -0.068 |
-| `gamma` |  |  | -0.012, -0.005 | -0.070, -0.050 |
-| `rayleigh` |  |  | +0.006, +0.009 | -0.272, -0.291 |
-| `negative-binomial` | +0.004, +0.006 | +0.000, +0.016 | +0.000, -0.007 | -0.009, -0.043 |
-| `beta` | +0.021, +0.028 | +0.026, +0.031 | +0.002, -0.034 | -0.006, -0.059 |
-| `bernoulli-odds` | +0.002, -0.006 | -0.004, +0.001 | +0.033, +1.707 | -0.016, -0.382 |
-| `poisson-log` | -0.008, +0.041 | -0.026, -0.006 | -0.026, -0.041 | -0.146, -0.175 |
-| `bernoulli-logit` | -0.011, +0.022 | -0.026, -0.033 | +0.008, -0.056 | -0.057, +1.201 |
+| Without a tenth | -0.009 | -0.018 | -0.001 | -0.017 |
+| A cooler trial | -0.010 | -0.019 | -0.004 | -0.011 |
+| Burman's correction: the job's `fit` less the fresh fit's optimism | -0.001 | -0.002 | +0.028 | -0.005 |
+| **Without a twentieth** | -0.006 | -0.010 | +0.008 | -0.011 |
 
-In a small dense table a missing cell is harder to predict than a second draw of it, so the figure is mostly low there. `bernoulli-odds` at too high a rank sends some odds to infinity,
-which only a zero would show, and zeros are not held out. `gaussian` with 4,000 nonzeros is noisy: five other seeds average 0.066, as their truths do.
+The spread among weeks stayed at 0.01 to 0.02. The counts above and the shares below are from before this change. It left the count on seeds 11 and 12 as it was, and doubles the folds between 10,000 and 40,000 nonzeros.
+
+### Cost
+
+The fit afresh ran on four nodes, since they were idle, and only once the version was saved. It now starts with the search, and runs only the folds that hold 2,000 entries between them.
+Above 300,000 nonzeros it holds out only 15,000, which took 0.005 off its bias at a million. The other method samples a fixed 240,000 entries.
+
+| Share of the nodes' processor time, on four | A week, rank 4 | The year, rank 8 | The year, rank 32 | Taps, rank 32 | 75 million nonzeros |
+|---|---|---|---|---|---|
+| 3c045e6 | 12.5% | 0.5% | 27.5% | 29.5% | 0.2% |
+| Now | 12.5% | 0.4% | 7.3% | 7.6% | 0.1% |
+
+Those are means of three seeds on an overloaded machine, so wall time was not compared. The second method still follows the save by one round, since it needs the columns' sums.

@@ -68,9 +68,26 @@ Over all 636 components the mean error fell from 0.21 to 0.07, and the correlati
 A hard tensor at rank 32 with 32 searchers took three generations both ways, and fitted 0.31508 before and 0.31513 after, over four seeds.
 Through the command line, the component that began this has 0.84 to 1.00 in nine runs: seeds 0 to 2, with `--nodes` 3, 4 and 5.
 
-## What it costs, and what is left
+## The plain mean after all
 
-- On a few nodes and below rank 32, a search that does not settle takes up to twice as long.
-- Lineages share their heat and their samples, so they can agree where seeds do not. This is worst on real trips, where few components vary: in the first five rows above, 15 of the 30 that truly do had 0.8 or more.
-  So had 8 of 16 for half a year of bikes at rank 16, with `--nodes 4`. For invented taps at rank 24 it was none of 45.
+The closer half left 0.8 or more on one in seven of the components that truly vary, and on half of them on real trips. A false all-clear harms more than a needless mark.
+Every trial of ten settings was recorded again: bike trips and invented taps, at ranks 5 to 24, on 2 to 16 searchers, with six to ten seeds each.
+
+**No rule does much better at telling the two apart.** Set to mark a tenth of the stable components, they missed these of 308 unstable ones: the closer half 42, the mean 39, the mean drawn toward the model's own 41,
+the best eight trials of any lineage 32, and all trials 115. On the search of 3c045e6 their order was different. Comparing the lineages with the trained model, in place of the search's winner, missed 49 where the mean
+missed 60; it needs the lineages kept until the end, and was not built. So the gain had to come from the search:
+
+- **Two searchers followed two lineages,** and one match missed 18 of 37. Any number of searchers now follows four.
+- **A search whose heat stayed too high** gave all its lineages the same poor model, which other seeds did not find. Each generation now spreads its heats widely.
+
+On that search, with eight new seeds and 672 components:
+
+| | Bias | Mean error | 0.8 or more, of 168 truly below 0.7 | Below 0.8, of 361 truly 0.9 or more |
+|---|---|---|---|---|
+| The closer half | +0.04 | 0.090 | 36 | 10 |
+| **The mean** | -0.02 | 0.092 | 13 | 35 |
+
+## What is left
+
+- A component that half of all seeds find is in all three other lineages one time in eight. Only more lineages would lower that, and each takes trials from the others.
 - The figure is of the search's model, and does not see what training then changes. It was checked under the Poisson loss only.
