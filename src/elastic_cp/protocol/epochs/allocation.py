@@ -83,6 +83,11 @@ class Claim:
         return self.record.layout is None, self.record.submitted_at, self.record.id
 
     @property
+    def workers(self) -> set[str]:
+        """Those that it has, or last had."""
+        return {node.id for node in self.share.workers} if self.share else set(self.record.workers)
+
+    @property
     def rows(self) -> float:
         """Until its files are listed, a job may be of any size."""
         if self.record.layout:
@@ -128,55 +133,41 @@ class Allocation:
     def take(self, claim: Claim) -> Share | None:
         """The nodes for the job's next epoch, unless it must wait. It keeps those that it had."""
         everyone = Share.of_all(self._members.usable())
-        others = [each for each in self._line.values() if each is not claim]
-        large = {each.record.id for each in self._line.values() if _is_large(each, len(everyone.workers))}
-        is_large, small_jobs, load = claim.record.id in large, Counter[str](), Counter[str]()
-        for other in others:
-            ids = [node.id for node in other.share.workers] if other.share else []
-            (load if other.record.id in large else small_jobs).update(ids)
-        had = {node.id for node in claim.share.workers} if claim.share else set(claim.record.workers)
-
-        holders = {node for each in claim.sources if each.upload for node in each.upload.stored.holders}
-        ledgers = {node.host: node for node in everyone.workers if node.on_ledger_host}
-        serving = {node.id for node in (self._leader, *ledgers.values())}
-
-        def busyness(node: Member) -> tuple[int, ...]:
-            """Small jobs crowd the other nodes before they share one with a large job, and slow all of it."""
-            jobs = small_jobs[node.id] + SERVING_AS_JOBS * (node.id in serving)
-            is_full = small_jobs[node.id] >= MOST_SMALL_JOBS_A_NODE
-            return (
-                node.id not in had,
-                is_full,
-                load[node.id],
-                jobs,
-                node.id in serving,
-                node.id not in holders,
-            )
-
-        company = [other for other in others if not (is_large and other.record.id in large)]
         most = len(everyone.workers)
-        crowd = sum(_kept_busy(each, most, most) for job, each in self._line.items() if job not in large)
+        is_large = _is_large(claim, most)
+        others = [each for each in self._line.values() if each is not claim]
+        large = [each for each in others if _is_large(each, most)]
+        small = [each for each in others if not _is_large(each, most)]
+        company, small_jobs = small if is_large else others, _jobs_by_node(small)
+        ledgers = {node.host: node for node in everyone.workers if node.on_ledger_host}
+        serving, taken = {node.id for node in (self._leader, *ledgers.values())}, _jobs_by_node(large)
+
+        crowd = sum(_kept_busy(each, most, most) for each in (small if is_large else [claim, *small]))
         self._crowds = [(at, nodes) for at, nodes in self._crowds if now() - at < CROWDED_FOR_S]
         left = min(most // 2, HEADROOM * max([crowd, *(nodes for _, nodes in self._crowds)]))
-        room = most - left if is_large else most - len(serving | load.keys())
-        count = max(len(had), _wanted(claim, most, room if company or self._crowds else None))
-        ranked = sorted(placement.spread(everyone.members), key=busyness)
-        workers = [node for node in ranked if node.works][:count]
+        room = most - (left if is_large else len(serving | taken.keys()))
+        wanted = _wanted(claim, most, room if company or self._crowds else None)
+
+        ranked = _ranked(claim, everyone.members, small_jobs, taken, serving)
+        workers = [node for node in ranked if node.works][: max(len(claim.workers), wanted)]
         if claim.share is None:
-            peers = [other for other in others if (other.record.id in large) == is_large]
-            claim.waits = True
-            ahead = [each for each in peers if is_large or each.waits]
-            ahead += [each for each in others if each.waits and each.rows == math.inf]
-            if any(not each.share and each.order < claim.order for each in ahead):
+            if is_large:
+                ahead, is_full = large, any(other.share for other in large)
+            else:  # A job of unknown size counts as large, and may be small.
+                ahead = [
+                    each
+                    for each in others
+                    if each.waits and (each.rows == math.inf or not _is_large(each, most))
+                ]
+                is_full = any(small_jobs[node.id] >= MOST_SMALL_JOBS_A_NODE for node in workers)
+            is_next = all(each.share or each.order > claim.order for each in ahead)
+            claim.waits = is_full or not is_next or not self._has_room(claim)
+            if claim.waits:
                 return None
-            is_full = any(small_jobs[node.id] >= MOST_SMALL_JOBS_A_NODE for node in workers)
-            if (any(other.share for other in peers) if is_large else is_full) or not self._has_room(claim):
-                return None
-            claim.waits = False
             if any(other.share for other in company):
                 self._crowds.append((now(), crowd))
             self._freed.notify()  # The next in line may fit too.
-        claim.share = everyone if len(workers) == len(everyone.workers) else _around(workers, ranked, claim)
+        claim.share = everyone if len(workers) == most else _around(workers, ranked, claim)
         claim.used.update(node.id for node in claim.share.members)
         return claim.share
 
@@ -221,6 +212,27 @@ def block_count(record: JobRecord, workers: int, rows: int) -> int:
     """One a node, unless the tensor is too small to give each something to do, and each rank has its team."""
     teams = min(len(record.ranks), workers // SMALLEST_TEAM)
     return min(workers, max(teams * SMALLEST_TEAM if teams > 1 else 4, rows // ROWS_PER_SMALLEST_BLOCK))
+
+
+def _jobs_by_node(claims: Sequence[Claim]) -> Counter[str]:
+    return Counter(node for claim in claims if claim.share for node in claim.workers)
+
+
+def _ranked(
+    claim: Claim, nodes: list[Member], small: Counter[str], large: Counter[str], serving: set[str]
+) -> list[Member]:
+    """Small jobs crowd the other nodes before they share one with a large job, and slow all of it."""
+    had = claim.workers
+    holders = {node for each in claim.sources if each.upload for node in each.upload.stored.holders}
+
+    def busyness(node: str) -> tuple[int, ...]:
+        is_full, jobs = (
+            small[node] >= MOST_SMALL_JOBS_A_NODE,
+            small[node] + SERVING_AS_JOBS * (node in serving),
+        )
+        return node not in had, is_full, large[node], jobs, node in serving, node not in holders
+
+    return sorted(placement.spread(nodes), key=lambda node: busyness(node.id))
 
 
 def _is_large(claim: Claim, most: int) -> bool:
