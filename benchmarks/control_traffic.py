@@ -25,8 +25,9 @@ from elastic_cp.model.exchange import Gauge, Proposal, Report, Rule
 from elastic_cp.model.prediction import held_out
 from elastic_cp.model.search import samples
 from elastic_cp.model.training.groups import GROUPS, REPORTED_GROUPS
-from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.forwarding import Forward
+from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import loading
 from tests.simulation import counting, users
 from tests.simulation.world import World
@@ -152,7 +153,7 @@ def main():
     world = World(args.seed, args.machines, args.cores)
     world.checker = mock.Mock()  # It expects the counting model's numbers.
     world.limits += [
-        (placement, "block_count", lambda workers, rows: workers),
+        (allocation, "ROWS_PER_SMALLEST_BLOCK", 1e-3),
         (counting, "Replica", Idle),
         (counting, "Controller", Controller),
         (counting, "Searcher", Searcher),

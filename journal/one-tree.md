@@ -38,8 +38,7 @@ are the phases that only the protocol touched. The ledger's writes also went fro
 | A step of training | 0.44 to 0.47 | 0.51 |
 
 The step got no faster: [it waits for the slowest machine](twenty-seconds.md), not for the coordinator. The counts of requests and bytes are in
-[the figures](../docs/performance.md). Requests stay level as the cluster grows. Bytes in a fit do not, since each block's report still reaches the coordinator
-whole: the controller weighs blocks singly, and we did not rewrite it to take sums.
+[the figures](../docs/performance.md). Requests stay level as the cluster grows. Bytes in a fit did not, until [sums](sums-in-the-tree.md).
 
 It costs a hop on every call, a linger of 20 ms on early replies, and about 22 handshakes after a takeover, which the deputy had open.
 
