@@ -1,9 +1,13 @@
 """The requests that turn input files into blocks."""
 
+import functools
+
 import msgspec
+import numpy as np
 
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.records import Source, Stored
@@ -39,7 +43,7 @@ class SurveyPiece(Request[Survey | None], frozen=True):
     loss: str
 
 
-class Prepare(Request[None], frozen=True):
+class Prepare(Request[None], frozen=True, dict=True):
     """Readies a node to read pieces and to collect its blocks."""
 
     epoch: Epoch
@@ -49,13 +53,25 @@ class Prepare(Request[None], frozen=True):
     loss: str
     grid: Grid
     pieces: int
-    destinations: dict[int, str]
-    """The address for each block or twin that is wanted. Other blocks' entries are passed over."""
-    mesh: Mesh
+    places: np.ndarray
+    """The destinations and the mesh. They are packed, since every node gets them and they name every node."""
     read_patience_s: float
     """The longest of any node's, so that a slow server does not cost a load for each node that uses it."""
     squeeze: bool
     """Within one host, that would cost more than the bytes do."""
+
+    @functools.cached_property
+    def _unpacked(self) -> tuple[dict[int, str], Mesh]:
+        return packing.unpack(self.places, tuple[dict[int, str], Mesh])
+
+    @property
+    def destinations(self) -> dict[int, str]:
+        """The address for each block or twin that is wanted. Other blocks' entries are passed over."""
+        return self._unpacked[0]
+
+    @property
+    def mesh(self) -> Mesh:
+        return self._unpacked[1]
 
 
 class ReadOrder(msgspec.Struct, frozen=True, array_like=True):

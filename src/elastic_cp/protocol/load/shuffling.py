@@ -5,7 +5,7 @@ import itertools
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
 
-from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import both, every
@@ -78,8 +78,7 @@ async def shuffle(
         spec.settings.loss,
         grid,
         len(pieces),
-        {name: node.address for name, node in placed.items()},
-        view.mesh,
+        packing.pack(({name: node.address for name, node in placed.items()}, view.mesh)),
         max(opened.read_patience_s for opened in view.opened.values()),
         squeeze=not placement.share_a_host(view.members),
     )
