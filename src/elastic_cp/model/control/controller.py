@@ -212,7 +212,7 @@ class Controller:
         passes = tally.typical.passes
         memory.passes += min(passes, 1)
         self._ungauged += passes
-        self._memory.accelerated += 1
+        memory.accelerated += 1
         memory.whole = memory.whole + 1 if done.share == 1 else 0
         self._measure_pull(tally)
         self._status["period_passes"] = passes
@@ -225,13 +225,10 @@ class Controller:
         memory.tolerance = min(gauges.explained / gauged, 1.0)
         if gauges.gain >= -self._rise:
             self._caution = min(self._caution * CAUTION_RECOVERY, self._most_caution)
-        elif self._memory.accelerated > 2:
-            self._memory.accelerated = 0
+        elif memory.accelerated > 2:
+            memory.accelerated = 0
         elif gauges.gain < -PLATEAU:
-            self._caution, self._memory.accelerated = (
-                max(self._caution / 2, LEAST_CAUTION * self._most_caution),
-                0,
-            )
+            self._caution, memory.accelerated = max(self._caution / 2, LEAST_CAUTION * self._most_caution), 0
 
         if len(gauges.rounds) > 1:
             self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1)))
@@ -258,8 +255,7 @@ class Controller:
             # the data differ, and the pace may swing.
             fall = 0 if self._memory.whole == 2 else fall if self._memory.whole < SHORT_FIT else 1
         expected = self._gauges.residual * min(max(fall, 1 / NEAR_REST), 1)
-        is_near = expected <= 1 and tally.precise
-        return self.stage is Stage.TRAIN and is_cheap and is_whole and is_near
+        return self.stage is Stage.TRAIN and is_cheap and is_whole and expected <= 1 and tally.precise
 
     def _refit_plan(self, *, final: bool) -> Plan:
         return replace(self._common_plan(), barrier=True, anew=True, refit=True, final=final, gauge=False)
