@@ -27,7 +27,7 @@ MEMORY_PER_ROW = 5
 LEAST_MEMORY, MOST_MEMORY = 30_000, 800_000
 """The running average's memory is in nonzeros."""
 MOST_EFFORT = 4
-"""Its slices grow by half with each generation, to so many times the first. Less noise keeps finer gains."""
+"""Its slices grow with each generation, to so many times the first. Less noise keeps finer gains."""
 MEMORIES = 12
 """For which a random or a split model trains. A merged one takes half as many."""
 PRIOR = 0.8
@@ -69,13 +69,16 @@ class AnnealingSearcher:
         """The gain over the null model on the common sample, and the rows, whose columns sum to 1."""
         oven = self._grouped if trial.grouped else self._plain
         random, rank = np.random.default_rng(trial.seed), self._problem.settings.rank
-        cool, oven.effort = min(trial.heat or COOL, COOL), min(1 + trial.generation / 2, MOST_EFFORT)
+        cool, oven.effort = min(trial.heat or COOL, COOL), min(1 + trial.generation, MOST_EFFORT)
+        oven.precision = self._contrast
         if parent is None:
             counts = oven.train(oven.random_counts(rank, random), MEMORIES, trial.heat, stopped)
         else:
             pairs = zip(parent, self._plain.shares, strict=True)
             counts = oven.rows.summed([np.where(np.isnan(rows), share, rows) for rows, share in pairs])
-        counts, misfits = oven.surveyed(counts)
+        counts, misfits, gain = oven.surveyed(counts)
+        # Where the contrast is mostly noise, rows move as slowly as the patterns are weak.
+        self._common.precision = oven.precision = min(self._contrast, max(math.sqrt(abs(gain)), 0.05))
         if not trial.heat:
             # Training adapts them to a change, but its short memory also forgets what they knew.
             both = counts, oven.train(counts, MEMORIES, cool, stopped)
@@ -111,6 +114,8 @@ class _Oven:
         self.contrast = contrast
         """The most that a model could gain for each count, up to 1. Patterns differ by about its root, melt
         at a heat of about as much, and take EM as many steps as its reciprocal. So it scales all three."""
+        self.precision = contrast
+        """Of a slice's row, as a part of the usual tolerance."""
         self.rows, self._sample, self._cursor, self._threads = rows, sample, 0, problem.threads
         self._ridge = settings.ridge * problem.totals.absolute / problem.totals.nnz * settings.is_poisson
         self.shares = [(margin / margin.sum()).astype(np.float32)[:, None] for margin in rows.margins]
@@ -129,7 +134,7 @@ class _Oven:
     def kernel(self, sample: Block, counts: list[Array], heat: float, memory: float) -> Kernel:
         kernel = Kernel(sample, counts[0].shape[1], threads=self._threads)
         kernel.forget_slices()
-        kernel.set_inner(INNER._replace(tolerance=INNER.tolerance * self.contrast), self._ridge)
+        kernel.set_inner(INNER._replace(tolerance=INNER.tolerance * self.precision), self._ridge)
         # Two mini-batches make a memory.
         kernel.set_steps(batch=math.ceil(memory / 2), memory=memory / max(1, len(sample.values)))
         smoothing = self.contrast * PRIOR * self._sizes / memory * (heat > 0)
@@ -163,20 +168,22 @@ class _Oven:
         some = run_of_slices(self._sample, 0, min(COMPARED_ROWS, len(self._sample.starts) - 1))
         return some, slice_totals(some), self.null_losses(some)
 
-    def surveyed(self, counts: list[Array]) -> tuple[list[Array], list[Array]]:
-        """The components at the sizes that the sample gives them, and one more from the slices that fit
-        worst. No split leads to a small, separate group.
+    def surveyed(self, counts: list[Array]) -> tuple[list[Array], list[Array], float]:
+        """The components at the sizes that the sample gives them, one more from the slices that fit worst,
+        and the gain for each count. No split leads to a small, separate group.
         """
         some, totals, nulls = self._watched
         own, losses = self.gauged(counts, 0.0)
         gains, mass, misfits = nulls - losses, column_sums(own) + 1e-30, []
-        shortfalls = (totals * gains.sum() / (totals.sum() + 1e-30) - gains) / np.sqrt(totals + 1e-30)
+        gain = float(gains.sum() / (totals.sum() + 1e-30))
+        shortfalls = (totals * gain - gains) / np.sqrt(totals + 1e-30)
         worst = np.repeat(shortfalls >= np.quantile(shortfalls, 1 - MISFITS), np.diff(some.starts))
         for indices, share in zip(some.indices[worst].T, self.shares, strict=True):
             column = np.bincount(indices, some.values[worst], len(share))[:, None] + share
             misfits.append((column * (MISFITS * mass.sum() / column.sum())).astype(np.float32))
         mass += 1e-3 * mass.mean()
-        return [rows * (mass / (column_sums(rows) + 1e-30)).astype(np.float32) for rows in counts], misfits
+        sized = [rows * (mass / (column_sums(rows) + 1e-30)).astype(np.float32) for rows in counts]
+        return sized, misfits, gain
 
     def random_counts(self, rank: int, random: np.random.Generator) -> list[Array]:
         return [share * self._noise((len(share), rank), random) for share in self.shares]

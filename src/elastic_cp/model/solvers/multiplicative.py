@@ -96,11 +96,11 @@ class MultiplicativeSteps(Steps):
         if self._ridge:
             rise += _narrow(2 * self._ridge * np.prod(self._squares, axis=0)) * rows
         rise += TINY
-        self.slice_weights = rise
         ratio = 1 + self._damping * (fall / rise - 1) if self._replicated else (fall / rise) ** self._damping
         if self._many_draws:
             ratio = 1 + max(step, LEAST_SLICE_STEP) * (ratio - 1)
-        return self._revived(rows * self._limited(ratio), rise, product)
+        ratio, self.slice_weights = self._limited(ratio, rise)
+        return self._revived(rows * ratio, rise, product)
 
     def add(self, chunk: Chunk, rows: Array) -> None:
         if self.listed and not self._replicated:
@@ -139,8 +139,8 @@ class MultiplicativeSteps(Steps):
             fall *= _narrow(scale_error ** (scale_shares[mode] - 1))
             mean_rise = self._mean_rises[mode] = blend(self._mean_rises[mode], rise / fraction + TINY, rate)
             ratio = np.maximum(1 + (self._damping * rate / fraction) * (fall - rise) / mean_rise, 0)
-            self.other_weights[mode] = mean_rise
-            moved = self._revived(other * self._limited(ratio), mean_rise, self._products[mode])
+            ratio, self.other_weights[mode] = self._limited(ratio, mean_rise)
+            moved = self._revived(other * ratio, mean_rise, self._products[mode])
             moves.append((moved - other) / rate)
         return moves
 
@@ -160,8 +160,11 @@ class MultiplicativeSteps(Steps):
     def _guide(self, rows: Array) -> Array:
         return rows if self._power == 1 else rows**self._power
 
-    def _limited(self, ratio: Array) -> Array:
-        return ratio if self._power == self._damping == 1 else np.minimum(ratio, np.float32(MOST_GROWTH))
+    def _limited(self, ratio: Array, rise: Array) -> tuple[Array, Array]:
+        """The ratio and its weight. A step that is cut short weighs as much more, which keeps its pull."""
+        if self._power == self._damping == 1:
+            return ratio, rise
+        return np.minimum(ratio, MOST_GROWTH), rise * np.maximum((ratio - 1) / (MOST_GROWTH - 1), 1)
 
     def _revived(self, rows: Array, rise: Array, product: Array) -> Array:
         if self._power > 1:
