@@ -26,7 +26,8 @@ from elastic_cp.model.block import Block
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.losses import Loss, loss_named
 from elastic_cp.model.scoring.zeros import ZERO
-from elastic_cp.model.training.general import LEAST_STEP, GeneralReplica
+from elastic_cp.model.solvers.steps import LEAST_STEP
+from elastic_cp.model.training.general import GeneralReplica
 
 KINDS = {
     "gaussian": "signed",

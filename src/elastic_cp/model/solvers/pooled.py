@@ -19,7 +19,7 @@ from elastic_cp.model.solvers.linear import conjugate_gradients
 from elastic_cp.model.solvers.log_link import SampledLogLinkSteps
 from elastic_cp.model.solvers.newton import System, Term
 from elastic_cp.model.solvers.pool import Pool
-from elastic_cp.model.solvers.steps import NO_VALUE
+from elastic_cp.model.solvers.steps import LEAST_STEP, NO_VALUE
 
 POOL_SLICES = 128
 POOL_DRAWS_PER_ENTRY = 48
@@ -30,7 +30,6 @@ MOST_POOL_NUMBERS = 1 << 21
 ITERATIONS = 3
 """Of conjugate gradients."""
 SHORTER_STEPS = (0.3, 0.09, 0.0)
-LEAST_SLICE_STEP = 1 / 8
 FULL_REFIT_POOLS, FULL_REFIT_STEP = (1, 1, 1, 2, 2, 4, 8, 8), 0.5
 """A period that only refits can afford pools so many times as large, round by round, and so longer steps.
 New rows are too far off to mind a small pool's noise, which would spoil trained ones (journal/limits.md)."""
@@ -50,7 +49,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
     _loss: PoissonLog
     pace = 1.0
     momentum = 0.9
-    fine_step = LEAST_SLICE_STEP
+    fine_step = LEAST_STEP
     damping = 1e-3
     change_per_pass = math.inf
 
@@ -107,7 +106,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         rest = penalty * rows - chunk.nonzeros.sum_into_slices(chunk.x, self.others)
         if self.tilts:
             rest += self.tilts[0][chunk.first : chunk.first + len(rows)]
-        move = max(step, LEAST_SLICE_STEP) * self._slice_move(chunk, rows, gradient + rest)
+        move = max(step, LEAST_STEP) * self._slice_move(chunk, rows, gradient + rest)
         # The nonzeros understate the curvature of a slice whose rates are too high.
         move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
         return self._backtracked(tiles, rows, move, costs, row_dots(rest - penalty * move / 2, move))

@@ -17,6 +17,8 @@ LEAST_DRAWS = 1 << 14
 """In a pass over the whole tensor. A small one can afford them, and would not come to rest with fewer."""
 JOINT_PACE = 1.2
 """Shared among the modes that move at once. Their steps can add up, and past 4/3 the momentum swings."""
+LEAST_STEP = 1 / 8
+"""That of `sync` too, whose passes define "converged"."""
 NO_VALUE = np.zeros(1, np.float32)
 
 

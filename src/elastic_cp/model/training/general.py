@@ -16,6 +16,7 @@ from elastic_cp.model.scoring.zeros import AllCells
 from elastic_cp.model.solvers.cells import aligned
 from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.chunks import Chunker, other_sizes
+from elastic_cp.model.solvers.steps import LEAST_STEP
 from elastic_cp.model.solvers.units import scaled, unit_of
 from elastic_cp.model.training import scoring
 from elastic_cp.model.training.budget import Budget
@@ -31,8 +32,6 @@ FINE_ENTRIES_PER_ROW = 2000
 """The same for a mini-batch of fine steps, which the noise of smaller ones would hold back."""
 LEAST_BATCH = 1 << 15
 """The end of a mini-batch costs about as much as this many entries. A small tensor can afford that."""
-LEAST_STEP = 1 / 8
-"""That of `sync` too, whose passes define "converged"."""
 _TURNS = threading.Semaphore(2)
 """These replicas often take the interpreter lock, so many at once would starve each other and their node."""
 
