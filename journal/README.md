@@ -55,8 +55,9 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [reading-input](reading-input.md) | Cutting CSV into pieces, and the readers' speed | Stands |
 | [unreliable-input](unreliable-input.md) | Input that changes or hangs | Stands |
 | [choosing-the-grid](choosing-the-grid.md) | The grid from a survey | Stands |
-| [building-blocks](building-blocks.md) | Sorting rows into a block in little memory | Stands |
+| [building-blocks](building-blocks.md) | Sorting rows into a block in little memory | Stands; loading-in-the-cache brought back huge pages |
 | [shuffling-in-groups](shuffling-in-groups.md) | Fewer bytes, peers and barriers | Stands |
+| [loading-in-the-cache](loading-in-the-cache.md) | Small batches, huge pages, and squeezed chunks and blocks | Stands |
 | [resuming-a-load](resuming-a-load.md) | Receipts, so that a failure costs only the lost blocks | Stands |
 
 ## The protocol

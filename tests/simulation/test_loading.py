@@ -329,3 +329,37 @@ def test_a_block_whose_copies_are_all_spoilt_is_rebuilt_from_the_input(flaw):
         await finished(world, job)
 
     play(story, World(0))
+
+
+def test_senders_wait_only_for_a_block_that_is_far_behind_whose_node_then_reads_no_more(plant, monkeypatch):
+    monkeypatch.setattr(shuffler, "ABSORB_BYTES", least := 100)
+    monkeypatch.setattr(shuffler, "MOST_WAITING_ABSORBS", 4)
+    monkeypatch.setattr(shuffling, "BUNDLE_ROWS", 1)
+    after_chunks, after_bundles = [], []
+
+    def backlogs(node):
+        drafts = node._drafts.by_block.values()
+        return [draft.waiting_bytes for draft in drafts if not draft.receipts.are_complete()]
+
+    @plant(shuffler.Shuffler, "_absorb")
+    async def slowly(absorb, *arguments):
+        await asyncio.sleep(0.3)
+        await absorb(*arguments)
+
+    @plant(shuffler.Shuffler, "deliver")
+    async def deliver(original, node, request):
+        await original(node, request)
+        after_chunks.extend(backlogs(node))
+
+    @plant(shuffler.Shuffler, "shuffle")
+    async def shuffle(original, node, request):
+        rows = await original(node, request)
+        after_bundles.extend(backlogs(node))
+        return rows
+
+    async def story(world):
+        world.input_holders = [[followers(world)[0].machine]] * 4
+        await finished(world, await users.submit(world, exchanges=2, grid=GRID))
+
+    play(story, World(0, BLOCKS))
+    assert max(after_bundles) < least <= max(after_chunks) < 4 * least
