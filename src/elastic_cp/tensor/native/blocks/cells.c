@@ -223,8 +223,10 @@ INLINE void write_rows(Cells *cells, uint32_t (*rows)[TILE], double *const *marg
             for (int column = 0; column <= others; column++) margins[column][rows[column][i]] += magnitudes[i];
 }
 
-INLINE void write_tile(const Builder *builder, Cells *cells, const Layout *layout, const uint64_t *keys,
-                       double *values, int count, int words) {
+/* Inlined in each of its callers, it would double the time to compile. */
+VECTORISED __attribute__((noinline)) static void write_tile(const Builder *builder, Cells *cells,
+                                                            const Layout *layout, const uint64_t *keys,
+                                                            double *values, int count, int words) {
     int others = builder->modes - 1;
     uint32_t all_rows[MAX_MODES][TILE];
     double magnitudes[TILE], *margins[MAX_MODES];
