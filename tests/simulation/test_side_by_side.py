@@ -4,9 +4,12 @@ import asyncio
 from collections import defaultdict
 
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.client.api.job import status_of
 from elastic_cp.protocol.epochs import allocation
+from elastic_cp.protocol.jobs.coordinator import Coordinator
+from elastic_cp.protocol.jobs.messages import ListNodes
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.sweeping import Retentions
 from elastic_cp.tensor import needs
@@ -271,3 +274,35 @@ def test_random_faults_break_no_promise_of_any_job(first):
         world.run(seeds.story)
         most_at_once = max(most_at_once, world.checker.most_at_once)
     assert most_at_once >= 3
+
+
+@shared(4)
+async def test_a_new_leader_lists_no_nodes_before_it_knows_them_all(world):
+    """A sum would leave out the files of the others."""
+    await asyncio.sleep(2)
+    old, world.ledger.latency_s = world.leader, 0.3
+    old.kill()
+    while world.leader in (None, old) or not world.leader.node._election.leader:
+        await asyncio.sleep(0.001)
+    address = world.leader.node._host.me.address
+    assert len(await world.control.network.call(address, ListNodes())) == 4
+    world.ledger.latency_s = 0.005
+    old.start()
+
+
+def test_a_new_leader_that_read_a_job_as_queued_shows_that_its_epoch_ended(plant):
+    """The last leader may start it between that reading and the first write."""
+
+    @plant(Coordinator, "__init__")
+    def too_early(init, coordinator, cluster, record):
+        init(coordinator, cluster, replace(record, state="queued"))
+
+    async def story(world):
+        job, leader = await training(world), world.leader
+        term = world.records[job].term
+        leader.kill()
+        await world.when(written(lambda record: record.term > term))
+        assert world.records[job].state == "stalled"
+        leader.start()
+
+    shared(4)(story)()
