@@ -145,7 +145,7 @@ Components that fit only noise still leak. A planted rank of 4, fitted at 8 with
 
 ### Other losses
 
-Each change was judged on 216 fits of seeds 11 and 12, in one process.
+Unless a row says otherwise, a change was judged on 216 fits of seeds 11 and 12, in one process.
 
 | Change | Its own gain |
 |---|---|
@@ -153,6 +153,8 @@ Each change was judged on 216 fits of seeds 11 and 12, in one process.
 | A sparse tensor's null model loses the held entry, as the model does | Log links at the true rank: -0.018 to +0.002, and -0.053 to -0.028 on 4,000 nonzeros |
 | The same for a dense tensor (dropped) | +0.01 to +0.04 worse for counts: the null model misses a busy cell by its form, and not by noise |
 | Afresh up to 100 nonzeros a number, and 500,000 in all | `beta` at twice its rank: +0.087 to +0.004. `poisson-log`: +0.038 to +0.009. It costs about a quarter of such a job's processor time. |
+| A sparse tensor's held cells are absent, and not filled, as in a split of the input | Gaussian fits of `signed`, against such a split, in seven runs: median error 0.11 to 0.02, and no longer one-sided. Its heavy tails leave single runs up to 0.16 off. |
+| Where a grid cuts the slices, compare two refits on the block | Three losses on 1×2×2: -0.07 to -0.10 became -0.004 to -0.008. `gaussian` went from -0.012 to +0.025. |
 | One filling from the saved model, in place of up to 12 (dropped) | A quarter of the cost, but up to +0.08 at twice the rank |
 
 `python -m experiments.predictive_truth 21 22` then ran real jobs on two new seeds, for all ten losses. The table counts those within 0.02 of the gain on new draws, before and after.

@@ -1,7 +1,7 @@
 """What a model with any loss gains on the null model at held-out entries.
 
-A cell whose whole value is held out is missing, and not zero. So it is filled with what the model expects
-there, and the model is fitted again.
+A sparse tensor simply lacks what is held out. In a dense one that cell is missing, and not zero. So it is
+filled with what the model expects there, and the model is fitted again.
 """
 
 import math
@@ -124,13 +124,13 @@ def _sample(margins: Sequence[Array]) -> AllCells:
 
 def _rest(loss: Loss, block: Block, held: Held, m: Array) -> Block:
     """The block without what is held. A missing cell gets what a model of `m` expects."""
-    return with_values(block, held, held.whole - held.x if held.are_events else _expected(loss, m))
+    return with_values(block, held, _expected(loss, m) if is_full(block) else held.whole - held.x)
 
 
 def _fitted(loss: Loss, block: Block, held: Held, rest: Block, fit: Fit) -> list[Array]:
     """By turns, fits and fills the missing cells."""
     factors, earlier = fit(rest, None), None
-    for _ in range(0 if held.are_events else MOST_FILLINGS - 1):
+    for _ in range(MOST_FILLINGS - 1 if is_full(block) else 0):
         filling = _expected(loss, m := _at(factors, held.cells))
         if earlier is not None and not np.abs(filling - earlier) @ np.abs(held.x) > SETTLED * held.x @ held.x:
             break
