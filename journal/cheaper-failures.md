@@ -38,7 +38,7 @@ The cost: a healthy node that freezes for about 1.5 s in training ends an epoch,
 | 64 nodes with TLS and etcd on three cores (`benchmarks/failures.py`), one run each, verified | A step came 1.0 s after an owner was killed (1.5 on 3c045e6), and 2.6 s after one was paused (3.1). Only the four true failures were listed, also when the paused node returned. |
 | 30 million nonzeros on three nodes and cores, a kill every 3 to 5 s (`benchmarks/kills.py`) | 1.2, 1.4 and 1.5 times the clean time |
 
-After a coordinator's kill the job ran again in 0.8 s, but `status` took up to 2.8 s to answer. Finding no leader, it began a handshake with every node, only to learn whether any ran. It now asks three first. That was not timed again.
+After a coordinator's kill the job ran again in 0.8 s, but `status` took up to 2.8 s to answer. Finding no leader, it began a handshake with every node, only to learn whether any ran. It now asks three first. One more run then showed the stall after 0.12 s, and a step after 1.1 s (1.8 on 3c045e6).
 
 ## Two blocks on one core
 
