@@ -92,7 +92,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
-| [predictive-fit](predictive-fit.md) | A fit that says when there is no pattern | Stands from "Why it was wrong" |
+| [predictive-fit](predictive-fit.md) | A fit that says when there is no pattern | Stands from "Why it was wrong"; its last section has the present form |
 | [several-ranks](several-ranks.md) | Several ranks in one job, and stability | Ranks stand; stability replaced its last section |
 | [stability](stability.md) | A figure that says what another seed would find | Stands |
 | [changes-between-weeks](changes-between-weeks.md) | Counting both weeks in the earlier patterns; when a warm start searches | Stands |
