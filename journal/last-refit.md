@@ -76,4 +76,8 @@ A late block costs a step or two, so the grace is now always three halves, and a
 **Slow links.** An exchange without a barrier waited for its acknowledgements, so uploads and downloads did not overlap. Without that wait, six exchanges at 100 Mbit/s took 1.28 s, against 1.5 to 1.7 s with it, and 1.28 s for `sync`.
 The wait is kept only while some block is behind. The price: a node whose link alone is slow now holds up every step, as it already did if it was an owner or a relay.
 
+On a local cluster stragglers now cost 0.53 to 0.73 of `sync`'s time. A half is out of reach while `sync` needs only six exchanges: both make the first pass, the refit and the score.
+
+**One node at a fifth of its speed** cost 3.1 times, where 2.5 had been measured with a little more of a core. Loading, the search and training all slowed 2.4 to 4 times. The node owned shards and missed heartbeats, and no change here helps with either.
+
 **Skew** was not improved. Its heavy blocks hold most of the nonzeros, and a replicated rider's row needs every one of them in every step.
