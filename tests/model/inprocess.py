@@ -130,7 +130,11 @@ def search(tensor, problem, earlier=None, searchers=4, run_all=map):
         scores, models = zip(*run_all(run, everyone, trials), strict=True)
         control = run(everyone[0], tournament.Trial(0, None, 0.0))[0] if given and not kept else None
         standings, winners = tournament.judge(
-            problem.settings.rank, standings, dict(enumerate(zip(trials, scores, strict=True))), control
+            problem.settings.rank,
+            standings,
+            dict(enumerate(zip(trials, scores, strict=True))),
+            control,
+            entries=problem.totals.nnz,
         )
         kept = [kept[each.earlier] if each.searcher is None else models[each.searcher] for each in winners]
     if not kept:

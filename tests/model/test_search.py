@@ -159,6 +159,19 @@ def test_any_number_of_searchers_follows_four_lineages_at_heats_of_both_sides(se
     assert standings.kept[0].heat < 0.05 < 0.3 < max(trial.heat for trial in trials)
 
 
+@pytest.mark.parametrize(
+    ("searchers", "entries", "generations"), [(2, 10**7, 10), (2, 10**8, 20), (32, 10**8, 3)]
+)
+def test_few_searchers_go_on_for_longer_on_a_large_tensor_and_many_do_not(searchers, entries, generations):
+    standings = tournament.Standings()
+    while not standings.done:
+        scored = {
+            n: (tournament.Trial(n, None, 0.2), 1.1 ** (standings.trials + n)) for n in range(searchers)
+        }
+        standings, _ = tournament.judge(32, standings, scored, None, entries=entries)
+    assert standings.generations == generations
+
+
 def test_the_children_of_one_model_take_one_place():
     standings = judged([1.0, 0.9, 0.8, 0.7])[0]
     for generation in range(1, 6):

@@ -12,11 +12,12 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import Loss, loss_of
-from elastic_cp.model.prediction.smoothing import MARGINS_SHARE, TINY, smoothed_mix
+from elastic_cp.model.prediction.smoothing import MARGINS_SHARE, smoothed_mix
 from elastic_cp.model.prediction.splitting import Fit, Held, cells_of, is_full, margins_of, with_values
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import TENSOR_SAMPLE, ZERO, AllCells
 from elastic_cp.model.training.general import GeneralReplica
+from elastic_cp.model.training.poisson import TINY
 from elastic_cp.model.training.replica import refit_private
 
 MOST_FILLINGS, SETTLED = 12, 0.002

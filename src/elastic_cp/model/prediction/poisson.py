@@ -6,9 +6,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.prediction.smoothing import TINY, blended, smoothed_mix
+from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
 from elastic_cp.model.prediction.splitting import Fit, Held, margins_of, without
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.training.poisson import TINY
 from elastic_cp.model.training.slice_rows import expected_counts
 
 INFLUENCE = (2, 1.5)

@@ -11,7 +11,6 @@ from elastic_cp.model.block import Array
 PRIOR_ENTRIES = 0.25
 """The weight of the tensor's mix in a slice's row, in mean nonzeros."""
 MARGINS_SHARE = 0.03
-TINY = 1e-300
 
 
 def smoothed_mix(counts: Array, shares: Array, mean_nonzero: float) -> Array:

@@ -31,8 +31,10 @@ ENOUGH = (3, 20)
 USUAL_RANK = 32
 LEAST_COST = 1 / 2
 """Below it they cost less, down to this, and a few searchers get more of them. Many never need to."""
+LARGE = 50_000_000
+"""Nonzeros. Few nodes take longer to train on more than to search, so their trials count the least too."""
 MOST_COSTLY_THREADS = 8
-"""So do those that need several threads. Up to this many, the budget stays the same for each core."""
+"""Trials on several threads cost more. Up to this many, the budget stays the same for each core."""
 
 
 class Trial(msgspec.Struct, frozen=True, array_like=True):
@@ -94,6 +96,7 @@ def judge(
     trials: Mapping[int, tuple[Trial, float]],
     earlier: float | None,
     threads: int = 1,
+    entries: int = 0,
 ) -> tuple[Standings, list[Winner]]:
     """`trials` has each searcher's with its score, and `earlier` the score of a warm start's own rows."""
     scored = {searcher: each for searcher, each in trials.items() if math.isfinite(each[1])}
@@ -114,7 +117,8 @@ def judge(
         confirmations += sum(score >= best - margin for _, score in scored.values())
     generations, count = standings.generations + 1, standings.trials + len(trials)
     cost = max(rank / USUAL_RANK, LEAST_COST) * min(threads, MOST_COSTLY_THREADS)
-    spent = generations * max(cost, 1) >= ENOUGH[0] and count * cost >= ENOUGH[1]
+    work = count * max(cost * (LEAST_COST if entries > LARGE else 1), LEAST_COST)
+    spent = generations * max(cost, 1) >= ENOUGH[0] and work >= ENOUGH[1]
     # The few best of many trials are close on any tensor.
     done = spent or confirmations >= max(KEPT, len(trials) / 2)
     kept = tuple(each for each, _ in field)

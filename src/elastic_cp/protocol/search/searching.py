@@ -168,7 +168,12 @@ async def _generation(
         scores, earlier = await _most_of(running, quorum), None
     outcomes = {searcher: (trials[searcher], score) for searcher, score in scores.items()}
     standings, winners = tournament.judge(
-        layout.problem.settings.rank, standings, outcomes, earlier, layout.problem.threads
+        layout.problem.settings.rank,
+        standings,
+        outcomes,
+        earlier,
+        layout.problem.threads,
+        layout.problem.totals.nnz,
     )
 
     async def keep(searcher: int) -> Folder:
