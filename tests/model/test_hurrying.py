@@ -1,0 +1,43 @@
+"""A late block drops its period when the fit has come to rest."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from elastic_cp.model.exchange import Plan, Report
+from elastic_cp.protocol.core.tasks import Signal
+from elastic_cp.protocol.train import worker
+
+
+@pytest.mark.parametrize(("hurried", "proposed"), [(1, [None, None, "rows"]), (0, ["rows", None, "rows"])])
+def test_only_the_hurried_period_and_one_without_passes_propose_nothing(hurried, proposed, monkeypatch):
+    plans, exchanged = iter([Plan(passes=0), Plan(refit=True), None]), []
+
+    class Link:
+        sequence = 0
+
+        async def first_rows(self):
+            return ["rows"]
+
+        async def start_from(self, *_):
+            pass
+
+        async def exchange(self, proposals, report, prompt):
+            self.sequence += 1
+            exchanged.extend(proposals)
+            return next(plans), ["rows"]
+
+    async def compute(function):
+        await working.hurry(SimpleNamespace(block=0, sequence=hurried))
+        return function()
+
+    async def replica(*_):
+        return SimpleNamespace(momentum=None, train=lambda plan, factors, stopped: (factors, Report()))
+
+    scope, threads = SimpleNamespace(signal=Signal, closed=False), SimpleNamespace(compute=compute)
+    working = worker.Working(SimpleNamespace(scope=scope, threads=threads))
+    monkeypatch.setattr(worker, "Link", lambda *_: Link())
+    monkeypatch.setattr(working, "_replica", replica)
+    asyncio.run(working.work(SimpleNamespace(block=0, problem=None, refit=False, plan=Plan())))
+    assert exchanged == proposed
