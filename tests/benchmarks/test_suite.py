@@ -15,6 +15,15 @@ def test_the_fit_is_right(name):
     assert not figures["faults"], figures
 
 
+@pytest.mark.parametrize(
+    ("name", "seed"),
+    [("gamma, rank 1", 42), ("poisson-log, rank 1", 41), ("rayleigh, rank 1", 45), ("beta, 2x2 ranges", 104)],
+)
+def test_unlike_blocks_come_to_rest_at_the_optimum_and_not_beside_it(name, seed):
+    figures = suite.judged(name, seed)
+    assert not figures["faults"] and figures["group"] < 0.1, figures
+
+
 def test_a_layer_that_lacks_a_component_gives_finite_steps():
     drawn = suite.DISTRICTS(np.random.default_rng(0))
     tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (2, 8, 1), ranges=True)

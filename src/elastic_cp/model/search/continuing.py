@@ -78,3 +78,11 @@ def judge(
     has_changed = terms[0].distance > SAME_MARGINS or gain < (1 - RENAMING_GAIN) * earlier.gain
     scale, errors = problem.totals.total / counts.sum(), np.sqrt(sum(term.variances for term in terms))
     return tuple((counts * scale).tolist()), tuple((errors * scale).tolist()), bool(has_changed)
+
+
+def score_to_beat(score: float, earlier: Earlier | None, counts: Sequence[float]) -> float:
+    """The earlier rows' score, less their head start if a pattern has lost half of its share."""
+    if earlier is None or not counts:
+        return score
+    has_lost = (2 * np.divide(counts, sum(counts)) < np.divide(earlier.weights, sum(earlier.weights))).any()
+    return score - RENAMING_GAIN / 2 * abs(score) * bool(has_lost)

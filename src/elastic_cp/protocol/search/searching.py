@@ -164,6 +164,7 @@ async def _generation(
         # The quickest to finish scores the earlier result, so that no slow node is waited for.
         scores = await _most_of(running, quorum)
         earlier = await run(searchers[next(iter(scores))], Trial(0, None, 0.0))
+        earlier = continuing.score_to_beat(earlier, view.spec.earlier, found.counts)
     else:
         scores, earlier = await _most_of(running, quorum), None
     outcomes = {searcher: (trials[searcher], score) for searcher, score in scores.items()}
