@@ -44,4 +44,5 @@ def test_a_few_busy_riders_do_not_throw_huber_off():
 
 def test_the_suite_notices_a_fit_that_stops_early(monkeypatch):
     monkeypatch.setattr(stationarity.Stationarity, "_residual", lambda _: 0.0)
+    monkeypatch.setattr("elastic_cp.model.search.samples.is_searched", lambda _: False)
     assert {"shortfall", "gain"} <= set(suite.judged("overlap, few riders", seed=0)["faults"])
