@@ -8,7 +8,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [search](search.md) | Annealed trials on samples find the components before training | Stands; the next two replaced its samples and its budget |
-| [searching-on-groups](searching-on-groups.md) | A search in a fifth of the time | Stands |
+| [searching-on-groups](searching-on-groups.md) | A search in a fifth of the time | Groups stand; the next replaced its trial and its cure for faint patterns |
+| [contrast-and-ablations](contrast-and-ablations.md) | What each part of the search earns; faint patterns; searching beside the loading | Stands |
 | [samples-by-weight](samples-by-weight.md) | Samples that miss no heavy slice | Stands |
 | [training](training.md) | Local steps, steps without a barrier, and one stopping measure | Stands; fewer-passes replaced its extrapolation of the pace |
 | [fewer-passes](fewer-passes.md) | Longer steps, a growing share of the slices, and waiting near rest | Stands; last-refit changed its schedule and its grace |

@@ -110,3 +110,22 @@ A floor of a whole row was stable too, and several times as slow.
 - At rank 256, `gaussian` converged after 509 exchanges on `three-large` and 785 on `commuters` (0.3 million nonzeros), and 829 on `signed` (a million). On `signed` of 0.3 million it had not after 800:
   200 spare components chase stray entries, and a group is 4 slices. None was audited.
 - With 3 searchers, the trials that only confirm the best model take longer than training. `bernoulli-odds` and `negative-binomial` then take 1.6 to 1.7 times the release's time, for 0.5% more fit.
+
+## Audits of larger tensors
+
+They were audited at commit `56597c8`: single fits in one process, with 4 blocks unless a grid is given. Tensors marked * have 0.3 million nonzeros and seed 7.
+
+| Loss | Tensor, grid | Further gain | On the worst part |
+|---|---|---|---|
+| `gaussian` | `signed`, 8×4×1 | 0.00% | 0.1% |
+| | `three-large` | 0.01% | 2.8% |
+| | `commuters` | 0.00% | 0.5% |
+| | `commuters`*, 8×4×1×1 | 0.00% | 1.3% |
+| `huber` | `signed` | 0.07% | 12% |
+| `bernoulli-odds` | `binary` | −0.32% | 9.0% |
+| `negative-binomial` | `visits` | 0.03% | 1.1% |
+| `beta` | `visits` | 0.15% | 0.8% |
+| `gamma` | `positive` | 0.18% | 17% |
+| `rayleigh` | `positive` | 0.03% | 3.5% |
+| `poisson-log` | `visits`* | 0.37% | 4.2% |
+| `bernoulli-logit`, rank 16 | `binary`*, 4×4×1 | 0.90% | 16% |

@@ -96,7 +96,7 @@ the diagonal. Where an eigenvalue is 4e-4, that moves the fixed point. With the 
 
 So likeness is better, and no bound. With groups by hash and a limit of 4%, a fit of `commuters` settled for 871 passes; with likeness and 6%, for 380. The wait had taken 311.
 
-The first version summed the groups over the probe's sample, a third of the slices. **On new seeds it was wrong in 1 of 24 fits by `sync`**: 32% on a 512th, where the sample showed 4%. Now every slice counts. [Losses](../docs/losses.md#is-converged-right) has the audits on further new tensors, and the price.
+The first version summed the groups over the probe's sample, a third of the slices. **On new seeds it was wrong in 1 of 24 fits by `sync`**: 32% on a 512th, where the sample showed 4%. Now every slice counts. [Every loss](every-loss.md#audits-of-larger-tensors) has the audits on further new tensors, and the price.
 
 A trial saves no version, so nothing would remember one that a recovery cut short. Each epoch therefore keeps its first 30 passes, which count toward the limit. That is now 2,000, since `commuters` on 8×4 needs over 1,000.
 

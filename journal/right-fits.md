@@ -37,3 +37,22 @@ Its own audit had a hole. Under losses other than Poisson the passes have moment
 
 **The bike trips fail the audit's 512ths, and did before.** A 512th there is one or two bikes. From 24 searched starts, the worst gained over 25% in 6 fits at `56597c8` (at most 73%), and in 8 now (103%), with at most 0.5% overall. Three seeds had hidden that.
 With the groups' limit at 5%, 4 failed, in half as many exchanges again. No pace shows these gains coming.
+
+## The rank-1 faults were a biased merge
+
+At 3c045e6 ten of 156 fits were wrong, mostly at rank 1, and we had blamed the stopping rule. But 200 exchanges left the same 0.17% to gain as 20 did, and the same 360% on one slice: the center rested beside the optimum.
+There only the sum of the blocks' gradients vanishes. So a block's move, times its weight in the merge, must give its gradient back. Each block divided by a row's own curvature, and was weighed by one number a component.
+
+| Change, each on top of the last | The worst slice's further gain |
+|---|---|
+| None: `negative-binomial`, `gamma` and `poisson-log` at rank 1, after 200 exchanges | 49 to 685% |
+| Weights for each entry (multiplicative steps) or row (Newton's), and whole-block steps at the end where no zeros are drawn | At most 0.3% |
+| The gauge watches small groups where no zeros are drawn, which used never to stop | `poisson-log`: from 53% after 20 exchanges to 0.05% at its stop |
+| `rayleigh` swung, slowly and ever wider. Slices and shared rows corrected the same error at once, twice over in all. A dense block now weighs its cells again after the refit. | From 20% to 0.06%, and at most 38 exchanges in place of 273 |
+| `beta` on a 2×2 grid: a step that the limit on growth cuts short weighs as much more | From 49–283% to 0.1% |
+
+We first suspected the square root in Rayleigh's step. Making it linear did not stop the swing.
+The price: a multiplicative proposal is twice as large, and a dense pass weighs its cells twice. On sparse tensors of 0.3 million nonzeros, in two seeds and with the new search, `beta` gained 1.0% and `poisson-log` 0.5%, and two others did not move.
+The merge by one weight a component is gone, and so is the guard against runaway slices in dense blocks, which the suite does not miss.
+
+The faint and the overlapping patterns were the search's: see [what each part earns](contrast-and-ablations.md).
