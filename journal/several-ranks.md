@@ -25,6 +25,20 @@ Otherwise a rank is searched as it would be alone: on 3 million nonzeros and on 
 What it costs: no version exists until every search has ended, the disks keep a version for each rank, and on a few nodes the only time saved is that of loading and exporting.
 On the large tensor that should be about 20 s of 93, and 5 s were measured: fitting took 75 s against 59 s for the separate jobs. Each ran once on a busy machine, and the gap is not explained.
 
+## Against a job for each rank
+
+"Training uses all cores anyway" holds only for a large tensor. `experiments/ranks_as_jobs.py` fitted ranks 8, 16, 24 and 32 on 64 one-core machines, with two seeds. The fits agreed within 0.0005.
+
+| Nonzeros | One job, seconds | Four jobs side by side |
+|---|---|---|
+| 30,000 | 8.2, 6.9 | 2.5, 2.8 |
+| 3 million | 10.1, 8.8 | 5.2, 5.2 |
+| 15 million | 9.4, 10.6 | 7.7, 11.7 |
+
+The smallest had six blocks, and so one team for four searches. A job now has blocks enough for a team a rank. RANKS2
+
+Training side by side within one job is not built, and would gain the rest on small tensors. It needs a session, a line of versions and a point to resume from for each rank at once, where today an epoch has one of each.
+
 ## Stability
 
 Superseded by [stability](stability.md), which compares lineages at the end of the search.
