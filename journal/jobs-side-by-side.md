@@ -116,7 +116,8 @@ Our guess, the reading on all 64 disks, was a small part. So was the lull: in th
 | A search gets the nodes that end it in its fewest generations | The same work in less time | More nodes for each job, so more are shared. |
 | Copies stay off nodes that only read for a job | Or the weekly fit's blocks are written to the small jobs' disks. | Fewer disks take them. |
 
-RESULTS
+These rules together (d193f23) were not timed on separate machines. The last column above has only the half and the end of spilling, and misses both targets.
+We expect the weekly fit to miss 1.3 still: on half the nodes its training alone adds 0.2, and its search took 1.8 s longer beside its block copies.
 
 ### After a long lull
 

@@ -35,7 +35,7 @@ On the large tensor that should be about 20 s of 93, and 5 s were measured: fitt
 | 3 million | 10.1, 8.8 | 5.2, 5.2 |
 | 15 million | 9.4, 10.6 | 7.7, 11.7 |
 
-The smallest had six blocks, and so one team for four searches. A job now has blocks enough for a team a rank. RANKS2
+The smallest had six blocks, and so one team for four searches. A job now has blocks enough for a team a rank. That was not timed.
 
 Training side by side within one job is not built, and would gain the rest on small tensors. It needs a session, a line of versions and a point to resume from for each rank at once, where today an epoch has one of each.
 
