@@ -19,7 +19,7 @@ from pathlib import Path
 from elastic_cp.protocol.epochs.allocation import MOST_SMALL_JOBS_A_NODE
 from tests.faults.chaos import Chaos
 from tests.faults.checker import check, coverage
-from tests.faults.clients import Clients
+from tests.faults.clients import PREFIX, Clients
 from tests.faults.local_testbed import LocalTestbed
 from tests.faults.record import Record, Recorder
 from tests.faults.scenario import audit
@@ -41,6 +41,7 @@ def parse():
     add("--analysts", type=int, default=4, help="each of whom keeps one job submitted")
     add("--blocks", type=int, help="of each job; by default one a node, so that all jobs use all machines")
     add("--local", action="store_true", help="a local cluster with SQLite, in place of etcd and TLS")
+    add("--objects", action="store_true", help="inputs and half of the exports in a stand-in for S3")
     add("--rows", action="store_true", help="relays and heads, however few the nodes")
     add("--seconds", type=float, default=300, help="the least; the run goes on until it has met every case")
     add("--most-seconds", type=float, default=1800, help="after which it stops waiting for cases")
@@ -74,9 +75,11 @@ def parse():
 
 
 @contextlib.contextmanager
-def loaded(options, cluster_path, recorder, data, nodes):
+def loaded(options, cluster_path, recorder, data, bucket=None):
+    nodes = options.nodes
     results, blocks = options.out / "results", options.blocks or nodes
-    with Clients(cluster_path, recorder, data, results, blocks=blocks, exporters=EXPORTERS) as clients:
+    terms = {"blocks": blocks, "exporters": EXPORTERS, "bucket": bucket}
+    with Clients(cluster_path, recorder, data, results, **terms) as clients:
         assert until(lambda: sum(node["alive"] for node in clients.nodes() or ()) >= nodes), "too few nodes"
         with Workload(clients, options.seed, blocks, options.time_limit, options.analysts) as workload:
             began = time.monotonic()
@@ -88,20 +91,29 @@ def loaded(options, cluster_path, recorder, data, nodes):
             yield clients, is_over
 
 
+def _bucket_in(folder):
+    from tests.cli.buckets import loopback_bucket  # Separate machines need not have its libraries.
+
+    folder.mkdir(parents=True, exist_ok=True)
+    return loopback_bucket(folder)
+
+
 def main():
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     options = parse()
     record = options.out / "record"
     if options.cluster:
         data = options.data.absolute()
-        with loaded(options, options.cluster, Recorder(record), data, options.nodes) as (_, is_over):
+        with loaded(options, options.cluster, Recorder(record), data) as (_, is_over):
             until(is_over, math.inf)
     elif not options.check:
         kind = LocalTestbed if options.local else Testbed
         nodes = options.nodes // options.machines
         environment = LONG_FORM | (IN_ROWS if options.rows else {})
-        with kind(options.out, options.machines, nodes=nodes, environment=environment) as bed:
-            with loaded(options, bed.path, bed.recorder, bed.data, options.nodes) as (clients, is_over):
+        terms = {"nodes": nodes, "environment": environment, "prefixes": [PREFIX] if options.objects else []}
+        storage = _bucket_in(options.out) if options.objects else contextlib.nullcontext()
+        with storage as bucket, kind(options.out, options.machines, **terms) as bed:
+            with loaded(options, bed.path, bed.recorder, bed.data, bucket) as (clients, is_over):
                 Chaos(bed, clients, options.seed, options.gap, options.share).run(is_over)
             audit(bed, thorough=True)
     findings = check(

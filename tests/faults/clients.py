@@ -25,13 +25,17 @@ POLL_S = 0.1
 EXPORT_EVERY_S = 0.7
 EXPORT_PATIENCE_S = 3.0
 MOST_EXPORTED_JOBS = 3
+PREFIX = "s3://lake/team"
 
 
 class Clients:
     """Calls return None where the product reports an error. Readers and exporters run throughout."""
 
-    def __init__(self, cluster_path, recorder, data_folder, work_folder, *, blocks=1, exporters=1):
-        self.recorder = recorder
+    def __init__(
+        self, cluster_path, recorder, data_folder, work_folder, *, blocks=1, exporters=1, bucket=None
+    ):
+        """A `bucket` holds the inputs that are not uploaded, and gets every other export, from the first."""
+        self.recorder, self._bucket = recorder, bucket
         self.live = []
         """Jobs that have been submitted and not yet seen to end."""
         self.submitted = []
@@ -70,12 +74,9 @@ class Clients:
             self._own.jobs = {}
         return self._own.cluster
 
-    def submit(
-        self, *, loss="poisson", week=0, upload=False, warm_start=None, ranks=False, move=None, **options
-    ):
-        """`move` is given the input's folder, and returns where the job is to read it."""
+    def submit(self, *, loss="poisson", week=0, upload=False, warm_start=None, ranks=False, **options):
         name = self._input(tensors.KIND_FOR_LOSS[loss], week)
-        source = move(self._data / name) if move else self._data / name
+        source = f"{PREFIX}/{name}" if self._bucket and not upload else self._data / name
 
         def submit():
             return self.cluster.submit(
@@ -121,28 +122,25 @@ class Clients:
     def nodes(self):
         return self._call("nodes", None, lambda: msgspec.to_builtins(self.cluster.nodes()))
 
-    def export(self, job, version=None, *, keep=False, patience_s=EXPORT_PATIENCE_S, by_way_of=None):
-        """Returns the result's folder, which is gone unless `keep` is set.
-
-        `by_way_of` is a URL to export to, and a function that fetches it into a folder.
-        """
-        target, fetch = by_way_of or (None, None)
-        folder = self._work / f"result-{next(self._exports)}"
+    def export(self, job, version=None, *, keep=False, patience_s=EXPORT_PATIENCE_S):
+        """Returns the result's folder, which is gone unless `keep` is set."""
+        folder = self._work / f"result-{(number := next(self._exports))}"
+        url = self._bucket and number % 2 == 0 and f"{PREFIX}/{folder.name}"
         trace = {"revisions": [], "swaps": [], "reads": {}}
 
         def export():
             try:
                 with self.cluster.tracing(trace):
-                    self._job(job).export(target or folder, version=version, stall_timeout=patience_s)
+                    self._job(job).export(url or folder, version=version, stall_timeout=patience_s)
             except ElasticError as error:
                 if folder.exists():
                     raise AssertionError(f"a failed export left {folder}") from error
                 raise
-            if fetch:
-                fetch(target, folder)
+            if url:
+                self._bucket.fetch(url, folder)
             return _read_result(folder)
 
-        exported = self._call("export", job, export, version=version, trace=trace)
+        exported = self._call("export", job, export, version=version, trace=trace, url=url)
         if not keep:
             shutil.rmtree(folder, ignore_errors=True)
         return folder if exported else None
@@ -191,6 +189,8 @@ class Clients:
                 tensor = tensors.make(kind, self._riders, week)
                 if not (self._data / name).exists():
                     tensors.write(tensor, self._data / name)
+                for path in (self._data / name).iterdir() if self._bucket else ():
+                    self._bucket.put(f"team/{name}/{path.name}", path.read_bytes())
                 self.recorder.write("input", name=name, **tensor)
                 self._inputs.add(name)
         return name

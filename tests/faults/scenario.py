@@ -5,7 +5,7 @@ import contextlib
 from tests.faults.checker import Ledger, check
 from tests.faults.checker.files import lasting_files, surplus_versions
 from tests.faults.checker.findings import Findings
-from tests.faults.clients import Clients
+from tests.faults.clients import PREFIX, Clients
 from tests.faults.record import Record
 from tests.faults.testbed import Testbed, until
 
@@ -98,9 +98,12 @@ def audit(bed, *, thorough=False):
 
 
 @contextlib.contextmanager
-def scenario(folder, machines=5, *, planted=False, kind=Testbed, exporters=1, **options):
-    with kind(folder, machines, **options) as bed:
-        with Clients(bed.path, bed.recorder, bed.data, folder / "results", exporters=exporters) as clients:
+def scenario(folder, machines=5, *, planted=False, kind=Testbed, exporters=1, bucket=None, **options):
+    with kind(folder, machines, prefixes=[PREFIX] if bucket else [], **options) as bed:
+        results = folder / "results"
+        with Clients(
+            bed.path, bed.recorder, bed.data, results, exporters=exporters, bucket=bucket
+        ) as clients:
             assert until(lambda: sum(node["alive"] for node in clients.nodes() or ()) == len(bed.members()))
             yield (played := Scenario(bed, clients))
         if not planted:

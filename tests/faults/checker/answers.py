@@ -39,6 +39,7 @@ def check(record, centers, findings):
             continue
         key = (event["job"], result["version"])
         name = f"job {key[0]}, version {key[1]}"
+        findings.seen["exports to object storage"] += bool(event["url"])
         if key in first:
             same = all(map(np.array_equal, first[key]["factors"], result["factors"]))
             findings.require(same, "P4 a version always exports the same", name)
