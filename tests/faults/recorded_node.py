@@ -5,7 +5,8 @@ be checked cell by cell takes long enough to meet faults. With FAULTS_OWN_HOSTS 
 its own, so that blocks are copied as on a real cluster. FAULTS_SCRUB_S replaces the 12 hours between scrubs.
 FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them. FAULTS_WIDEST gives a few nodes
 the relays and the tree of a large cluster, and FAULTS_NODES_A_SPARE its spare nodes. With FAULTS_SAMPLE the
-search sees only so many entries, so that it leaves training as much to do as on a large tensor.
+search sees only so many entries, so that it leaves training as much to do as on a large tensor. A warm fit has few
+steps, so FAULTS_WARM_PACE_S delays each by that much more.
 """
 
 import asyncio
@@ -231,10 +232,12 @@ def retention_of(job):
 def _noting_reports(tap, exchange):
     """At the worker, since only their sums travel."""
 
-    def noted(link, proposals, report, **options):
+    async def noted(link, proposals, report, **options):
+        if link.work.problem.warm:
+            await asyncio.sleep(float(os.environ.get("FAULTS_WARM_PACE_S", 0)))
         name = {"block": link.work.block, "sequence": link.sequence + 1}
         tap.write("announced", **_epoch(link.work.epoch), **name, report=report)
-        return exchange(link, proposals, report, **options)
+        return await exchange(link, proposals, report, **options)
 
     return noted
 

@@ -24,7 +24,7 @@ IN_ROWS = {"FAULTS_WIDEST": "2"}
 """That of a small cluster with the relays and heads of a large one."""
 WITH_SPARES = {"FAULTS_NODES_A_SPARE": "4"}
 """That of a small cluster whose jobs keep spare nodes, unless they are given a grid."""
-LONG_FORM = SCRUBBING | WITH_SPARES | {"FAULTS_SLOW_EXPORT_S": "8"}
+LONG_FORM = SCRUBBING | WITH_SPARES | {"FAULTS_SLOW_EXPORT_S": "8", "FAULTS_WARM_PACE_S": "1"}
 
 
 def until(condition, timeout_s=300):

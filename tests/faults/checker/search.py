@@ -1,6 +1,7 @@
 """The search goes on from the ledger's last generation, and training starts from what it found."""
 
-from collections import defaultdict
+import itertools
+from collections import Counter, defaultdict
 
 NOT_BEGUN = {"generations": 0, "done": False, "models": {}}
 WITHOUT_SEARCH = ("gamma", "rayleigh")
@@ -21,6 +22,9 @@ def _check_generations(record, ledger, findings):
     for event in record["stored"]:
         holders[event["name"]].add(event["node"])
 
+    ranks = ((e["job"], e["epoch"], e["rank"]) for e in sorted(record["trial"], key=lambda e: e["job"]))
+    returned_to = {key[:2] for key, n in Counter(key for key, _ in itertools.groupby(ranks)).items() if n > 1}
+    findings.seen["epochs that searched ranks side by side"] = len(returned_to)
     for (job, epoch, rank), begun in generations.items():
         opening = ledger.opening(job, epoch)
         search = opening["searches"].get(rank, NOT_BEGUN)
