@@ -5,8 +5,8 @@ be checked cell by cell takes long enough to meet faults. With FAULTS_OWN_HOSTS 
 its own, so that blocks are copied as on a real cluster. FAULTS_SCRUB_S replaces the 12 hours between scrubs.
 FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them. FAULTS_WIDEST gives a few nodes
 the relays and the tree of a large cluster, and FAULTS_NODES_A_SPARE its spare nodes. With FAULTS_SAMPLE the
-search sees only so many entries, so that it leaves training as much to do as on a large tensor. A warm fit has few
-steps, so FAULTS_WARM_PACE_S delays each by that much more.
+search sees only so many entries, so that it leaves training as much to do as on a large tensor.
+A warm fit has few steps, so FAULTS_WARM_PACE_S delays each by that much more.
 """
 
 import asyncio
