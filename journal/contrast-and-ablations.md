@@ -74,6 +74,7 @@ Honest scores were safe from it, and worse everywhere else, since they favour co
 
 The Gaussian trial had the same disease. Six more sweeps on its 500,000 nonzeros *lost* 0.83%, three times the sample gained 0.84%, and twice the generations only 0.04%.
 One round on a million gains 0.55% on small. On three it loses 0.3%, in two thirds of the time.
+**It is not shown to hold elsewhere.** On a `neighbourhoods` tensor of another seed, two runs of one seed ended 0.9 and 1.2% below one of 56597c8. Seeds differ by about 0.4% there, and no more were run.
 
 ## Few searchers
 
