@@ -95,13 +95,9 @@ def sketch(rows):
     return {mode: np.einsum("i,ij->j", _row_weights(len(each)), each) for mode, each in rows.items()}
 
 
-def has_sketch(rows, found, *, reordered=False):
-    """Allows only for float32 rounding, which differs between processors.
-
-    Where sums were `reordered`, a column where they nearly cancel may be off by a rounding of the largest.
-    """
+def has_sketch(rows, found):
+    """Allows only for float32 rounding, which differs between processors."""
     expected, sizes = sketch(rows), sketch({mode: np.abs(each) for mode, each in rows.items()})
-    allowed = {mode: 1e-6 * size + reordered * 2**-24 * size.max() + 1e-30 for mode, size in sizes.items()}
     return found.keys() == rows.keys() and all(
-        (np.abs(found[mode] - expected[mode]) <= allowed[mode]).all() for mode in rows
+        (np.abs(found[mode] - expected[mode]) <= 1e-6 * sizes[mode] + 1e-30).all() for mode in rows
     )

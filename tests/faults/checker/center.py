@@ -7,14 +7,13 @@ An epoch's first rows are those of the latest version, or those of a later step 
 Only private rows may differ from that step's, and those must be refitted before anything is made of them.
 """
 
-import functools
 from collections import defaultdict
 
 import msgspec
 
 from elastic_cp.model.exchange import Proposal, Rule
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.training.center import merge
+from elastic_cp.model.training.center import combine, merge
 from tests.faults.record import has_sketch, sketch
 
 KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected", "refitted")
@@ -39,12 +38,11 @@ def check(record, ledger, findings):
         origins[job, version] = origins.get((job, manifest["repeats"]), (job, version))
     stored = {(event["name"], event["checksum"]): event for event in record["stored"]}
 
-    relayed = {event["job"] for event in record["collected"]}
     centers, replays = {}, defaultdict(dict)
     for (job, epoch), events in sorted(epochs.items()):
         if not events["start"]:
             continue
-        replay = Replay(f"job {job}, epoch {epoch}", events, findings, reordered=job in relayed)
+        replay = Replay(f"job {job}, epoch {epoch}", events, findings)
         opening = ledger.opening(job, epoch)
         latest, rank = opening["latest"], events["serve"][0]["rank"]
         fit = (job, opening["run"], rank)
@@ -68,9 +66,8 @@ def check(record, ledger, findings):
 
 
 class Replay:
-    def __init__(self, name, events, findings, *, reordered):
-        """Relays add parts up in an order of their own."""
-        self._has_sketch = functools.partial(has_sketch, reordered=reordered)
+    def __init__(self, name, events, findings):
+        self._owners = {event["shard"]: event["node"] for event in events["start"]}
         self.rows = {event["shard"]: event["rows"] for event in events["start"]}
         self._name, self._events, self._findings = name, events, findings
         self._problem = msgspec.convert(events["serve"][0]["problem"], Problem)
@@ -80,7 +77,7 @@ class Replay:
         self.history = {}
         """By step: the rows and the sequence numbers."""
         self._unfitted = set()
-        self._parts = {}
+        self._parts, self._staged_at = {}, {}
         self._reads = defaultdict(list)
         for event in events["read"]:
             self._reads[event["block"], event["sequence"]].append(event)
@@ -93,7 +90,7 @@ class Replay:
     def check_start(self, manifest, center):
         rule = "P1 recovery resumes from the latest saved version or a later step"
         for shard, rows in self.rows.items():
-            same = center is not None and self._has_sketch(center[shard], sketch(rows))
+            same = center is not None and has_sketch(center[shard], sketch(rows))
             self._require(same, rule, f"shard {shard} is not as in version {manifest['version']}")
         for block, sequence in self._sequences.items():
             self._require(sequence == manifest["sequences"][block], rule, f"block {block} is at {sequence}")
@@ -106,7 +103,7 @@ class Replay:
             return {
                 s
                 for s, own in self.rows.items()
-                if rows.get(s) is None or not self._has_sketch(rows[s], sketch(own))
+                if rows.get(s) is None or not has_sketch(rows[s], sketch(own))
             }
 
         states = [each.history[self.first_step] for each in earlier if self.first_step in each.history]
@@ -149,7 +146,7 @@ class Replay:
         self._require(dict(enumerate(manifest["sequences"])) == self._sequences, rule, f"{version} miscounts")
         for shard, file in enumerate(manifest["files"].items()):
             found, rows = stored.get(file), self.rows.get(shard)
-            same = found and rows is not None and self._has_sketch(rows, found["sketch"])
+            same = found and rows is not None and has_sketch(rows, found["sketch"])
             same = same and found["sequences"].items() <= self._sequences.items()
             self._require(same, rule, f"{version}, shard {shard}")
         self._require(not self._unfitted, REFITTED, f"{version} has shards {self._unfitted} as they came")
@@ -168,6 +165,7 @@ class Replay:
 
     def _collect_parts(self):
         for event in self._events["staged"]:
+            self._staged_at[_part_name(event)] = event["node"]
             first = self._parts.setdefault(_part_name(event), event["part"])
             if first is not event["part"]:
                 self._require(_same(first, event["part"]), "P2 a retry repeats its part", _part_name(event))
@@ -185,27 +183,35 @@ class Replay:
             self._require(once, "P2 no exchange is in two steps", (block, sequence))
             self._sequences[block] = sequence
             for shard in self._shards_of[block]:
-                parts[shard].append(self._parts.get((block, sequence, shard)))
-        for shard, found in parts.items():
+                parts[shard].append((block, sequence, shard))
+        for shard, names in parts.items():
             if shard in self._unfitted:
                 self._require(False, REFITTED, f"shard {shard}")
-            if None in found or self.rows.get(shard) is None:
+            if not self._parts.keys() >= set(names) or self.rows.get(shard) is None:
                 # The epoch ended before the part came. Nothing more may be seen of this shard.
                 self.rows[shard] = None
                 continue
             self.rows[shard] = {
-                mode: merge(self._problem, rule, mode, rows, proposals) if proposals else rows
+                mode: merge(self._problem, rule, mode, rows, self._proposals(rule, shard, mode, names))
                 for mode, rows in self.rows[shard].items()
-                for proposals in [[Proposal(**part[mode]) for part in found if mode in part]]
             }
         for block, sequence in exchanges:
             self._check_reads(block, sequence)
+
+    def _proposals(self, rule, shard, mode, names):
+        """By where they were staged, the owner first. In another order, 256 can round 1.5e-6 apart."""
+        by_node = defaultdict(list)
+        for name in names:
+            if mode in self._parts[name]:
+                by_node[self._staged_at[name]].append(Proposal(**self._parts[name][mode]))
+        own = by_node.pop(self._owners[shard], [])
+        return own + [each for relayed in by_node.values() for each in combine(self._problem, rule, relayed)]
 
     def _check_reads(self, block, sequence):
         for event in self._reads.pop((block, sequence), ()):
             rows = self.rows.get(event["shard"])
             self._require(
-                rows is not None and self._has_sketch(rows, event["sketch"]),
+                rows is not None and has_sketch(rows, event["sketch"]),
                 "P2 rows that are read hold each exchange once",
                 f"shard {event['shard']} after exchange {sequence} of block {block}, at {event['node']}",
             )
