@@ -12,6 +12,7 @@ A warm fit has few steps, so FAULTS_WARM_PACE_S delays each by that much more.
 import asyncio
 import dataclasses
 import errno
+import math
 import os
 import random
 import signal
@@ -268,11 +269,14 @@ class RecordedNode(Node):
             ledger=RecordedLedger(host.ledger, tap),
         )
         Link.exchange = _noting_reports(tap, Link.exchange)
-        Versions.wants_pin = self._saving_with_momentum(Versions.wants_pin)
+        Versions.wants_pin = self._saving_on_cue(Versions.wants_pin)
         super().__init__(host, *arguments)
 
-    def _saving_with_momentum(self, wants_pin):
+    def _saving_on_cue(self, wants_pin):
         def wanted(versions):
+            is_first = not (versions._pin or versions._view.writer.record.latest)
+            if is_first and "brake" in self._tap.switches and math.isfinite(versions._gap_s):
+                return True  # A fit may be too short to save any version but its last.
             if "momentum" not in self._tap.switches:
                 return wants_pin(versions)
             epoch = versions._view.epoch

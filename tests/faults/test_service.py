@@ -133,7 +133,7 @@ def test_a_paused_machine_stalls_a_job_that_does_not_use_the_node_that_speaks_fo
 
 
 def test_a_failure_disturbs_only_the_job_on_that_machine(tmp_path):
-    with scenario(tmp_path, 9, environment=IN_ROWS) as s:
+    with scenario(tmp_path, 12, environment=IN_ROWS) as s:
         struck, spared = s.held_job(), s.held_job(seed=1)
         before = s.running(spared)
         for fault in (s.bed.paused, lambda machine: s.bed.down([machine])):
