@@ -404,7 +404,11 @@ def momentum_that_is_lost_or_made_up(story):
 
 @breaks("a step behind a barrier waits for every block")
 def a_first_step_without_the_second_block(story):
-    story.leave_out_a_block(1)
+    """Of an epoch that went on, since not every owner need hear of an epoch's last step."""
+    epochs = (
+        {each["step"] for each in steps("step")} for steps in (story.in_first_epoch, story.in_last_epoch)
+    )
+    story.leave_out_a_block(min(max(epochs, key=len)))
 
 
 @breaks("the last step refits every block")
