@@ -42,7 +42,7 @@ for the scraps that were freed lately. So blocks under 64 MB keep small pages, a
 | Runs in slabs, which double | Runs were returned in slivers, so they could not be huge pages | With the block's pages: the system's cores during the sort, 3.8 to 1.1 |
 | A local client only looks for the names | It opened all 837 files before the nodes did | 1.0 s |
 | One host's nodes share the listing out | Each of 32 opened all 837 | 0.5 s |
-| Parquet is read through a buffer of 64 KB, and fingerprints without reading ahead | With 1 MiB, and a disk that reads 8 MB ahead, a look at each file's first rows could read all of it while the cores idled | 0.2 s on these disks, where the 3.9 s of earlier runs did not recur |
+| Parquet is read through a buffer of 64 KB, and fingerprints without reading ahead | With 1 MiB, and a disk that reads 8 MB ahead, a look at each file's first rows could read all of it while the cores idled | Not measured by itself. With the two rows above, a whole command's listing went from 3.1 s to 0.9 cold and from 4.5 to 1.2 warm, against 56597c8. |
 | The plan goes out beside the first bundles | A wait for every node | Not measured by itself |
 
 Wrong guesses:
@@ -50,6 +50,7 @@ Wrong guesses:
 - That smaller batches would halve the shuffle. They gained 7%: each batch also pushes the interpreter out of the cache, so its Python costs several times what it does in a loop.
   The profile of 5 nodes had hidden both that and the cost of a message. 32 nodes on the same 5 cores showed them.
 - That the margins wait on repeated additions to one row. Adding whole runs from running sums changed nothing (19.7 ns against 20.0, on one core in turns), and cost the stand-in 2 ns.
+- That finding the groups' ends 64 rows at a time would speed up the split: 6.2 ns against 6.0, and 10.7 against 11.4.
 
 Other inputs, old and new at the same time on three cores, in CPU ns a row with the nodes' start: rows in random order 265 and 247, CSV 633 and 597, raw taps with text 501 and 539.
 One run each, on a busy machine. Text still comes in batches of 1M rows, over which its labels repeat.
@@ -75,7 +76,8 @@ The search beside the copies went from 4.3 s to 2.9 cold, and from 2.9 to 1.4 wa
 ## A slow node
 
 A node whose own blocks have chunks waiting asks for no further bundle, so all its time goes to what only it can do. It still has to add and sort a whole block,
-so loading is held up by it. Only a smaller block, or none, would mend that, and the grid is chosen before any node's speed is known.
+so loading is held up by it. With one of five nodes stopped four fifths of the time, on an overloaded machine, 113 million nonzeros took 7.4 and 7.5 s to load (3c045e6: 10.0 and 11.3), and 2.4 and 5.5 s without.
+Only a smaller block, or none, would mend that, and the grid is chosen before any node's speed is known.
 
 ## What is left
 
