@@ -513,7 +513,7 @@ The long form now kills, pauses and cuts off inner nodes, partitions the cluster
 | A queue scenario | After a takeover, waiting jobs took the places of running ones | Mended |
 | The long form on 40 nodes | With a whole machine paused, only its speaker was suspected. Jobs on its other nodes said `running` for all 8 s. | Mended. `--rows` had not shown it in any run. |
 
-The last pass, on 5f02128, is in [testing](../docs/testing.md#fault-tests). Three of its nine long runs failed, and one of 2,000 simulator seeds. [All but the checker's error are mended](cheaper-failures.md).
+The last pass, on 5f02128, had nine long runs of 8 to 40 nodes side by side, at a load average of 115, with 250 faults and 539 jobs. Three runs failed, and one of 2,000 simulator seeds. [All but the checker's error are mended](cheaper-failures.md).
 
 | Run | Failure | Cause |
 |---|---|---|
@@ -529,3 +529,24 @@ Earlier long runs, before the tree:
 | 16 nodes on 12 vCPUs, `--rows --seed 2`. One fit of 28 converged before it was at rest. | 34 | 146 | 4.0 s |
 | 8 local nodes on 8 vCPUs, `--local --seed 2` | 38 | 132 | 4.1 s |
 | 256 nodes on 6 vCPUs, `--seed 3301`, ended after 8 minutes with no audit | 16 of 24 kinds | 8 | 4.1 s |
+
+## Shorter fits, spare nodes and sums in the tree
+
+Fits became short, and a recovery keeps more. Most of what that broke was in the tests.
+
+| What failed | Cause | Change |
+|---|---|---|
+| Seed 7605, above | A fault had one time, taken after the machine's last process had ended | It has two. Blame counts from before the signal; "nothing is saved" and the 5 s count from after it, as before. |
+| The momentum scenario tried up to six seeds | The search sees all of a small tensor, and left training almost nothing | Its search sees 2,000 entries, and the version is saved on cue. One seed serves all four cases. |
+| "From a standstill" | An epoch now keeps the momentum | It must have momentum if, and only if, the step that it resumes from led to a plan with some. |
+| A run with `--objects`, seed 8002, on coverage alone | None of 16 warm fits, most of 1 to 5 s, was struck after a version | The long form delays their exchanges by 1 s. |
+| Two scenarios waited for ever | A fit of three steps saves only its last version | A held job saves at its first step. |
+| A clients-only record, on "only the last version converged" | Without the ledger, a smaller rank's last version looked early | The clients' lists of versions stand in. That is laxer than with a ledger, since they may miss one. |
+| 256 nodes, seed 8003, on `2e7d6ce`: 4,189 reads and one recovery differed from the replay | See below | The replay adds in the relays' order. |
+
+The reads were of 7 steps in 4 jobs, and off by 1.1 to 1.5e-6 where 1e-6 was allowed. Later steps agreed again, and the errors of all steps formed one smooth distribution with a median of 0.4 of the limit.
+So this was the rounding of 256 float32 terms in another order. An earlier round had met it, and widened the limit so as not to tie the checker to the routing.
+Widening it again would have made it depend on the number of nodes. But the record already says where each part was staged, so the replay now groups parts by that. Those four jobs then matched to the bit,
+the whole record broke no rule, and the extra allowance is gone. The cost: the checker also borrows `combine`, and a change to the order of sums must be followed here.
+
+The long form never reached spare nodes, since every job was given a grid, nor object storage. Now some jobs choose their own grid, and `--objects` exists. Its `seen:` line counts both, and ranks that were searched side by side.
