@@ -550,3 +550,6 @@ Widening it again would have made it depend on the number of nodes. But the reco
 the whole record broke no rule, and the extra allowance is gone. The cost: the checker also borrows `combine`, and a change to the order of sums must be followed here.
 
 The long form never reached spare nodes, since every job was given a grid, nor object storage. Now some jobs choose their own grid, and `--objects` exists. Its `seen:` line counts both, and ranks that were searched side by side.
+
+The six runs in [testing](../docs/testing.md#results) were then made on `6dcba62`, once each with new seeds, the five small ones side by side. All 247 timed stalls showed within 3.7 s.
+The 256-node run took 12 minutes at load averages of up to 150, and its `src/` is that of the run that failed above.
