@@ -303,7 +303,7 @@ def test_an_export_whose_parts_were_deleted_fails(bucket):
 @pytest.mark.parametrize("trouble", ["throttle", "outage"])
 @pytest.mark.parametrize("start", ["GET /lake/rough/taps", r"PUT \S+/factors/", r"POST \S+uploadId"])
 def test_a_fit_waits_out_a_server_in_trouble(bucket, trouble, start):
-    data, out = bucket.put("rough/taps.parquet", taps()), f"s3://lake/calm/{trouble}{len(start)}"
+    data, out = bucket.put("rough/taps.parquet", taps()), f"s3://lake/calm/{trouble}-{start.split()[0]}"
     # The longer outlasts a node's patience with a part, and the time after which a read counts as hung.
     with proxy(trouble, start, for_s=25 if trouble == "outage" and "POST" not in start else 6) as troubled:
         run("fit", data, *MODES, "--rank", 2, "--out", out)

@@ -27,6 +27,11 @@ if "AS_SEPARATE_HOSTS" in os.environ:
 class Versions(Versions):
     """A job whose seed is not 0 saves a version at that step, and takes no further step."""
 
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        if self._layout.problem.settings.seed:  # From a good start, 3c045e6 converges before that step.
+            self._steps._controller._has_gauged_a_whole_pass = lambda: False
+
     def wants_pin(self):
         step = self._layout.problem.settings.seed
         sealed = self._steps.sealed if hasattr(self._steps, "sealed") else self._steps.step
