@@ -70,7 +70,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [sums-in-the-tree](sums-in-the-tree.md) | Calls packed and answers added up; idle nodes; what the transport costs | Stands |
 | [relays](relays.md) | Exchanges added up in rows | Relays stand; one-tree replaced heads and the owners' places |
 | [suspicion](suspicion.md) | Telling a failure from load | The second opinion stands; one-tree replaced observers, and cheaper-failures the times |
-| [jobs-side-by-side](jobs-side-by-side.md) | Which nodes each job gets, and who waits | Stands |
+| [jobs-side-by-side](jobs-side-by-side.md) | Which nodes each job gets, and who waits | Stands; "Where the time went" replaced the first division of the nodes |
 | [resuming-from-memory](resuming-from-memory.md) | Recovery from the workers' rows | Stands |
 | [repeated-kills](repeated-kills.md) | Not waiting for a dead process; trials that outlive an epoch | Stands; continued by gaps-between-failures |
 | [gaps-between-failures](gaps-between-failures.md) | What must fit between two failures | Stands; cheaper-failures ended its limits on the stopping rule and the load |
