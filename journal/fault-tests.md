@@ -547,7 +547,8 @@ Fits became short, and a recovery keeps more. Most of what that broke was in the
 The reads were of 7 steps in 4 jobs, and off by 1.1 to 1.5e-6 where 1e-6 was allowed. Later steps agreed again, and the errors of all steps formed one smooth distribution with a median of 0.4 of the limit.
 So this was the rounding of 256 float32 terms in another order. An earlier round had met it, and widened the limit so as not to tie the checker to the routing.
 Widening it again would have made it depend on the number of nodes. But the record already says where each part was staged, so the replay now groups parts by that. Those four jobs then matched to the bit,
-the whole record broke no rule, and the extra allowance is gone. The cost: the checker also borrows `combine`, and a change to the order of sums must be followed here.
+the whole record broke no rule, and the extra allowance is gone. The cost is that a change to the order of sums must be followed here.
+The first version called the product's `combine`, and a second reader showed that it so mirrored a bug there. It now adds a relay's parts itself.
 
 The long form never reached spare nodes, since every job was given a grid, nor object storage. Now some jobs choose their own grid, and `--objects` exists. Its `seen:` line counts both, and ranks that were searched side by side.
 

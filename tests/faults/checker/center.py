@@ -12,8 +12,9 @@ from collections import defaultdict
 import msgspec
 
 from elastic_cp.model.exchange import Proposal, Rule
+from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.training.center import combine, merge
+from elastic_cp.model.training.center import merge
 from tests.faults.record import has_sketch, sketch
 
 KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected", "refitted")
@@ -192,20 +193,22 @@ class Replay:
                 self.rows[shard] = None
                 continue
             self.rows[shard] = {
-                mode: merge(self._problem, rule, mode, rows, self._proposals(rule, shard, mode, names))
+                mode: merge(self._problem, rule, mode, rows, self._proposals(shard, mode, names))
                 for mode, rows in self.rows[shard].items()
             }
         for block, sequence in exchanges:
             self._check_reads(block, sequence)
 
-    def _proposals(self, rule, shard, mode, names):
+    def _proposals(self, shard, mode, names):
         """By where they were staged, the owner first. In another order, 256 can round 1.5e-6 apart."""
         by_node = defaultdict(list)
         for name in names:
             if mode in self._parts[name]:
                 by_node[self._staged_at[name]].append(Proposal(**self._parts[name][mode]))
         own = by_node.pop(self._owners[shard], [])
-        return own + [each for relayed in by_node.values() for each in combine(self._problem, rule, relayed)]
+        if loss_of(self._problem).by_counts:  # Only counts are added up at a relay.
+            return own + [Proposal(sum(each.rows for each in relayed)) for relayed in by_node.values()]
+        return own + [each for relayed in by_node.values() for each in relayed]
 
     def _check_reads(self, block, sequence):
         for event in self._reads.pop((block, sequence), ()):
