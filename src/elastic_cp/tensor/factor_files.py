@@ -29,18 +29,28 @@ def matched(labels: Labels, known: Labels) -> Array:
     """The one rule for the labels of another week: each one's position among the known, or -1.
 
     A label also matches under another type or spelling, unless the known one has an exact match already. So
-    `labels` must be all of a mode's.
+    `labels` must be all of a mode's, unless none `is_respelled`.
     """
+    exact, loose = _candidates(labels, known)
+    return np.where((loose < 0) | np.isin(loose, exact), exact, loose)
+
+
+def is_respelled(labels: Labels, known: Labels) -> bool:
+    """Whether some label is known only under another spelling."""
+    return bool((_candidates(labels, known)[1] >= 0).any())
+
+
+def _candidates(labels: Labels, known: Labels) -> tuple[Array, Array]:
+    """Each label's position as it is spelled, and for those that have none, under another spelling."""
     if (labels.text is None) != (known.text is None):
         labels, known = (
             Labels.from_arrow(each.to_arrow().cast(pa.large_string())) for each in (labels, known)
         )
-    positions = labels.positions_in(known)
-    if len(new := np.flatnonzero(positions < 0)) and labels.text is not None:
+    exact, loose = labels.positions_in(known), np.full(len(labels), -1)
+    if len(new := np.flatnonzero(exact < 0)) and labels.text is not None:
         keys, known_keys = (Labels.from_arrow(loosely(each.to_arrow())) for each in (labels.take(new), known))
-        loose = keys.positions_in(known_keys)
-        positions[new] = np.where(np.isin(loose, positions), -1, loose)
-    return positions
+        loose[new] = keys.positions_in(known_keys)
+    return exact, loose
 
 
 def require_a_match(mode: str, positions: Array) -> None:

@@ -23,6 +23,7 @@ from elastic_cp.protocol.core.tasks import abandon, both, every, now
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import messages as m
 from elastic_cp.protocol.search import teams
+from elastic_cp.protocol.storage.messages import Located
 
 T = TypeVar("T")
 
@@ -42,6 +43,15 @@ def starting_rows(view: View) -> Folder | None:
     """What the center's shared rows begin as, before the rank's first version."""
     found, warm = _found(view, view.writer.record.rank), view.writer.record.warm_start
     return found.models[0] if found.models else warm.rows if warm else None
+
+
+def shared_dictionaries(view: View, layout: Layout) -> tuple[Located, ...]:
+    """The labels of each mode but the slice mode."""
+    return tuple(
+        view.inventory.locate(layout.dictionaries, shard)
+        for shard in range(layout.sharding.count)
+        if set(layout.sharding.modes_of(shard)) - {layout.problem.slice_mode}
+    )
 
 
 async def search(view: View, layout: Layout, blocks_back: asyncio.Event) -> None:
@@ -202,16 +212,12 @@ def _setting(
     training: tuple[samples.Cut, ...],
     validation: tuple[samples.Cut, ...],
 ) -> m.SearchSetting:
-    problem, sharding = layout.problem, layout.sharding
-    shards = [
-        shard for shard in range(sharding.count) if set(sharding.modes_of(shard)) - {problem.slice_mode}
-    ]
     sources = {cut.block: view.blocks[cut.block] for cut in (*training, *validation)}
     return m.SearchSetting(
-        problem=problem,
+        problem=layout.problem,
         schema=layout.schema,
         layer_sizes=layout.layer_sizes,
-        dictionaries=tuple(view.inventory.locate(layout.dictionaries, shard) for shard in shards),
+        dictionaries=shared_dictionaries(view, layout),
         alike=layout.alike,
         training=training,
         validation=validation,

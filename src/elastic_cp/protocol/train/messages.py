@@ -83,6 +83,8 @@ class Serve(Request[None], frozen=True):
     sharding: Sharding
     shards: dict[int, ShardOrder]
     warm_start: Located | None
+    dictionaries: tuple[Located, ...] = ()
+    """Of every mode but the slice mode, if the rows of `warm_start` have another job's labels."""
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):

@@ -24,6 +24,8 @@ async def serve(view: View, layout: Layout, start: Start) -> Start:
     first_rows = searching.starting_rows(view) if start.is_fresh else None
     warm_rows = view.inventory.locate(first_rows, 0) if first_rows else None
     shards, relays = by_node(view.owners), Routes(view).of_shard
+    warm = view.writer.record.warm_start
+    dictionaries = searching.shared_dictionaries(view, layout) if warm and warm.rows == first_rows else ()
 
     def request(node: Member) -> m.Serve:
         orders = {
@@ -46,6 +48,7 @@ async def serve(view: View, layout: Layout, start: Start) -> Start:
             layout.sharding,
             orders,
             warm_rows if needs_warm else None,
+            dictionaries if needs_warm else (),
         )
 
     await view.each(shards, request)

@@ -19,8 +19,9 @@ from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.owner import Owner, Proposals, Rows, Shard, by_mode, size_of
 from elastic_cp.protocol.train.relay import Relay
-from elastic_cp.tensor.dictionary import Dictionary
-from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows
+from elastic_cp.tensor.dictionary import Dictionary, joined
+from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows, is_respelled
+from elastic_cp.tensor.labels import Labels
 
 
 class _Restored(msgspec.Struct):
@@ -51,7 +52,8 @@ class Serving:
             if order.rows:
                 return (await self._session.store.load(order.rows, Shard)).rows
             dictionary = await self._session.store.load(order.dictionary, Dictionary)
-            return await self._session.threads.compute(lambda: self._first_rows(request, dictionary, earlier))
+            matched = {} if earlier is None else await self._matched(request, dictionary.labels, earlier)
+            return await self._session.threads.compute(lambda: self._first_rows(request, dictionary, matched))
 
         async def restore(shard: int, order: m.ShardOrder) -> Owner:
             sequences = dict(zip(request.sharding.blocks_of(shard), order.sequences, strict=True))
@@ -151,20 +153,41 @@ class Serving:
         merge, problem = self._session.numerics.merge, self._state().problem
         return rows | {mode: merge(problem, rule, mode, rows[mode], each) for mode, each in proposals.items()}
 
-    def _first_rows(
-        self, request: m.Serve, dictionary: Dictionary, earlier: dict[str, EarlierRows] | None
+    async def _matched(
+        self, request: m.Serve, labels: dict[int, Labels], earlier: dict[str, EarlierRows]
     ) -> Rows:
+        """A shard's earlier rows. Whether a respelled label gets one depends on the other shards' labels."""
+        session, problem = self._session, request.problem
+        names = {mode: request.schema.modes[mode].name for mode in labels if mode != problem.slice_mode}
+
+        def rows(mode: int, of: Labels) -> Array:
+            return earlier_rows(earlier, names[mode], of, problem.settings.rank)
+
+        def alone() -> Rows:
+            return {
+                mode: rows(mode, labels[mode])
+                for mode, name in names.items()
+                if not (request.dictionaries and name in earlier)
+                or not is_respelled(labels[mode], earlier[name].labels)
+            }
+
+        def among(shards: list[Dictionary]) -> Rows:
+            whole = joined(shards, list(names.keys() - found.keys())).labels
+            return {mode: rows(mode, each)[labels[mode].positions_in(each)] for mode, each in whole.items()}
+
+        found = await session.threads.compute(alone)
+        if len(found) < len(names):
+            shards = await every(session.store.load(each, Dictionary) for each in request.dictionaries)
+            found |= await session.threads.compute(lambda: among(shards))
+        return found
+
+    def _first_rows(self, request: m.Serve, dictionary: Dictionary, matched: Rows) -> Rows:
         problem = replace(request.problem, warm=True)  # The search has made every start a warm one.
-        rows = {}
-        for mode, labels in dictionary.labels.items():
-            matched = None
-            if earlier is not None and mode != problem.slice_mode:
-                matched = earlier_rows(
-                    earlier, request.schema.modes[mode].name, labels, problem.settings.rank
-                )
-            margins = dictionary.margins[mode]
-            rows[mode] = self._session.numerics.initial_rows(problem, mode, margins, labels.hashes(), matched)
-        return rows
+        initial_rows = self._session.numerics.initial_rows
+        return {
+            mode: initial_rows(problem, mode, dictionary.margins[mode], labels.hashes(), matched.get(mode))
+            for mode, labels in dictionary.labels.items()
+        }
 
 
 def _norms(rows: Array) -> Array:
