@@ -102,7 +102,9 @@ def _searching_bytes(extent: Extent, grid: Grid, settings: Settings, entry_bytes
     # Least squares grows twice the rank. It has its samples in 32 bits too, and one sorted by every mode.
     held = (training + validation) * entry_bytes + (len(shape) * training + validation) * 4 * len(shape)
     held += 16 * training  # The values are weighed in float64.
-    slices = shape[grid.slice_mode] * max(training, validation) / entries
+    # Its own sample is smaller. The entries above are counted generously, or `heavy-label` would be under.
+    drawn = min(entries, samples.wanted_entries(shared_rows, settings.rank, *samples.SIGNED_TRAINING))
+    slices = shape[grid.slice_mode] * max(drawn, validation) / entries
     return int(held + 2 * row_bytes * (SEARCH_COPIES[0] * slices + SEARCH_COPIES[1] * shared_rows) + work)
 
 

@@ -2,6 +2,7 @@
 
 from typing import Any, Unpack
 
+from elastic_cp.client.api.sizing import nodes_for
 from elastic_cp.client.options import Options, checked
 from elastic_cp.client.tables import as_paths
 from elastic_cp.tensor.input import inspection
@@ -14,4 +15,4 @@ def inspect(data: Any, rank: int = 32, **options: Unpack[Options]) -> Inspection
     values = checked(rank, options)
     with as_paths(data) as paths:
         input_options, loss = InputOptions.for_new_job(values), values.get("loss", "poisson")
-        return inspection.inspect(paths, input_options, rank, loss)
+        return inspection.inspect(paths, input_options, rank, loss, nodes=nodes_for(paths, None))

@@ -98,12 +98,15 @@ def inspect(
     loss: str = "poisson",
     *,
     rows_read: int = ROWS_READ,
+    nodes: int = 2,
 ) -> Inspection:
-    """Reads up to about `rows_read` rows, and raises the errors that a fit would raise for them."""
+    """Reads up to about `rows_read` rows, and raises the errors that a fit would raise for them.
+
+    The memory is that of a fit by so many `nodes`.
+    """
     first_bad = loss_named(loss).first_bad
     files = input_files.local_files(patterns)
-    cores = resources.cores()
-    with resources.thread_pool(min(cores, _MOST_THREADS)) as pool:
+    with resources.thread_pool(min(resources.cores(), _MOST_THREADS)) as pool:
         schema = read_schemas(files, options, pool)
         pieces = pieces_of(files)
         share = min(1, rows_read / max(1, sum(file.rows for file in files)))
@@ -112,7 +115,7 @@ def inspect(
         list(pool.map(lambda index: census.read(pieces[index]), chosen))
         if not census.complete(files):
             list(pool.map(census.sketch, pieces))
-    return census.report(files, Settings(rank=rank, loss=loss), cores)
+    return census.report(files, Settings(rank=rank, loss=loss), nodes)
 
 
 class _LabelCounts:
@@ -232,7 +235,7 @@ class _Census:
             self._surveys = [merge_surveys([*self._surveys, seen])]
             self._value_range = min(self._value_range[0], low), max(self._value_range[1], high)
 
-    def report(self, files: list[InputFile], settings: Settings, cores: int) -> Inspection:
+    def report(self, files: list[InputFile], settings: Settings, nodes: int) -> Inspection:
         if not self._surveys:
             raise InputError("the input has no entries")
         (seen,) = self._surveys
@@ -247,7 +250,6 @@ class _Census:
         longest = max(range(len(modes)), key=lambda position: modes[position].size)
         modes[longest] = replace(modes[longest], busiest=())
         rank, shape = settings.rank, [mode.size for mode in modes]
-        nodes = resources.nodes_for_rows(rows, cores)
         threads = threads_for(shape, rows, [nodes], settings)
         grid = choose_grid(seen, rows, self._schema, nodes // threads, None, "hash", threads)
         memory = needs.block_memory(needs.average_extent(seen, shape, rows, grid), grid, settings)
