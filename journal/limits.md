@@ -48,3 +48,7 @@ too low kills nodes, so we erred upwards. Summed PSS moves by about 0.15 GB with
 
 Those figures are from before the search took weighted samples (`59f841d`), which for the signed losses are four times as large. Their peaks doubled or tripled: `heavy-label-gaussian`
 went from 1.35 to 3.9 GB. With the larger samples counted, and two terms raised, that case is still too low, at about **0.8**. Smaller samples would be the better fix.
+
+The signed samples did shrink. At `56fd816`, on three nodes, the estimate was 1.69 of `few-trips-gaussian`'s peak. Counting the smaller sample in every term gave 0.99 there and 0.78 on `heavy-label-gaussian`,
+and no size of the temporary arrays mended both without putting `three-large-gaussian` over 1.5. So only the slices are counted from it: 1.23, 1.16 and 1.35, with 1.26 on `signed` and 1.5 on `visits-huber`.
+All five were in view when we chose. On 32 cores the estimate was too low, 0.86 and 0.91 on `few-trips-gaussian` and `three-large-gaussian`, because `inspect` counted nodes by rows and `fit` by bytes. With one rule it is 1.37 and 1.35.
