@@ -7,8 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.model.training.budget import REFIT_SHARE
+from elastic_cp.protocol.core import registry
+from elastic_cp.protocol.core.ports import Entry
+from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.load import copies
 from elastic_cp.protocol.search import searching
+from elastic_cp.protocol.train import restoring
 from tests.simulation import counting, users
 from tests.simulation.scenarios import finished, followers, holders, play, reply, request, written
 from tests.simulation.world import World
@@ -68,6 +72,38 @@ def test_a_search_whose_models_are_lost_begins_again(flaw):
         assert 0 in generations
 
     play(story, World(0))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_job_cancelled_before_its_search_is_read_back_does_not_go_on(seed, plant):
+    """The search's last write lands unanswered. The record that is read back has lost the models."""
+    world, served = World(seed), []
+
+    @plant(restoring, "serve")
+    async def noted(serve, view, *more):
+        served.append(view.writer.record.state)
+        return await serve(view, *more)
+
+    def ends_the_search(record):
+        return record.state == "running" and any(each.standings.done for each in record.searches.values())
+
+    def lands_unanswered(key, value):
+        if key.startswith("jobs/") and ends_the_search(registry.decode(Entry(value, 0), JobRecord)):
+            world.ledger.landings.clear()
+            world.ledger.stranded.append(world.leader)
+            return 0.001
+
+    async def story(world):
+        leader = world.leader
+        world.ledger.landings.append(lands_unanswered)
+        job = await users.submit(world, exchanges=2, grid=GRID)
+        await world.when(written(ends_the_search))
+        await world.control.cancel(job)
+        world.ledger.stranded.remove(leader)
+        await asyncio.sleep(10)
+        assert world.records[job].state == "cancelled" and not served
+
+    play(story, world)
 
 
 def test_a_search_that_forgets_its_generations_is_caught(plant):

@@ -112,20 +112,27 @@ class JobWriter:
             self._book()
             mine, seconds, phases = self.record, self._pending(), self._unwritten
             self._unbooked.clear()
-            self._unwritten = []
+            self._unwritten, ends = [], False
 
             def fenced(record: JobRecord) -> JobRecord:
+                nonlocal ends
                 if record.epoch != mine.epoch or record.ended or record.term > self._cluster.term:
                     raise Superseded
                 record = functools.reduce(JobRecord.with_phase, phases, record)
-                return change(self._with_time(record, seconds))
+                record = change(self._with_time(record, seconds))
+                ends = record.ended
+                return record
 
             self._undecided = True
             with span("write to the ledger"):
                 written = await self._cluster.registry.update_job(mine.id, fenced)
             # A write that landed unanswered is read back later, by when another may have followed it.
             taken_over = (written.term, written.run) != (self._cluster.term, mine.run)
-            if written.deleted or (taken_over and written.epoch != mine.epoch):
+            if (
+                written.deleted
+                or (written.ended and not ends)
+                or (taken_over and written.epoch != mine.epoch)
+            ):
                 raise Superseded
             self._claim.record, self._undecided = written, False
         for event in written.events:
