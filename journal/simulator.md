@@ -192,3 +192,9 @@ made to land late. And nodes that are kept from the ledger must watch the lease 
 
 **Uploads outside the view.** A block with only unreadable copies was rebuilt from uploads that any live node held, though only the view's nodes read. With the
 holder drained the job stalled for want of the upload, and never tried the copies again. The question is now asked where readers are chosen.
+
+**Seed 1003014232, on `a80cc68`.** A search's last write landed unanswered, the job was cancelled, and the coordinator read that record back as its own. It had no models, so owners
+began a center without them. Later writes were fenced, so nothing wrong was stored. A record that another has ended now supersedes the writer (`test_search.py`).
+
+**Seed 3700146, on `df0c8b9`.** On one host, a shared listing hung below a relay for a raised patience of 60 s. The refusal was sent again directly, and waited 60 s more. It now refuses at once
+where a read still hangs, as a whole listing does (`test_hung_reads.py`). By our reading other reads that are refused on the tree can still wait twice, which costs only time.

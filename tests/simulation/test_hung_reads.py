@@ -9,7 +9,7 @@ from elastic_cp.protocol.core.watchdog import Overdue, Watchdog
 from elastic_cp.protocol.load import reader
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, play, request, role, scenario, stalled, training
-from tests.simulation.world import World
+from tests.simulation.world import World, narrow_tree
 
 NOTICED_S = reader.FIRST_PATIENCE_S + 5
 
@@ -55,6 +55,20 @@ def test_input_that_hangs_everywhere_stalls_its_job_by_name_and_no_other(kind, o
         await finished(world, job, within_s=75)
 
     play(story, World(0, 4, 2, one_host=one_host))
+
+
+def test_a_shared_listing_that_hangs_below_a_relay_is_waited_for_once():
+    """A request that is refused on the tree is sent again directly."""
+
+    async def story(world):
+        hung = next(place for place in world.places if place.machine != world.leader.machine)
+        mend = world.mounts.hang([hung.machine])
+        await finished(world, await users.submit(world), within_s=NOTICED_S + 15)
+        mend()
+
+    world = World(0, 3, 2, one_host=True)
+    world.limits += narrow_tree(2)
+    play(story, world)
 
 
 @scenario(machines=12)

@@ -63,14 +63,18 @@ class Reader:
 
     async def list_inputs(self, request: m.ListInputs) -> list[InputFile]:
         patterns, allowed = request.patterns, self._host.data_folders
-        if hung := search.matching(patterns, self.hung()):
-            raise self._hangs(hung[0])
-        return await self.watched("the input", lambda on_step: files.list_files(patterns, allowed, on_step))
+        return await self._listed(patterns, lambda on_step: files.list_files(patterns, allowed, on_step))
 
     async def list_share(self, request: ListShare) -> tuple[int, list[InputFile]]:
         listing = partial(files.list_share, request.patterns, self._host.data_folders)
         share = slice(request.first, None, request.step)
-        return await self.watched("the input", lambda on_step: listing(on_step, share))
+        return await self._listed(request.patterns, lambda on_step: listing(on_step, share))
+
+    async def _listed(self, patterns: Sequence[str], listing: Callable[[OnStep], T]) -> T:
+        """Refuses at once where a read still hangs, or a request that is sent again would wait twice."""
+        if hung := search.matching(patterns, self.hung()):
+            raise self._hangs(hung[0])
+        return await self.watched("the input", listing)
 
     async def describe(self, request: m.Describe) -> list[Schema | None]:
         def schema_of(source: Source, on_step: OnStep) -> Schema | None:
