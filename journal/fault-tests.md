@@ -552,5 +552,19 @@ The first version called the product's `combine`, and a second reader showed tha
 
 The long form never reached spare nodes, since every job was given a grid, nor object storage. Now some jobs choose their own grid, and `--objects` exists. Its `seen:` line counts both, and ranks that were searched side by side.
 
-The six runs in [testing](../docs/testing.md#results) were then made on `6dcba62`, once each with new seeds, the five small ones side by side. All 247 timed stalls showed within 3.7 s.
-The 256-node run took 12 minutes at load averages of up to 150, and its `src/` is that of the run that failed above.
+These runs followed, once each with a new seed, `--gap 2` and `--stall-limit 5`. None broke a rule. `6dcba62` has the `src/` of the run that failed above, and `d913a17` the final one, `bba42e1`'s.
+
+| Commit | Options | Jobs | Reads replayed | Losses recomputed | Stalls timed | Slowest |
+|---|---|---|---|---|---|---|
+| `6dcba62` | `--nodes 256 --seed 8004` | 72 | 1,592,406 | 129 | 52 | 3.6 s |
+| `6dcba62` | `--nodes 8 --objects --seed 8005`, with 104 exports to objects | 62 | 81,037 | 147 | 47 | 3.6 s |
+| `6dcba62` | `--nodes 16 --rows --seed 8006` | 64 | 105,075 | 142 | 46 | 3.5 s |
+| `6dcba62` | `--nodes 8 --local --seed 8007` | 82 | 109,356 | 191 | 43 | 3.6 s |
+| `6dcba62` | `--nodes 12 --machines 12 --blocks 4 --seed 8008` | 86 | 59,533 | 210 | 34 | 3.7 s |
+| `6dcba62` | `--nodes 40 --blocks 12 --analysts 3 --seed 8009` | 102 | 114,831 | 222 | 25 | 2.8 s |
+| `211d1e6` | `--nodes 64 --seed 8010` | 60 | 347,093 | 126 | 51 | 3.6 s |
+| `ead0447` | `--nodes 256 --seed 8011`, at load averages near 170 | 27 | 906,801 | 58 | 60 | 4.1 s |
+| `d913a17` | `--nodes 16 --rows --seed 8012`, beside it | 71 | 124,958 | 145 | 55 | 3.6 s |
+| `d913a17` | `--nodes 8 --local --seed 8013`, beside it | 62 | 78,422 | 162 | 48 | 3.7 s |
+
+The 256 nodes were not run again after the last two fixes, which simulator seeds had called for: to a coordinator's reading of an unanswered write, and to a hung listing.
