@@ -91,3 +91,20 @@ Commit bec15fc has it, and the benchmark there compares the two.
 | Byte streams, one page a column | 9.5, 9 ms | 39.4, 20 ms |
 
 No entry is a near-zero that could be dropped: none is below a ten-thousandth of its rider's total.
+
+## The link was not the limit
+
+Every sum above takes the link to carry 150 MB/s, because the export did. Plain TCP from 64 VMs into the same four-core client gave 360 to 374 MB/s.
+Exporting 318 MB in 521 parts, three runs each:
+
+| The client's write of a part | Seconds |
+|---|---|
+| Resolve two paths, write in a shared folder, sync, rename | 1.46 to 1.82 |
+| Write in place and sync (kept) | 1.01 to 1.30 |
+| The same, with only the final sync | 1.01 to 1.40 |
+| None, for the large parts | 0.92 to 1.13 |
+
+The rename protects a result from a node that wakes late. The client throws a failed export away whole, and needs none. With 16, 32, 64, 128 and 512 parts at once, the old write took
+2.1, 1.9, 1.9, 1.75 and 2.0 s on average, so we took 128. A fixed `malloc` threshold removed the page faults and gained about 0.15 s, within the spread.
+
+On 512 machines the export now takes 1.6 to 2.3 s for 360 MB, about twice the plain link's time. We did not trace it there.

@@ -76,3 +76,9 @@ machine it was 817 ms (718 to 879 in three runs of seven commands), and is 779 (
 What is left is imports. At their best the client's take 300 ms, with 60 for Arrow, 50 for NumPy and 70 for our own modules. Typer then loads Pydantic, in about 100 more.
 The nodes are ready 0.1 to 0.25 s before it on a busy machine. So only a client that needs neither Typer nor Arrow to submit would gain more.
 We guessed that Typer's building of 25 commands was dear. It takes 6 ms.
+
+## The client of real machines
+
+A warm submission on a VM took about 1.2 s: 0.2 for Python and Typer, 0.3 for NumPy, Arrow and the protocol, 0.28 to open the cluster, 0.08 to read the earlier result and 0.3 for calls.
+Opening was the import of aiohttp, which loads the system's certificates for contexts that we never use. The ledger now posts with h11, in about 60 lines. Outside
+its phases a cold fit took 1.2 to 1.3 s before and 1.05 to 1.35 after, on different runs and machines, so the 0.2 s that the import cost is not clearly visible in whole fits.

@@ -51,8 +51,30 @@ takes 6 s, and the export and the client's start 3.7.
 | Each node has its own order of a file's holders | None that we could see: 24 owners still needed up to 1.5 s for one file beside the copies |
 | Writing a generation to the ledger while the next runs | 0.02 s a generation. Taken out, since a failure could then cost two. |
 
+## From 22 s to 14
+
+Other VMs, and tensor seed 41, at 56fd816. The changes were timed as they landed on 64 VMs with the same nonzeros a node, two or three runs each. A row can hold several changes.
+
+| Commit | What came with it | Cold | Warm | The phase that moved |
+|---|---|---|---|---|
+| 3c045e6 | | 11.9 | 9.9 | |
+| cc7f290 | Loading in cached batches | 12.3 to 12.7 | 11.1 to 11.6 | Survey 0.37 to 0.1. The shuffle stayed at 2.4, and the search was slower, for a cause that we did not find. |
+| cac0b27 | Squeezed chunks and blocks; spare nodes | 10.1 to 11.3 | 8.3 to 8.9 | Shuffle 1.85; the search beside the copies 4.3 to 2.9, and 2.9 to 1.5 warm. Without spares: 10.2 and 8.5. |
+| 5991b2e | The last refit gauges the fit; fewer messages; h11 | 8.9 to 9.9 | 8.1 to 8.3 | Training 2.8 to 1.8 cold; shuffle 1.65 |
+
+The trace gave the largest gain. Saving a block took 1.45 s of a node's core, and the search waited for the slowest node that did so. We had thought of moving the copies; making
+them a third of the size cut that to 0.4 s.
+
+On 512 machines the shuffle (3.1 s), the export (2.1), the client's start (1.2) and five steps of 0.44 s still keep a warm fit just over 12 s.
+
+### Failures before `loaded`
+
+The first kill came 0.2 s after the blocks were built, before its block had a copy. Rebuilding it needs every machine's input, and the next failure paused one of them, so the job
+waited the whole 30 s: 50.4 s. On 64 machines the rebuild had ended just before the pause, and the same failures cost 7.5 s. We then timed them from `loaded`, which is what is promised:
+9.2 to 15.6 s more than the same seed's clean run. In the worst run, 8 s passed between the coordinator's loss and `running`. That was not traced.
+
 ## What we would try next
 
 - Give slow machines smaller blocks. The grid is fixed before anyone's speed is known, but the last job's passes would tell.
-- Let the shuffle's first hop keep what it forwards, as the copy. It would need blocks to be rebuilt from chunks.
-- Have the nodes write the result to storage themselves, which they can already do for S3.
+- Send each chunk to the block's keepers as well, so that `loaded` comes with the blocks. It would triple the shuffle's second hop.
+- Letting the shuffle's first hop keep what it forwards is no substitute for copies. By calculation, 5 machines of 512 would include some entry's reader, relay and block in one case of ten.
