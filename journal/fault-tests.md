@@ -568,3 +568,19 @@ These runs followed, once each with a new seed, `--gap 2` and `--stall-limit 5`.
 | `d913a17` | `--nodes 8 --local --seed 8013`, beside it | 62 | 78,422 | 162 | 48 | 3.7 s |
 
 The 256 nodes were not run again after the last two fixes, which simulator seeds had called for: to a coordinator's reading of an unanswered write, and to a hung listing.
+
+### Separate machines, and 102,400 seeds
+
+Ten machines of four nodes ran one plan of 340 s twice, with other workloads: on 56fd816 (123 losses recomputed) and on d913a17 (188). Neither broke any of the 60 rules applied.
+The plan has power losses of one machine and of all, an old and an empty ledger disk, partitions both ways and one way, pauses of two ledger hosts, a full disk and a clock a day ahead.
+
+The seeds ran on d913a17, 200 on each of 512 machines, a third of them from 1,000,000,000 up. These 11 failed. They are **open**, and their causes are not known.
+
+| Seeds | Failure |
+|---|---|
+| 5015617 | An internal error: `GetPackedExcerpt` asked a node for a block that it did not hold |
+| 1005004791, 1005072591 | A job was still `queued`, or `running`, when the time after the faults was up |
+| 1005029283, 1005062997 | A job was still `stalled`: waiting for a machine that may hold input, or on a cut |
+| 5024652, 5031953, 1005059958, 1005062325, 1005069418, 1005091027 | An idle node has a task left over. In the two that we read it is `Wires._serve`. |
+
+Every large run has found something: 5 of 30,000 seeds on 3c045e6, and 1 of 19,200 on a80cc68. Those six were mended.
