@@ -18,6 +18,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextvars import ContextVar
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled, require_local
@@ -58,7 +59,12 @@ def absolute(path: str | os.PathLike[str]) -> str:
     """A local path made absolute, or a URL without a slash at its end."""
     if not is_url(path):
         require_local(path)
-        return os.path.abspath(path)
+        whole = Path()
+        for name in Path(path).absolute().parts:
+            # As for the system, `..` after a link leads to the parent of the link's target.
+            whole = Path(os.path.realpath(whole)) if name == ".." and os.path.islink(whole) else whole
+            whole = whole.parent if name == ".." else whole / name
+        return str(whole)
     url = SCHEME + os.fspath(path).removeprefix(SCHEME).rstrip("/")
     if not _is_plain(url) or not _split(url)[0].translate(dict.fromkeys(b"-._")).isalnum():
         raise InputError(f"{os.fspath(path)}: write s3://bucket/prefix, without '//', '.' or '..' in it")
@@ -72,28 +78,24 @@ def is_within(url: str, prefix: str) -> bool:
 
 def sizes_under(prefix: str) -> dict[str, int]:
     """Every object below the prefix, at any depth, but for those by which some programs stand for folders."""
-    sizes, bucket, page = {}, _split(prefix)[0], _list(prefix)
-    while True:
-        for each in page.get("Contents", ()):
-            if not (url := f"{SCHEME}{bucket}/{each['Key']}").endswith("/"):
-                if not _is_plain(url):
-                    raise InputError(f"{url}: a key with '//', '.' or '..' in it cannot be used")
-                sizes[url] = each["Size"]
-        if not page.get("IsTruncated"):
-            return sizes
-        page = _list(prefix, ContinuationToken=page["NextContinuationToken"])
+    sizes, bucket = {}, _split(prefix)[0]
+    for each in _below(prefix):
+        if not (url := f"{SCHEME}{bucket}/{each['Key']}").endswith("/"):
+            if not _is_plain(url):
+                raise InputError(f"{url}: a key with '//', '.' or '..' in it cannot be used")
+            sizes[url] = each["Size"]
+    return sizes
 
 
 def is_object(url: str) -> bool:
     """By a listing, since some servers answer a HEAD for a prefix that once had objects."""
     key = _split(url)[1]
-    first = ask("list_objects_v2", url, Prefix=key, MaxKeys=1).get("Contents", ())
-    return any(each["Key"] == key for each in first)
+    return any(each["Key"] == key for each in _listed(url, Prefix=key, Delimiter="/"))
 
 
 def is_prefix(url: str) -> bool:
     """Whether some object lies below it."""
-    return bool(_list(url, MaxKeys=1).get("Contents"))
+    return any(_below(url))
 
 
 def written_at(url: str) -> float | None:
@@ -198,9 +200,19 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
         time.sleep(random.uniform(0.5, 1) * min(_LONGEST_PAUSE_S, 0.1 * 2 ** min(attempt, 8)))
 
 
-def _list(prefix: str, **parameters: Any) -> Any:
+def _below(prefix: str) -> Iterator[Any]:
     key = _split(prefix)[1]
-    return ask("list_objects_v2", prefix, Prefix=key and f"{key}/", **parameters)
+    return _listed(prefix, Prefix=key and f"{key}/")
+
+
+def _listed(url: str, **parameters: Any) -> Iterator[Any]:
+    """Any page may be empty. Pages are of the full size, since some servers end a listing at a short one."""
+    while True:
+        page = ask("list_objects_v2", url, **parameters)
+        yield from page.get("Contents", ())
+        if not page.get("IsTruncated"):
+            return
+        parameters["ContinuationToken"] = page["NextContinuationToken"]
 
 
 def _split(url: str) -> tuple[str, str]:

@@ -13,8 +13,9 @@ import socket
 import subprocess
 import sys
 import time
+import weakref
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from elastic_cp.cluster.storage import files
@@ -26,6 +27,7 @@ _NAME = re.compile(r"\.elastic-cp-(?P<host>[0-9a-f]{8})-[0-9a-f]{16}\.partial")
 _BOOT = Path("/proc/sys/kernel/random/boot_id")
 _LOCK = "lock"
 _ASIDE = "aside"
+_inherited: list[object] = []
 
 
 @contextlib.contextmanager
@@ -56,6 +58,12 @@ def working_folder(parent: Path) -> Iterator[Path]:
         except OSError as error:
             raise InputError(f"cannot make a folder in {parent}: {error.strerror}") from error
         yield folder
+
+
+def finalize(holder: object, close: Callable[[], object]) -> Callable[[], object]:
+    """`weakref.finalize` for this process alone. What a forked child inherits is still its parent's."""
+    owner = os.getpid()
+    return weakref.finalize(holder, lambda: close() if os.getpid() == owner else _inherited.append(close))
 
 
 def is_scratch(name: str) -> bool:
