@@ -63,7 +63,7 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             for mode, labels in (values.get("leave_out") or {}).items()
             if labels
         ]
-        return msgspec.convert({**values, "leave_out": lists, "reader_edition": 4}, InputOptions)
+        return msgspec.convert({**values, "leave_out": lists, "reader_edition": 5}, InputOptions)
 
     @property
     def first_edition(self) -> bool:
