@@ -1,5 +1,6 @@
 """Data in memory becomes a Parquet file, so that it is checked and loaded like any other input."""
 
+import itertools
 import json
 import os
 import sys
@@ -57,6 +58,8 @@ class Coordinates:
                 f"{order} modes need {order} sizes, and {order} distinct names other than 'value'"
             )
         ranges = {name: [0, int(size)] for name, size in zip(names, shape, strict=True)}
+        if max(shape) - 1 > np.iinfo(indices.dtype).max:  # The unused indices become labels of this type too.
+            indices = indices.astype(np.int64)
         columns = dict(zip(names, indices.T, strict=True))
         return pa.table({**columns, "value": values}, metadata={RANGES_KEY: json.dumps(ranges)})
 
@@ -92,6 +95,8 @@ def _as_table(data: Any) -> pa.Table:
             return _from_pandas(data)
         if isinstance(data, Mapping):
             return pa.table({name: _column(cells) for name, cells in data.items()})
+        if _is_a(data, "polars", "DataFrame"):
+            return _from_polars(data)
         if hasattr(data, "__arrow_c_stream__"):
             return _writable(pa.table(data))
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
@@ -113,16 +118,36 @@ def _writable(table: pa.Table) -> pa.Table:
     return table
 
 
+def _from_polars(frame: Any) -> pa.Table:
+    """Polars hands a column of Python objects to Arrow as their addresses."""
+    table = pa.table(frame)
+    for position, cells in enumerate(frame.iter_columns()):
+        if _is_a(cells.dtype, "polars", "Object"):
+            table = table.set_column(position, cells.name, _column(cells))
+    return _writable(table)
+
+
 def _column(cells: Any) -> Any:
     """Python objects of several types, such as 611 beside 'TRAM1', become text."""
     if isinstance(cells, pa.Array | pa.ChunkedArray):
         return cells
+    if isinstance(cells, Iterator) or _is_a(getattr(cells, "dtype", None), "polars", "Object"):
+        cells = list(cells)
     try:
-        return pa.array(cells)
+        if not _mixes_times(column := pa.array(cells), cells):
+            return column
     except (pa.ArrowInvalid, pa.ArrowTypeError, OverflowError):
         if isinstance(cells, np.ndarray) and cells.ndim != 1:
             raise
-        return pa.array([None if cell is None else str(cell) for cell in cells], pa.string())
+    return pa.array([None if cell is None else str(cell) for cell in cells], pa.string())
+
+
+def _mixes_times(column: pa.Array, cells: Any) -> bool:
+    """Arrow reads all cells as it does the first: a local time as UTC, or a timestamp as its date alone."""
+    if not pa.types.is_temporal(column.type) or getattr(cells, "dtype", np.dtype("O")) != np.dtype("O"):
+        return False
+    present = itertools.compress(cells, column.is_valid().to_pylist())
+    return len({str(getattr(cell, "tzinfo", "no time")) for cell in present}) > 1
 
 
 def _from_pandas(frame: Any) -> pa.Table:
@@ -158,10 +183,9 @@ def _holds_objects(kind: Any) -> bool:
 
 def _converts(cells: Any) -> bool:
     try:
-        pa.array(cells, from_pandas=True)
+        return not _mixes_times(pa.array(cells, from_pandas=True), cells)
     except (pa.ArrowException, OverflowError):
         return False
-    return True
 
 
 def _holds_spans(kind: Any) -> bool:
