@@ -115,7 +115,8 @@ class InputFlags:
     ] = None
 
     def options(self) -> Options:
-        values = dataclasses.asdict(self)
+        # A switch that is not given is not turned off: a warm start may have it from the earlier result.
+        values = {name: value for name, value in dataclasses.asdict(self).items() if value is not False}
         for name in ("modes", "missing", "columns"):
             if values[name] is not None:
                 values[name] = values[name].split(",")

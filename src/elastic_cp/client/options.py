@@ -118,6 +118,11 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
     return values
 
 
+def settled(options: Options) -> Options:
+    """Checked, and with each list read. A pipe or a generator would be empty for whoever read it next."""
+    return cast(Options, {name: value for name, value in checked(1, options).items() if name != "rank"})
+
+
 def _has_controls(text: str) -> bool:
     """They would reach other people's terminals."""
     return any(unicodedata.category(letter) in ("Cc", "Cs") for letter in text)

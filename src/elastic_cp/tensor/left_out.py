@@ -7,6 +7,7 @@ from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_numpy, is_text, text_array
 from elastic_cp.tensor.labels import Labels
@@ -15,6 +16,8 @@ from elastic_cp.tensor.spellings import as_read, without_idle_zeros
 _SIEVE_PLACES = 1 << 20
 _UNPADDED = np.uint64(1 << 63)
 """Flipped in the hash of a listed id without its leading zeros."""
+_LOWERED = np.uint64(1 << 62)
+"""Flipped in the hash of a listed label in lower case."""
 
 
 def packed(labels: Sequence[str]) -> str:
@@ -24,8 +27,10 @@ def packed(labels: Sequence[str]) -> str:
     numbers = [int(label) for label in texts if re.fullmatch("-?0*[0-9]{1,19}", label)]
     integers = np.array([number for number in numbers if abs(number) < 2**63], np.int64)
     unpadded = Labels.from_strings(list({*without_idle_zeros(spelled).to_pylist()} - {*texts}))
+    lowered = Labels.from_strings(list({*pc.utf8_lower(spelled).to_pylist()} - {*texts}))
     hashes = Labels.from_strings([*labels, *texts]).hashes(), Labels(integers).hashes()
-    distinct = np.unique(np.concatenate([*hashes, unpadded.hashes() ^ _UNPADDED]))
+    near = unpadded.hashes() ^ _UNPADDED, lowered.hashes() ^ _LOWERED
+    distinct = np.unique(np.concatenate([*hashes, *near]))
     return base64.b64encode(distinct.astype("<u8").tobytes()).decode()
 
 
@@ -33,11 +38,27 @@ def among(column: pa.Array, listed: str, *, but_for_zeros: bool = False) -> np.n
     """Which labels of a batch are in a list that was `packed`, or would be if neither had leading zeros."""
     if pa.types.is_dictionary(column.type):
         return among(column.dictionary, listed, but_for_zeros=but_for_zeros).take(as_numpy(column.indices))
+    if but_for_zeros and is_text(column.type):
+        return _found(without_idle_zeros(column), listed, _UNPADDED)
+    return _found(column, listed, None)
+
+
+def among_but_for_case(column: pa.Array, listed: str) -> np.ndarray:
+    if pa.types.is_dictionary(column.type):
+        return among_but_for_case(column.dictionary, listed).take(as_numpy(column.indices))
+    if not is_text(column.type):
+        return np.zeros(len(column), np.bool_)
+    # The lists in earlier releases' results were not lowered.
+    either: np.ndarray = _found(pc.utf8_lower(column), listed, _LOWERED)
+    either |= _found(pc.utf8_upper(column), listed, None)
+    return either
+
+
+def _found(column: pa.Array, listed: str, flipped: np.uint64 | None) -> np.ndarray:
     known, sieve = _unpacked(listed)
-    but_for_zeros = but_for_zeros and is_text(column.type)
-    hashes = Labels.from_arrow(without_idle_zeros(column) if but_for_zeros else column).hashes()
+    hashes = Labels.from_arrow(column).hashes()
     found: np.ndarray = sieve.take((hashes & np.uint64(_SIEVE_PLACES - 1)).view(np.int64))
-    found[found] = np.isin(hashes[found], np.append(known, known ^ _UNPADDED) if but_for_zeros else known)
+    found[found] = np.isin(hashes[found], known if flipped is None else np.append(known, known ^ flipped))
     return found
 
 

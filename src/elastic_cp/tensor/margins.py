@@ -5,7 +5,6 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -75,6 +74,4 @@ def schema_for(by: Sequence[str], schema: Schema, options: InputOptions) -> Sche
     modes = {mode.name: mode for mode in schema.modes}
     if missing := [name for name in by if name not in modes]:
         raise InputError(f"the input has no mode {missing[0]!r}; it has {', '.join(modes)}")
-    filtered = options.drop_incomplete or options.leave_out or options.since or options.until
-    others = [name for name in modes if name not in by and filtered]
-    return replace(schema, modes=tuple(modes[name] for name in (*by, *others)))
+    return schema.led_by([modes[name] for name in by], only=not options.may_drop_rows)

@@ -1,6 +1,6 @@
 """Input files and their entries, as the readers describe them."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
 from typing import Any, Literal
@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out
 
 DateOrder = Literal["dmy", "mdy", "ymd"]
@@ -72,6 +73,21 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def labels_as_written(self) -> bool:
         return self.exact_labels or self.first_edition
+
+    @property
+    def may_drop_rows(self) -> bool:
+        return bool(self.drop_incomplete or self.leave_out or self.since or self.until)
+
+    def unused_lists(self, seen: "Seen") -> list[str]:
+        return [name for name, _ in self.leave_out if name not in seen.lists]
+
+    def require_lists_used(self, seen: "Seen") -> None:
+        """`seen` is of the whole input."""
+        for name in self.unused_lists(seen):
+            raise InputError(
+                f"--leave-out {name}: none of the labels is in the input; "
+                "check their spelling, or omit the option"
+            )
 
     @property
     def markers(self) -> tuple[str, ...]:
@@ -164,6 +180,14 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """A hash of one file's first entries, which is the same in any format."""
     opening_is_long: bool = False
     """So many that no other file begins with them by chance."""
+    dated_by: str | None = None
+    """The mode that was the first to tell a row's date, where the modes have been put in another order."""
+
+    def led_by(self, modes: Sequence[Mode], *, only: bool) -> "Schema":
+        """For reading the same rows with these modes first. `only` is right where none is left out."""
+        others = () if only else [mode for mode in self.modes if mode not in modes]
+        dated_by = self.dated_mode.name if self.dated_mode else None
+        return msgspec.structs.replace(self, modes=(*modes, *others), dated_by=dated_by)
 
     def mode_called(self, name: str) -> Mode | None:
         """By its own name or its column's, in any case."""
@@ -172,7 +196,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def dated_mode(self) -> Mode | None:
         """The first mode whose column tells a row's date."""
-        return next((mode for mode in self.modes if mode.time_part and not mode.undated), None)
+        dated = (mode for mode in self.modes if mode.time_part and not mode.undated)
+        return next((mode for mode in dated if self.dated_by in (None, mode.name)), None)
 
 
 class Seen(msgspec.Struct, frozen=True, array_like=True):

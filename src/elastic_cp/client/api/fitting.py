@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Unpack
 
 from elastic_cp import objects
 from elastic_cp.client.api import sizing
-from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, paths_in
+from elastic_cp.client.options import Location, Options, Ranks, checked_ranks, paths_in, settled
 from elastic_cp.client.results.staging import check_destination, nearest_folder
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.status import OnStatus
@@ -48,7 +48,7 @@ def fit(
     """
     began = time.monotonic()
     ranks = None if rank is None and warm_start is not None else checked_ranks(rank)
-    grid = checked(max(ranks or [1]), options).get("grid")
+    options = settled(options)
     if cluster is not None and (nodes is not None or work_dir is not None):
         raise InputError(
             "--nodes and --work-dir are for a fit's own cluster, so they cannot go with --cluster"
@@ -69,7 +69,7 @@ def fit(
                 from elastic_cp.client.tables import as_paths
 
                 paths = stack.enter_context(as_paths(data, work))
-            count = sizing.nodes_for(paths, grid) if nodes is None else nodes
+            count = sizing.nodes_for(paths, options.get("grid")) if nodes is None else nodes
             starting = stack.enter_context(local.starting(count, work))
             cluster, data, upload = starting.folder, paths, bool(upload)
 

@@ -1,7 +1,7 @@
 """What a job takes from an earlier result, and what its own result keeps of it for the report."""
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -29,35 +29,35 @@ from elastic_cp.tensor.source import InputOptions
 
 _SPELLING = (
     *("timezone", "date_order", "time_format", "thousands", "missing", "drop_incomplete"),
-    *("exact_labels", "strip_zeros", "allow_overlap", "leave_out"),
+    *("exact_labels", "strip_zeros", "allow_overlap"),
 )
-_COLUMNS = ("columns", "first_index", "shape")
+_COLUMNS = ("modes", "columns", "first_index", "shape")
 _NOTE = "warm_start"
 _FETCH_TIMEOUT_S = 30.0
 
 
 def continued(earlier: ResultFolder, options: Options) -> Options:
-    """With the earlier loss and modes where none are given. The modes bring their column of values."""
-    before, taken = earlier.summary.options, Options(loss=earlier.summary.loss_name)
-    if options.get("modes") is None:
-        options = options | {"modes": before.get("modes")}
-        if not (options.get("value") or options.get("count_rows")):
-            options |= {"value": before.get("value"), "count_rows": before.get("count_rows", False)}
-    return taken | options
+    """With the earlier loss where none is given."""
+    return Options(loss=earlier.summary.loss_name) | options
 
 
 def reading_as(earlier: ResultFolder, given: Mapping[str, Any]) -> InputOptions:
     """The options that are given, and the earlier result's for the rest. New modes may be of new columns."""
     before, own = earlier.summary.reading(), InputOptions.for_new_job(given)
-    is_alike = tuple(given.get("modes") or ()) == (before.modes or ())
-    kept = [name for name in (*_SPELLING, *_COLUMNS * is_alike) if _is_unsaid(given.get(name))]
-    options = replace(own, **{name: getattr(before, name) for name in kept})
+    is_alike = own.modes is None or _plain(own.modes) in (_plain(before.modes or ()), _plain(earlier.modes))
+    kept = [name for name in (*_SPELLING, *_COLUMNS * is_alike) if given.get(name) is None]
+    if not (own.value or own.count_rows):
+        kept += ["value"] + ["count_rows"] * ("count_rows" not in given)
+    relisted = _plain(given.get("leave_out") or ())
+    lists = [(mode, listed) for mode, listed in before.leave_out if mode.lower() not in relisted]
+    inherited = {name: getattr(before, name) for name in kept}
+    options = replace(own, leave_out=(*lists, *own.leave_out), **inherited)
     require_lists(earlier, options)
     return options
 
 
-def _is_unsaid(value: object) -> bool:
-    return value is None or value is False  # A first index of 0 is said.
+def _plain(names: Iterable[str]) -> list[str]:
+    return [name.strip().lower() for name in names]
 
 
 def require_lists(result: ResultFolder, options: InputOptions) -> None:

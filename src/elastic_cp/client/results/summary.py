@@ -154,7 +154,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
 
     def reading(self) -> InputOptions:
         """How another week's input is read: as this one's was, but for its dates."""
-        options = replace(msgspec.convert(self.options, InputOptions), since=None, until=None)
+        options = msgspec.convert(self.options, InputOptions)
+        options = replace(options, value=self.value, since=None, until=None)
         orders = set(self.date_orders.values())
         return replace(options, date_order=orders.pop()) if len(orders) == 1 else options
 

@@ -27,7 +27,7 @@ from elastic_cp.tensor.input.reading import (
     read_whole,
 )
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.survey import (
     Survey,
     heaviest_shares,
@@ -115,6 +115,8 @@ def inspect(
         list(pool.map(lambda index: census.read(pieces[index]), chosen))
         if not census.complete(files):
             list(pool.map(census.sketch, pieces))
+            list(pool.map(census.seek_lists, pieces))
+    options.require_lists_used(census.seen)
     return census.report(files, Settings(rank=rank, loss=loss), nodes)
 
 
@@ -176,6 +178,7 @@ class _Census:
         self._rows: Counter[str] = Counter()
         self._pieces: Counter[str] = Counter()
         self._dropped = 0
+        self.seen = NOTHING_SEEN
         self._value_range = math.inf, -math.inf
         self._lock = threading.Lock()
 
@@ -210,14 +213,18 @@ class _Census:
         ]
         if not long:
             return
-        # Which rows are left out may depend on the other modes.
-        chosen = self._options.since or self._options.until or self._options.leave_out
-        schema = Schema(
-            modes=(*(mode for mode, _ in long), *(self._schema.modes if chosen else ())), value=None
-        )
+        schema = self._schema.led_by([mode for mode, _ in long], only=not self._options.may_drop_rows)
+        schema = replace(schema, value=schema.value if self._options.drop_incomplete else None)
         for batch in read_whole(piece, schema, self._options, self._first_bad):
             for (_, counts), column in zip(long, batch.labels, strict=False):
                 counts.sketch(Labels.from_arrow(column))
+
+    def seek_lists(self, piece: Piece) -> None:
+        """A fit refuses a list that matches no row, and a sample may miss the few rows that it matches."""
+        if self._options.unused_lists(self.seen):
+            for batch in read_whole(piece, self._schema, self._options, self._first_bad):
+                with self._lock:
+                    self.seen |= batch.seen
 
     def complete(self, files: list[InputFile]) -> bool:
         return all(map(self._was_read, files))
@@ -225,6 +232,7 @@ class _Census:
     def _add(self, batch: Batch) -> None:
         with self._lock:
             self._dropped += batch.dropped
+            self.seen |= batch.seen
         if not len(batch.values):
             return
         for counts, column in zip(self._counts, batch.labels, strict=True):
