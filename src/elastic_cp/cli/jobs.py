@@ -13,6 +13,7 @@ from elastic_cp.cli.watching import announce, status_line, tensor_lines, watchin
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.wording import duration, moment
 from elastic_cp.errors import STALL_TIMEOUT_S
+from elastic_cp.protocol.core.ports import fail_together
 
 _MACHINES_SHOWN = 8
 _ONE_HOST = "note: both saved copies are on one host"
@@ -51,7 +52,7 @@ def _show_job(found: Status, as_json: bool) -> None:
 
 
 def _show_cluster(nodes: list[Node], active: list[Status], as_json: bool) -> None:
-    one_host = len({node.host for node in nodes}) == 1
+    one_host = fail_together(node.address for node in nodes)
     if as_json:
         answer_json({"nodes": nodes, "jobs": active, "copies_on_one_host": one_host})
         return

@@ -270,6 +270,7 @@ class Node:
             files or {},
             self._host.cores,
             roles.searches.trials(),
+            self._host.disk_bytes,
         )
 
     async def _keep_sweeping(self) -> None:

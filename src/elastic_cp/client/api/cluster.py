@@ -4,7 +4,6 @@ import contextlib
 import functools
 import getpass
 import os
-import weakref
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
@@ -12,6 +11,7 @@ from typing import Any, Self, Unpack
 
 import msgspec
 
+from elastic_cp.client import scratch
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.fixed_result import FixedResult
@@ -59,7 +59,7 @@ class Cluster:
             cleanup.callback(bridge.close)
             network, ledger = bridge.run(connection.enter_async_context(connect(self.config)))
             cleanup.callback(lambda: bridge.run(connection.aclose()))
-            self._close = weakref.finalize(self, cleanup.pop_all().close)
+            self._close = scratch.finalize(self, cleanup.pop_all().close)
         self._bridge, self._run = bridge, bridge.run
         self._control = Control(
             network, ledger, explain=functools.partial(_why_waiting, self.config, network)

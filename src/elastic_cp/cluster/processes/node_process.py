@@ -5,6 +5,7 @@ import logging.handlers
 import math
 import os
 import secrets
+import shutil
 import socket
 import sys
 import time
@@ -47,7 +48,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         incarnation=secrets.token_hex(8),
         address=sockets.join_address(plan.advertise, listener.getsockname()[1]),
         machine=plan.machine,
-        host=socket.gethostname(),
+        host=socket.gethostname() if config.is_local else plan.machine,
         pid=os.getpid(),
         data_dir=plan.data_dir,
         memory_bytes=resources.memory_bytes() // plan.nodes_on_host,
@@ -82,6 +83,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         wall_clock=time.time,
         cores=resources.cores(),
         release_memory=resources.release_memory,
+        disk_bytes=shutil.disk_usage(me.data_dir).total,
     )
 
 

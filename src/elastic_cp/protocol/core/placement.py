@@ -13,6 +13,7 @@ STAND_IN_KEEPERS = 3
 
 
 def share_a_host(members: Sequence[Member]) -> bool:
+    """True of a local cluster, and of one machine's nodes. Nothing else is sure to see the same disks."""
     return len({member.host for member in members}) == 1
 
 

@@ -5,7 +5,7 @@ time only through the running event loop. A simulator supplies its own host and 
 """
 
 import typing
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
@@ -132,7 +132,7 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     address: str
     machine: str
     host: str
-    """The real host's name. Differs from `machine` where machines are stand-ins."""
+    """The same as `machine`, but for a local cluster's stand-ins. Separate machines may share a host name."""
     pid: int
     data_dir: str
     memory_bytes: int
@@ -142,6 +142,12 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     on_ledger_host: bool = False
     killed_for_memory: bool = False
     """Whether that is how the previous start ended."""
+
+
+def fail_together(addresses: Iterable[str]) -> bool:
+    """Whether nodes at these addresses are on one computer, even if they stand in for many machines."""
+    hosts = {address.rpartition(":")[0] for address in addresses}
+    return len(hosts) == 1 or {host.startswith(("127.", "[::1]")) for host in hosts} == {True}
 
 
 @dataclass(frozen=True)
@@ -159,3 +165,5 @@ class Host:
     """That the host's nodes may use together."""
     release_memory: Callable[[], None] = lambda: None
     """Gives freed memory back to the system."""
+    disk_bytes: int = 1 << 60
+    """The size of the file system that holds the node's files, when the node started."""

@@ -41,6 +41,8 @@ class Opened(msgspec.Struct, frozen=True):
     """Of the node's host."""
     trials: dict[int, Trial]
     """By rank: the latest that the node has begun. It has kept its samples, and the trial runs on."""
+    disk_bytes: int
+    """The size of the disk, of which `free_bytes` are left."""
 
 
 class Open(Request[Opened], frozen=True):

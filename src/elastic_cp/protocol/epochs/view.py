@@ -72,6 +72,8 @@ class Blind:
 
     machines: dict[str, set[str]] = field(default_factory=dict)
     """By file."""
+    faults: dict[str, str] = field(default_factory=dict)
+    """By machine: the error of its disk or mount. It then reads only what no sound machine can."""
     false_alarms: int = 0
     hung: dict[str, set[str]] = field(default_factory=dict)
     """By machine: the job's files and patterns whose reads hang there."""

@@ -12,7 +12,7 @@ from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search.samples import are_alike
 from elastic_cp.protocol.core import packing, placement
-from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout, Source
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.allocation import block_count
@@ -71,12 +71,8 @@ async def load(view: View, inputs: Inputs) -> None:
     )
     if problem.totals.nnz == 0:
         raise _no_entries(inputs)
-    unused = [name for name, _ in spec.options.leave_out if name not in built[0].seen.lists]
-    if unused and not writer.record.warm_start:
-        raise InputError(
-            f"--leave-out {unused[0]}: none of the labels is in the input; "
-            "check their spelling, or omit the option"
-        )
+    if not writer.record.warm_start:
+        spec.options.require_lists_used(built[0].seen)
     problem = await admitted(view, problem, inputs.schema, dictionaries)
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape)
@@ -104,7 +100,8 @@ async def load(view: View, inputs: Inputs) -> None:
 
     def commit(record: JobRecord) -> JobRecord:
         shape, counts = (" x ".join(f"{n:,}" for n in numbers) for numbers in (problem.shape, grid.counts))
-        record = replace(record, layout=layout, one_host=placement.share_a_host(view.members))
+        one_host = layout.loaded or fail_together(node.address for node in view.members)
+        record = replace(record, layout=layout, one_host=one_host)
         done = "loaded" if layout.loaded else "read"
         return writer.noted(record, f"{done} {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks")
 

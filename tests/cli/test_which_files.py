@@ -1,0 +1,115 @@
+"""Every file of the input is read once, wherever it lies, or the command waits or refuses."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from elastic_cp import anomalies
+from elastic_cp.errors import ElasticError, InputError
+from tests.cli.own_disks import MODES, OWN, ROWS, Site, write_part
+from tests.cluster.waiting import eventually
+
+open_bug = pytest.mark.xfail(strict=True, reason="files are left out")
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    with Site(tmp_path_factory.mktemp("site"), 3).running() as running:
+        yield running
+
+
+def submit(site, *paths):
+    return site.cluster.submit(list(paths), 1, modes=MODES)
+
+
+def rows_fitted(job, out):
+    job.wait()
+    summary = job.export(out).summary
+    return summary.nnz + summary.repeats
+
+
+def reason_of_stall(job):
+    status = eventually(lambda: (now := job.status()) and (now.ended or now.state == "stalled") and now)
+    assert status.state == "stalled"
+    return status.reason
+
+
+def spread(site, name):
+    for number, disk in enumerate(site.disks):
+        write_part(disk / name / f"part-{number}.parquet", number)
+    return OWN / name
+
+
+def test_a_machine_with_the_host_name_of_the_others_is_waited_for(site, tmp_path):
+    week = spread(site, "absent")
+    with site.without(2):
+        job = submit(site, week)
+        assert "waiting for m2" in reason_of_stall(job)
+    assert rows_fitted(job, tmp_path / "out") == 3 * ROWS
+
+
+def test_machines_with_one_host_name_say_loaded_only_with_copies(site):
+    job = submit(site, spread(site, "loaded"))
+    assert job.wait().copies_on_one_host  # They are on loopback addresses.
+    said = [event.text for event in job.logs() if event.text.startswith("loaded")]
+    assert said in ([], ["loaded: every block is on 3 machines"])
+
+
+@open_bug
+def test_copies_with_equal_times_are_not_taken_for_a_shared_folder(site, tmp_path):
+    write_part(site.disks[0] / "copied" / "monday.parquet", 0)
+    for disk in site.disks[1:]:
+        shutil.copytree(site.disks[0] / "copied", disk / "copied")
+    write_part(site.disks[2] / "copied" / "tuesday.parquet", 1)
+    with site.without(2):
+        job = submit(site, OWN / "copied")
+        assert "waiting for m2" in reason_of_stall(job)
+        named = submit(site, OWN / "copied" / "monday.parquet")
+        assert rows_fitted(named, tmp_path / "named") == ROWS
+    assert rows_fitted(job, tmp_path / "out") == 2 * ROWS
+
+
+def test_a_shared_folder_and_an_upload_do_without_a_machine(site, tmp_path):
+    for number in range(2):
+        write_part(site.data / "shared" / f"{number}.parquet", number)
+    write_part(tmp_path / "home" / "late.parquet", 2)
+    with site.without(2):
+        assert rows_fitted(submit(site, site.data / "shared"), tmp_path / "shared") == 2 * ROWS
+        both = submit(site, site.data / "shared", tmp_path / "home")
+        assert rows_fitted(both, tmp_path / "both") == 3 * ROWS
+
+
+@open_bug
+def test_a_file_of_the_client_does_not_push_out_those_of_other_machines(site, tmp_path):
+    week = spread(site, "week")
+    write_part(late := tmp_path / "late.parquet", 9)
+    with contextlib.chdir(site.disks[0]):
+        with pytest.raises(InputError, match=r"only this machine has \S+late.parquet.*part-1.parquet"):
+            submit(site, week, late)
+        moved = shutil.move(late, site.data)
+        assert rows_fitted(submit(site, week, moved), tmp_path / "out") == 4 * ROWS
+
+
+@open_bug
+def test_files_that_the_machines_copies_lack_are_sent(site, tmp_path):
+    for number in range(3):
+        write_part(tmp_path / "behind" / f"{number}.parquet", number)
+    for disk in site.disks:
+        shutil.copytree(tmp_path / "behind", disk / "behind", ignore=shutil.ignore_patterns("2.*"))
+    with contextlib.chdir(tmp_path):
+        assert rows_fitted(submit(site, OWN / "behind"), tmp_path / "out") == 3 * ROWS
+        named = submit(site, *(OWN / "behind" / f"{number}.parquet" for number in range(3)))
+        assert rows_fitted(named, tmp_path / "named") == 3 * ROWS
+        with pytest.raises(InputError, match=r"2\.parquet"):
+            anomalies(tmp_path / "out", OWN / "behind", ["stop"], cluster=site.cluster)
+        with site.without(2), pytest.raises(ElasticError, match="m2"):
+            submit(site, OWN / "behind")
+
+
+@open_bug
+def test_a_file_that_differs_between_the_client_and_the_machines_is_refused(site, tmp_path):
+    write_part(tmp_path / "stale" / "day.parquet", 0)
+    write_part(site.disks[1] / "stale" / "day.parquet", 1)
+    with contextlib.chdir(tmp_path), pytest.raises(InputError, match="differs between this machine and"):
+        submit(site, OWN / "stale")
