@@ -102,6 +102,10 @@ class CellBuckets:
         starts = offsets_of(rows)
         records = np.empty((starts[-1], self._words + 1), np.int64)
         _call("gather", *source, starts.copy(), records)
+        if (records[:, -1] < 0).any():
+            # Whether values cancel depends on the order of adding them. A fit's is that of their bits.
+            groups = np.repeat(np.arange(len(rows)), rows)
+            records = records[np.lexsort((records[:, -1].view(np.uint64), groups))]
         slots = np.empty(_SLOTS_A_ROW * rows.max(), np.uintp)
         _call("sum_repeats", self._grouping, starts, records, _SLOTS_A_ROW, slots)
         return records

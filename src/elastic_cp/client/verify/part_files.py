@@ -8,15 +8,18 @@ from pathlib import Path, PurePath
 import msgspec
 import numpy as np
 import pyarrow as pa
+import xxhash
 
+from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.staging import check_file, write_whole
 from elastic_cp.client.results.summary import Fingerprint, Summary
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.scoring.recompute import Terms
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.epochs.view import some
+from elastic_cp.tensor.labels import Labels
 
-FORMAT = 1
+FORMAT = 2
 
 
 class Margin(msgspec.Struct, frozen=True, eq=False):
@@ -34,6 +37,8 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     job: str
     version: int
     files: list[Fingerprint]
+    model: int | None = None
+    """`digest_of` the result that the sums were made with. Format 1 has none."""
     nonzero_rows: int = 0
     nnz: int = 0
     terms: Terms = (0.0, 0.0, 0.0)
@@ -55,7 +60,7 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             part = packing.unpack(packing.as_array(data), Part)
         except (ElasticError, ValueError, OSError, MemoryError, struct.error, pa.ArrowException) as error:
             raise InputError(f"{path} is cut off, damaged or from a later release ({error})") from None
-        if part.format != FORMAT:
+        if not 1 <= part.format <= FORMAT:
             raise InputError(f"{path} has format {part.format}; this release reads format {FORMAT}")
         if (part.job, part.version) != summary.identity:
             raise InputError(
@@ -63,6 +68,16 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
                 f"{summary.version} of job {summary.job}"
             )
         return part
+
+
+def digest_of(result: ResultFolder) -> int:
+    """Of the weights, labels and rows, however they are cut into files."""
+    rows, labels = xxhash.xxh3_64(np.asarray(result.weights, np.float64).tobytes()), xxhash.xxh3_64()
+    for mode in result.modes:
+        for some_labels, some_rows in result.parts(mode):
+            labels.update(Labels.from_arrow(some_labels.cast(pa.large_string())).hashes().data)
+            rows.update(np.ascontiguousarray(some_rows).data)
+    return rows.intdigest() ^ labels.intdigest()
 
 
 def check_replaceable(path: Path) -> None:

@@ -20,6 +20,8 @@ from elastic_cp.model.scoring.recompute import Recomputation
 TOLERANCE = 1e-6
 FIT_TOLERANCE = 1e-5
 """Of the fit itself, since the losses may be far larger than the deviance that it is a share of."""
+ROUNDING = 2.0**-24
+"""Of an exported factor's entries, which are scaled and then rounded to float32 once more."""
 
 
 class Verification(msgspec.Struct, frozen=True, kw_only=True):
@@ -84,8 +86,10 @@ def judge(
     null_size = abs(summary.null_loss if null is None else null)
     # A near-perfect fit has a loss near zero, which is only known to a share of the null loss.
     scale = max(abs(loss), 1e-6 * null_size, math.ulp(0.0))
+    # The rounding moves the residuals by a share of the model, however small they are.
+    rounding = len(summary.modes) * ROUNDING * math.sqrt(abs(loss)) * math.sqrt(null_size)
     checks: dict[str, tuple[float, float | None, float]] = {
-        "loss": (summary.loss, loss, TOLERANCE * scale),
+        "loss": (summary.loss, loss, max(TOLERANCE * scale, rounding)),
         "null loss": (summary.null_loss, null, TOLERANCE * null_size),
     }
     if null is None:
@@ -101,7 +105,7 @@ def judge(
     disagreements = [
         f"the {name} is reported as {reported:.12g}, but recomputes to {found:.12g}"
         for name, (reported, found, allowed) in checks.items()
-        if found is not None and not abs(reported - found) <= allowed
+        if found is not None and not abs(reported - found) <= allowed < math.inf
     ]
     if baseline.fit(loss + 4 * summary.standard_error) > 1 + FIT_TOLERANCE:
         disagreements.append(

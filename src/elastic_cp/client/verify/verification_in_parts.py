@@ -28,7 +28,7 @@ from elastic_cp.client.verify.entries import (
     files_of,
     unknown_label,
 )
-from elastic_cp.client.verify.part_files import Margin, Part, check_coverage, check_replaceable
+from elastic_cp.client.verify.part_files import Margin, Part, check_coverage, check_replaceable, digest_of
 from elastic_cp.client.verify.verification import Verification, judge, recomputation_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -56,7 +56,8 @@ def save_part(
     with as_paths(data) as paths, resources.thread_pool() as pool:
         files = files_of(result, paths)
         fingerprints = msgspec.convert(files, list[Fingerprint], from_attributes=True)
-        part = Part(job=result.summary.job, version=result.summary.version, files=fingerprints)
+        job, version = result.summary.identity
+        part = Part(job=job, version=version, files=fingerprints, model=digest_of(result))
         if any(file.rows for file in files):
             part = _with_sums(part, result, Input(result, files, pool), memory_bytes, tell)
     part.write(Path(out))
@@ -75,9 +76,16 @@ def verify_parts(
     check_coverage(summary, [(path, Part.read(path, summary).files) for path in paths])
     with resources.thread_pool() as pool:
         tell("reading the factors", 0.0)
+        model, unbound = pool.submit(digest_of, result), False
         recomputation, nonzero_rows = recomputation_of(result, pool), 0
         for done, path in enumerate(paths):
             part = Part.read(path, summary)
+            if part.model not in (None, model.result()):
+                raise InputError(
+                    f"{path} was summed with other factors than those of {result.location}, so one of the "
+                    "two copies of the result is damaged"
+                )
+            unbound |= part.model is None
             margins = [(np.cumsum(margin.gaps, dtype=np.int64), margin.sums) for margin in part.margins]
             recomputation.add_sums(part.nnz, part.terms, margins)
             nonzero_rows += part.nonzero_rows
@@ -90,7 +98,9 @@ def verify_parts(
         score, baseline = recomputation.result(pool.map)
 
     null = baseline.null if recomputation.knows_null else None
-    unchecked = []
+    unchecked = [
+        "that the parts were summed with these factors, since an earlier release made them"
+    ] * unbound
     if null is None:
         unchecked.append("the null loss and the fit, since here they need all entries on one machine")
     if split:

@@ -1,0 +1,85 @@
+"""`verify` accepts every untouched result, and no damaged one."""
+
+import shutil
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from elastic_cp import Coordinates, InputError, Result, fit, save_part, verify, verify_parts
+from elastic_cp.client.verify.part_files import Part
+from tests.cli.running import run
+
+
+def planted(seed, noise):
+    random = np.random.default_rng(seed)
+    values = np.einsum("ir,jr,kr->ijk", *(random.random((size, 3)) for size in (20, 10, 6))).ravel()
+    values *= 1 + random.normal(0, noise, len(values))
+    return pa.table(dict(zip("abc", np.indices((20, 10, 6)).reshape(3, -1), strict=True)) | {"count": values})
+
+
+def rewrite(result, mode, change):
+    for path in result.files(mode):
+        pq.write_table(change(pq.read_table(path)), path)
+
+
+def backwards(table):
+    return table[::-1].set_column(0, table.field(0), table["label"])
+
+
+@pytest.mark.parametrize("loss", ["gaussian", "huber"])
+def test_close_fits_agree(cluster, loss):
+    for seed in range(10):
+        table = planted(seed, 1e-4)
+        assert verify(fit(table, 3, cluster=cluster, loss=loss), table).disagreements == []
+
+
+@pytest.mark.parametrize("kind", [np.float64, np.float32])
+@pytest.mark.parametrize("seed", range(3))
+def test_rows_that_cancel_are_counted_alike(cluster, seed, kind):
+    random = np.random.default_rng(seed)
+    cells = random.integers((3000, 12, 24), size=(4000, 3))
+    cents = random.choice([110, 180, 240, 320, 10**11], (3, len(cells)))
+    order = random.permutation(4 * len(cells))
+    amounts = np.concatenate([*cents, -cents.sum(axis=0) * (random.random(len(cells)) < 0.5)]) / 100
+    data = Coordinates(np.tile(cells, (4, 1))[order], amounts[order].astype(kind))
+    result = fit(data, 1, cluster=cluster, loss="gaussian", time_limit=2)
+    assert verify(result, data).disagreements == []
+
+
+@pytest.mark.parametrize("loss", ["gaussian", "huber", "gamma", "poisson"])
+@pytest.mark.parametrize("entry", [np.inf, np.nan])
+def test_a_figure_that_is_not_finite_never_agrees(cluster, tmp_path, loss, entry):
+    pq.write_table(planted(0, 0.03), path := tmp_path / "in.parquet")
+    result = fit(path, 1, tmp_path / "out", cluster=cluster, loss=loss)
+    spoilt = lambda table: table.set_column(1, table.field(1), [np.full(len(table), entry, np.float32)])  # noqa: E731
+    rewrite(result, "c", spoilt)
+    run("verify", result.path, path, status=1)
+
+
+@pytest.fixture
+def summed(cluster, tmp_path):
+    """A result, and a part that was summed against it."""
+    pq.write_table(planted(0, 0.03)[::2], path := tmp_path / "in.parquet")
+    result = fit(path, 2, tmp_path / "out", cluster=cluster, owners=1)
+    save_part(result, path, tmp_path / "in.part")
+    return result, tmp_path / "in.part"
+
+
+def test_parts_pass_only_the_factors_that_they_were_summed_against(summed, tmp_path):
+    result, part = summed
+    copy = Result(shutil.copytree(result.path, tmp_path / "copy"))
+    rewrite(copy, "b", lambda table: table)
+    assert verify_parts(copy.path, part).agrees
+    rewrite(copy, "b", backwards)
+    with pytest.raises(InputError, match="other factors"):
+        verify_parts(copy.path, part)
+
+
+def test_a_part_of_format_1_says_what_it_cannot_show(summed):
+    result, path = summed
+    msgspec.structs.replace(Part.read(path, result.summary), format=1, model=None).write(path)
+    found = verify_parts(result, path)
+    assert found.agrees and any("these factors" in line for line in found.unchecked)
