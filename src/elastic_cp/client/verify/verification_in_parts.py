@@ -98,9 +98,9 @@ def verify_parts(
         score, baseline = recomputation.result(pool.map)
 
     null = baseline.null if recomputation.knows_null else None
-    unchecked = [
-        "that the parts were summed with these factors, since an earlier release made them"
-    ] * unbound
+    unchecked = []
+    if unbound:
+        unchecked.append("that the parts were summed with these factors, since an earlier release made them")
     if null is None:
         unchecked.append("the null loss and the fit, since here they need all entries on one machine")
     if split:
