@@ -79,7 +79,6 @@ def test_a_switch_is_inherited_unless_it_is_turned_off(cluster, tmp_path):
 
 
 @pytest.mark.parametrize(("listed", "written"), [("c01", "C01"), ("C01", "c01"), ("aB", "Ab")])
-@pytest.mark.xfail(strict=True, reason="a list is not compared with the labels without their case")
 def test_a_listed_label_in_another_case_is_refused(tmp_path, listed, written):
     path = write(tmp_path / "a.csv", f"card,stop\nX,1\nY,1\nY,2\n{written},2\n")
     with pytest.raises(InputError, match=f"{written}.* only in case"):
@@ -88,7 +87,6 @@ def test_a_listed_label_in_another_case_is_refused(tmp_path, listed, written):
     assert inspect(path, leave_out={"card": ["X", listed, written]}).dropped == 2
 
 
-@pytest.mark.xfail(strict=True, reason="a list is not compared with the labels without their case")
 def test_a_warm_start_refuses_a_week_whose_ids_changed_case(cluster, tmp_path):
     earlier = fit(write(tmp_path / "a.csv", week()), 1, cluster=cluster, leave_out=STAFF)
     with pytest.raises(InputError, match="only in case"):

@@ -180,6 +180,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """A hash of one file's first entries, which is the same in any format."""
     opening_is_long: bool = False
     """So many that no other file begins with them by chance."""
+    only_line: tuple[str, ...] = ()
+    """The cells of a file of one line, which has no modes. Only other files can tell if it is a header."""
     dated_by: str | None = None
     """The mode that was the first to tell a row's date, where the modes have been put in another order."""
 

@@ -113,6 +113,16 @@ def words_of(column: pa.Array) -> pa.Array:
     return column.dictionary if pa.types.is_dictionary(column.type) else column
 
 
+def first_bytes(texts: pa.Array) -> np.ndarray:
+    """Each cell's first byte, or 0 for an empty one."""
+    if not len(text := _bytes(texts).view(np.uint8)):
+        return np.zeros(len(texts), np.uint8)
+    offsets = _offsets(texts)
+    firsts: np.ndarray = text.take(np.subtract(offsets[:-1], offsets[0], dtype=np.intp), mode="clip")
+    firsts *= offsets[1:] > offsets[:-1]
+    return firsts
+
+
 def among(texts: pa.Array, words: Sequence[str]) -> np.ndarray:
     """Which cells are null, empty or one of the words. Only those short enough are looked up."""
     if not len(texts):

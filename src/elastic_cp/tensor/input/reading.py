@@ -74,7 +74,7 @@ def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
     with unchanged(file):
         table = _with_partitions(open_table(file.path, options), file, options)
         schema = choose_schema(table, options)
-        return schema and _with_opening(table, schema, options)
+        return _with_opening(table, schema, options) if schema and schema.modes else schema
 
 
 def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Schema | None:

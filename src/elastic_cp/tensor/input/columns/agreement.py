@@ -11,6 +11,7 @@ from elastic_cp.tensor.input.columns.cells import TWO_SPELLINGS
 from elastic_cp.tensor.input.columns.doubts import advice
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import suffix_of
+from elastic_cp.tensor.input.formats.delimited import NAME_THE_COLUMNS
 from elastic_cp.tensor.source import Evidence, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.spellings import same_number
 
@@ -30,8 +31,11 @@ def merge_schemas(
     `fitted` has the names of a result's modes, where the files are read as its job read them. The choice of
     columns was settled then. With `is_refit` they are files of that very job, so all else was settled too.
     """
-    if not found:
-        raise InputError("the input has no entries")
+    rowless = [pair for pair in found if pair[1].only_line]
+    if not (found := [pair for pair in found if not pair[1].only_line]):
+        raise InputError(
+            f"{rowless[0][0].path}: there are no entries" if rowless else "the input has no entries"
+        )
     first_file, first = found[0]
     for file, schema in found:
         if schema.doubt and fitted is None:
@@ -41,6 +45,7 @@ def merge_schemas(
                 f"{first_file.path} and {file.path} have different columns: "
                 f"{_describe(first)} against {_describe(schema)}"
             )
+    _refuse_lone_rows(rowless, first_file, first)
     if not is_refit:
         _refuse_overlaps(found, options)
     modes = []
@@ -67,6 +72,18 @@ def _alike(name: str, modes: dict[str, Mode]) -> Mode:
 
 def _evidence(mode: Mode) -> Evidence:
     return mode.evidence or Evidence()
+
+
+def _refuse_lone_rows(rowless: Found, other: InputFile, schema: Schema) -> None:
+    """A file of one line is empty only if that line is a header."""
+    used = {name.lower() for mode in schema.modes for name in (*mode.sources, schema.value) if name}
+    used -= {name.lower() for name, _ in other.partitions}
+    for file, own in rowless:
+        if len(used & {name.lower() for name in own.only_line}) < min(2, len(used)):
+            raise InputError(
+                f"{file.path}: its only line ({', '.join(own.only_line)}) does not name the columns of "
+                f"{other.path}. If it is a row, {NAME_THE_COLUMNS}; if not, leave the file out"
+            )
 
 
 def _refuse_overlaps(found: Found, options: InputOptions) -> None:

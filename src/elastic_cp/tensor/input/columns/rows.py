@@ -124,6 +124,10 @@ class _Rows:
             cause = f"and one in the list of --leave-out {cells.TWO_SPELLINGS}. --strip-zeros joins them"
             with self._column(mode.source):
                 cells.refuse(labels, left_out.among(labels, listed, but_for_zeros=True) & ~found, cause)
+        if options.reader_edition >= 5 and not options.exact_labels:
+            cause = f"and one in the list of --leave-out differ only in case, and {cells.TWO_SPELLINGS}"
+            with self._column(mode.source):
+                cells.refuse(labels, left_out.among_but_for_case(labels, listed) & ~found, cause)
         return found
 
     def _leave_out(self, mode: Mode, unwanted: Callable[[pa.Array], np.ndarray]) -> bool:

@@ -39,7 +39,7 @@ def holds_coordinates(text: TextFile) -> bool:
 class CoordinateTable(Table):
     def __init__(self, text: TextFile, options: InputOptions) -> None:
         super().__init__(path := text.path)
-        self._text = text
+        self._text, self._wary = text, options.reader_edition >= 5
         self._sizes: list[int] = []
         self._count: int | None = None
         self._stated_first = options.first_index
@@ -115,6 +115,8 @@ class CoordinateTable(Table):
         if piece == 0 and (not small or self._text.is_short):
             self._check_count()
         for offset, block in self._blocks(piece, small):
+            if self._wary:
+                self._text.refuse_zeros(offset, block)
             yield Chunk(self._parse(offset, block, names), partial(self._place, offset, block))
 
     def _blocks(self, piece: int, small: bool = False) -> Iterator[tuple[int, bytes]]:

@@ -16,6 +16,8 @@ import pyarrow.csv as arrow_csv
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
+from elastic_cp.tensor.input.formats import quotes
+from elastic_cp.tensor.input.formats.headers import HeaderFinder
 from elastic_cp.tensor.input.formats.lines import BOM, LONGEST_RECORD_BYTES, TextFile, parse_block
 from elastic_cp.tensor.input.formats.table import Chunk, Table
 from elastic_cp.tensor.source import InputOptions
@@ -28,6 +30,14 @@ _RULE = re.compile(r"\s*[-=]{2,}(\s*[\t;,|+]\s*[-=]+)+\s*")
 _DELIMITERS = "\t;,|"
 _LINES_LOOKED_AT = 100
 _NOT_CLOSED = "a quote is never closed, or the file is cut off"
+_SWALLOWS = (
+    "a quote opens a cell here and is not closed on its line, so the rows below would be lost in that cell. "
+    'Remove it, or write it twice within quotes, as in "36"""; in Spark, write with escape=\'"\''
+)
+_HEADER_AGAIN = (
+    "the header appears again; pass the files that were joined here separately. "
+    f"If the first row is no header, {NAME_THE_COLUMNS}"
+)
 
 
 def is_unnamed(name: str) -> bool:
@@ -52,6 +62,7 @@ class DelimitedTable(Table):
     def __init__(self, text: TextFile, options: InputOptions) -> None:
         super().__init__(text.path)
         self._text, self._plain_quotes = text, options.first_edition
+        self._wary = options.reader_edition >= 5
         self.types, self.rows, self.pieces = {}, 0, 1
         lines = list(islice(text.first_lines(), 3 * _LINES_LOOKED_AT))
         self._delimiter, header = self._find_header([line for line, _ in lines])
@@ -79,6 +90,18 @@ class DelimitedTable(Table):
         self.decimal_comma_likely = self._delimiter == ";"
         if first_row == 0 and text.head.startswith(BOM):
             self._start = len(BOM)
+        self._headers = HeaderFinder(self._names)
+        if self._wary and b'"' in self.heading:
+            self._refuse_rows_in_heading()
+
+    def _refuse_rows_in_heading(self) -> None:
+        """A title or a name may hold a line break, but not whole rows."""
+        lines = self.heading.removeprefix(BOM).splitlines()
+        full = [line.count(self._delimiter.encode()) >= len(self._names) - 1 for line in lines]
+        records = self._records(io.StringIO(self.heading.decode("utf-8-sig"), newline=""), self._delimiter)
+        for record in records:
+            if sum(full[record.start : record.end]) > 1:
+                raise self._text.error(0, record.start, _SWALLOWS)
 
     def _is_headed_by(self, names: Sequence[str], first: _Record) -> bool:
         if len(names) != len(first.fields):
@@ -122,8 +145,12 @@ class DelimitedTable(Table):
         if not self.types:
             return
         for offset, block in self._text.blocks(piece, self._start, self._record_start, small=small):
+            if self._wary:
+                self._text.refuse_zeros(offset, block)
             columns = self._parse(offset, block, names)
             self._refuse_second_header(offset, block, columns)
+            if self._wary and self._headers.may_be_in(columns.values()):
+                self._refuse_respelled_header(offset, block)
             if _blank_rows(columns).any():
                 # Only the other columns can tell an empty row from an incomplete one.
                 blank = _blank_rows(self._parse(offset, block, self._names))
@@ -131,26 +158,8 @@ class DelimitedTable(Table):
             yield Chunk(columns, partial(self._place, offset, block))
 
     def _record_start(self, text: bytes) -> int | None:
-        """Finds a record's start without knowing whether `text` begins inside quotes.
-
-        A quote beside an ordinary character settles it. After one, an odd run of quotes ends a quoted
-        field or is a stray in a bare field: either way we are outside. Before one, and after a delimiter,
-        it opens a field. If neither occurs we take it that we are outside, and the reader of the text before
-        checks that, because its last quote must be closed.
-        """
-        first = text.find(b'"', 0, LONGEST_RECORD_BYTES)
-        if first < 0:
-            return self._text.after_newline(text)
-        delimiter = re.escape(self._delimiter).encode()
-        ends = delimiter + rb"\r\n"
-        settling = re.compile(rb'[^"%b]"(?:"")*+(?=[^"])|(?=[%b]"[^"%b])' % (ends, ends, ends))
-        settled = settling.search(text, max(0, first - 1), LONGEST_RECORD_BYTES)
-        if settled is None:
-            return self._text.after_newline(text)
-        field = rb'(?:"(?:[^"]|"")*+"|(?!"))[^%b]*+' % ends
-        rest = re.compile(rb"(?:%b%b)*+%b(?:\r\n|\r(?=.)|\n)" % (field, delimiter, field), re.DOTALL)
-        found = rest.match(text, settled.end())
-        return found.end() if found else None
+        otherwise = self._text.after_newline
+        return quotes.record_start(text, self._delimiter, LONGEST_RECORD_BYTES, otherwise, spaced=self._wary)
 
     def _parse(self, offset: int, block: bytes, names: Sequence[str]) -> dict[str, pa.Array]:
         quoted = b'"' in block
@@ -169,10 +178,18 @@ class DelimitedTable(Table):
                 self._text.decode(block, offset)
             columns = parse_block(text + extra.encode() if quoted else text, self._names, types, syntax)
         except pa.ArrowInvalid as error:
+            self._refuse_swallowed_rows(offset, block)
             raise self._ragged(offset, block, str(error)) from None
+        if quoted and self._wary and len(columns[self._names[-1]]) - 1 != _count_lines(block):
+            self._refuse_swallowed_rows(offset, block)
         if quoted and columns[self._names[-1]][-1:].to_pylist() != ["x"]:
             raise self._ragged(offset, block, _NOT_CLOSED)
         return {name: trimmed(columns[name][:-1] if quoted else columns[name]) for name in names}
+
+    def _refuse_swallowed_rows(self, offset: int, block: bytes) -> None:
+        head = self._text.head[self._start :]
+        if (at := quotes.swallowing_quote(block, head, self._delimiter, len(self._names))) is not None:
+            raise self._text.error(offset + at, 0, _SWALLOWS)
 
     def _usual_quotes(self, offset: int, block: bytes) -> bytes:
         """Without the spaces before opening quotes, which Arrow would take for the start of a bare cell."""
@@ -202,8 +219,13 @@ class DelimitedTable(Table):
         while at > 0 and not block.endswith((b"\n", b"\r", BOM), 0, at):
             at = block.find(self._header_text, at + 1)
         if at >= 0:
-            cause = "the header appears again; pass the files that were joined here separately"
-            raise self._text.error(offset + at, 0, cause)
+            raise self._text.error(offset + at, 0, _HEADER_AGAIN)
+
+    def _refuse_respelled_header(self, offset: int, block: bytes) -> None:
+        columns = self._parse(offset, block, self._names)
+        if (row := self._headers.find(list(columns.values()))) is not None:
+            row -= int(_blank_rows(columns)[:row].sum())
+            raise InputError(f"{self.path}, {self._place(offset, block, row)}: {_HEADER_AGAIN}")
 
     def _filled_records(self, offset: int, block: bytes) -> Iterator[_Record]:
         lines = io.StringIO(self._text.decode(block, offset), newline="")
@@ -235,6 +257,15 @@ def _below_titles(records: list[_Record]) -> _Record | None:
     usual = Counter(row.filled for row in rows).most_common(1)[0][0]
     full, *below = dropwhile(lambda row: row.filled != usual, rows)
     return full if not has_numbers(full) and below and all(map(has_numbers, below)) else rows[0]
+
+
+def _count_lines(block: bytes) -> int:
+    """Those that are not empty, whatever ends them."""
+    text = np.frombuffer(block, np.uint8)
+    is_end = text == ord("\n")
+    if b"\r" in block:
+        is_end |= text == ord("\r")
+    return int(np.count_nonzero(is_end[:-1] < is_end[1:])) + (not is_end[-1])
 
 
 def _blank_rows(columns: dict[str, pa.Array]) -> np.ndarray:

@@ -85,7 +85,10 @@ class TextFile:
         self.is_short = len(self.head) < HEAD_BYTES
         self.newline = b"\r" if self.head.count(b"\r") > 2 * self.head.count(b"\n") else b"\n"
         if b"\0" in self.head:
-            raise InputError(f"{path}: not UTF-8 text (it may be UTF-16, or binary); save it as UTF-8")
+            raise InputError(
+                f"{path}: not UTF-8 text (it may be UTF-16, binary or damaged: it has zero bytes); "
+                "save it as UTF-8"
+            )
         whole = self._compressed or self._in_memory is not None
         self.pieces = 1 if whole else count_pieces(self.size, SMALLEST_PIECE_BYTES, LARGEST_PIECE_BYTES)
 
@@ -156,8 +159,14 @@ class TextFile:
     def _cut(self, ahead: bytes, offset: int, record_start: RecordStart) -> int:
         cut = record_start(ahead)
         if cut is None and len(ahead) == 2 * LONGEST_RECORD_BYTES:
+            self.refuse_zeros(offset, ahead)
             raise self._too_long(offset)
         return len(ahead) if cut is None else cut
+
+    def refuse_zeros(self, offset: int, text: bytes) -> None:
+        if (at := text.find(b"\0")) >= 0:
+            cause = "the text has zero bytes, as a crash or a broken copy leaves in place of rows"
+            raise self.error(offset + at, 0, f"{cause}; copy or export the file again")
 
     def _too_long(self, offset: int) -> InputError:
         cause = f"the row is longer than {LONGEST_RECORD_BYTES >> 10} KiB, or a quote is never closed"

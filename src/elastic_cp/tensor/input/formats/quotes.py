@@ -1,0 +1,122 @@
+"""Quotes in delimited text: where a record starts, and whether a quote has swallowed rows.
+
+A quote that opens a cell and is not meant to runs on to the next quote, many rows below. So a quoted cell
+that spans lines is believed only if it ends where a cell ends, and if its lines are not rows by themselves.
+A quoted cell within one line can lose no row, and is not judged.
+"""
+
+import math
+import re
+from collections.abc import Iterator
+from functools import cache
+from typing import NamedTuple
+
+from elastic_cp.tensor.input.formats.lines import RecordStart
+
+_SPACES_BEFORE_A_QUOTE = 64
+_MOST_ROWS_BY_CHANCE = 2
+
+
+class _Patterns(NamedTuple):
+    up_to_spanning: re.Pattern[bytes]
+    """Passes over all before the next quoted cell that spans lines, which is its group."""
+    cell_end: re.Pattern[bytes]
+    line_end: re.Pattern[bytes]
+    lone_cell: re.Pattern[bytes]
+    """A cell and its delimiter, in a line that is read by itself."""
+
+
+@cache
+def _patterns(delimiter: str) -> _Patterns:
+    mark = re.escape(delimiter).encode()
+    ends = mark + rb"\r\n"
+    bare = rb'(?! *+")[^%b]*+' % ends
+    within_a_line = rb' *+"[^"\r\n]*+(?:""[^"\r\n]*+)*+"'
+    passed = rb"(?:%b[^%b]*+|%b)[%b]" % (within_a_line, ends, bare, ends)
+    return _Patterns(
+        re.compile(rb'(?:[^"]*[\r\n]|%b)*+ *+("[^"]*+(?:""[^"]*+)*+")' % passed),
+        re.compile(rb"[ ]*+(?:[%b]|\Z)" % ends),
+        re.compile(rb"[\r\n]|\Z"),
+        re.compile(rb"(%b *+|[^%b]*+)%b" % (within_a_line, mark, mark)),
+    )
+
+
+def swallowing_quote(text: bytes, head: bytes, delimiter: str, width: int) -> int | None:
+    """The offset of the first quote that seems to take in rows of `width` cells.
+
+    `text` starts with a record, and so does `head`, the start of the file. Where either has a cell that
+    plainly holds line breaks, the writer quotes its cells, and one or two lines may look like rows by chance.
+    """
+    doubted, are_usual = None, False
+    for start, rows in _spanning_cells(text, delimiter, width):
+        if rows > _MOST_ROWS_BY_CHANCE:
+            return start
+        are_usual |= not rows
+        doubted = start if rows and doubted is None else doubted
+    if doubted is None or are_usual or not all(rows for _, rows in _spanning_cells(head, delimiter, width)):
+        return None
+    return doubted
+
+
+def _spanning_cells(text: bytes, delimiter: str, width: int) -> Iterator[tuple[int, float]]:
+    """Each one's offset, and the rows that it seems to hold: any number if text follows its last quote."""
+    patterns, at, mark = _patterns(delimiter), 0, delimiter.encode()
+    while found := patterns.up_to_spanning.match(text, at):
+        start, stop = found.span(1)
+        if not (end := patterns.cell_end.match(text, stop)):
+            yield start, math.inf
+            return
+        rows = 0
+        if found[1].count(mark) >= width - 1:
+            first = max(text.rfind(ending, max(0, at - 1), start) for ending in (b"\n", b"\r"))
+            last = patterns.line_end.search(text, stop)
+            if last and (first >= 0 or at == 0):  # Or else the line began within an earlier cell.
+                before, rest = text[first + 1 : start], text[start : last.start()]
+                rows = _count_rows(before, rest, patterns.lone_cell, mark, width)
+        yield start, rows
+        at = end.end()
+
+
+def _count_rows(before: bytes, rest: bytes, cell: re.Pattern[bytes], mark: bytes, width: int) -> int:
+    """The later lines that are made like the first, if that and the last are wide enough for rows."""
+    column = len(cell.findall(before))
+    first, *later = (cell.findall(line + mark) for line in (before + rest).splitlines())
+    if len(later[-1]) < width or len(first) < width:
+        return 0
+    del first[column : column + 1 + len(first) - width]
+    others = (row[:column] + row[column + 1 :] for row in later if len(row) == width)
+    return sum(all(map(_are_alike, first, row)) for row in others)
+
+
+def _are_alike(one: bytes, other: bytes) -> bool:
+    """Prose has a space after its commas, and words where a row has numbers."""
+    if not (one.strip() and other.strip()):
+        return True
+    is_number = (not re.search(rb"[A-Za-z\x80-\xff]", each) for each in (one, other))
+    is_word = (not re.search(rb"[0-9]", each) for each in (other, one))
+    differ = any(number and word for number, word in zip(is_number, is_word, strict=True))
+    return one.startswith(b" ") == other.startswith(b" ") and not differ
+
+
+def record_start(
+    text: bytes, delimiter: str, reach: int, otherwise: RecordStart, *, spaced: bool
+) -> int | None:
+    """Finds a record's start without knowing whether `text` begins inside quotes.
+
+    A quote beside an ordinary character settles it. After one, an odd run of quotes ends a quoted field or
+    is a stray in a bare field: either way we are outside. Before one, and after a delimiter, it opens a
+    field. If neither occurs we take it that we are outside, and the reader of the text before checks that,
+    because its last quote must be closed. With `spaced`, spaces beside a quote are passed over.
+    """
+    if (first := text.find(b'"', 0, reach)) < 0:
+        return otherwise(text)
+    mark = re.escape(delimiter).encode()
+    ends, gap = mark + rb"\r\n", rb" *+" * spaced
+    plain = rb'[^"%b%b]' % (ends, b" " * spaced)
+    settling = re.compile(rb'%b%b"(?:"")*+(?=[^"])|(?=[%b]%b"%b%b)' % (plain, gap, ends, gap, gap, plain))
+    if not (settled := settling.search(text, max(0, first - 1 - spaced * _SPACES_BEFORE_A_QUOTE), reach)):
+        return otherwise(text)
+    field = rb'(?:%b"(?:[^"]|"")*+"|(?!%b"))[^%b]*+' % (gap, gap, ends)
+    rest = re.compile(rb"(?:%b%b)*+%b(?:\r\n|\r(?=.)|\n)" % (field, mark, field), re.DOTALL)
+    found = rest.match(text, settled.end())
+    return found.end() if found else None

@@ -1,0 +1,109 @@
+"""No row vanishes into a quote, a stretch of zeros or a skipped part, and no header becomes a row."""
+
+import pytest
+
+from elastic_cp.errors import InputError
+
+from .reading_support import cut_finely, read, write
+
+HEADER = ("card", "station", "remark", "fare")
+
+
+def remarks(cells, sep=",", end="\n", rows=400):
+    lines = [HEADER, *((str(n), f"S{n % 7}", cells.get(n, "ok"), "adult") for n in range(rows))]
+    return "".join(sep.join(line) + end for line in lines)
+
+
+@pytest.mark.parametrize("end", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize("later", [151, 152, 390])
+@pytest.mark.parametrize(
+    ("sep", "first", "second"),
+    [
+        ("\t", '"gate open', '"gate open'),
+        (",", '"', '"'),
+        (",", '"gate 36\\""', '"gate 36\\""'),
+        (";", '"gate open', 'gate 36"'),
+        (",", ' "gate open', '"shut"'),
+    ],
+)
+def test_rows_between_two_stray_quotes_are_not_swallowed(tmp_path, sep, first, second, later, end):
+    path = write(tmp_path / "taps.csv", remarks({150: first, later: second}, sep, end))
+    with pytest.raises(InputError, match=r"taps.csv, line 152: .*quote"):
+        read(path, modes=["card", "station"])
+
+
+def test_a_stray_quote_in_the_header_swallows_no_rows(tmp_path):
+    cells = {9: '36"'}
+    text = 'card,station,"remark\n' + "".join(f"{n},S1,{cells.get(n, 'ok')}\n" for n in range(50))
+    with pytest.raises(InputError, match=r"line 1: .*quote"):
+        read(write(tmp_path / "taps.csv", text), modes=["card", "station"])
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        '"one\ntwo"',
+        ' "one\ntwo"',
+        '"one\ntwo" ',
+        '"Flat 2, Elm Road\nLeeds, Yorkshire, UK"',
+        '"say ""a,b""\n\nthen, c"',
+        '"Best" gate',
+        'gate 36"',
+    ],
+)
+def test_quotes_that_swallow_nothing_are_read(tmp_path, monkeypatch, cell):
+    cut_finely(monkeypatch)
+    path = write(tmp_path / "taps.csv", remarks(dict.fromkeys(range(3, 400, 5), cell)))
+    assert [row[0] for row in read(path, modes=["card", "station"]).rows] == list(map(str, range(400)))
+
+
+@pytest.mark.parametrize(
+    "second",
+    [
+        "card,to,from\n",
+        "card,from,to\r\n",
+        '"card","from","to"\n',
+        "\ufeffCARD, FROM, TO\n",
+        "Card ID,To,From\n",
+    ],
+)
+@pytest.mark.parametrize("card", ["{}", "c{}"])
+def test_a_second_header_is_refused_however_it_is_spelled(tmp_path, second, card):
+    rows = "".join(f"{card.format(n % 20)},A{n % 3},B{n % 5}\n" for n in range(150))
+    with pytest.raises(InputError, match="line 152: the header appears again"):
+        read(write(tmp_path / "trips.csv", "card,from,to\n" + rows + second + rows))
+
+
+def test_labels_that_are_spelled_like_columns_are_no_header(tmp_path):
+    rows = [(s, p, d) for s in ("Elm", "Oak") for p in ("peak", "off") for d in ("weekday", "weekend")]
+    text = "station,peak,weekday\n" + "".join(",".join(row) + "\n" for row in rows)
+    assert [
+        row[:3] for row in read(write(tmp_path / "a.csv", text), modes=["station", "peak", "weekday"]).rows
+    ] == rows
+
+
+@pytest.mark.parametrize("name", ["taps.csv", "taps.csv.gz"])
+@pytest.mark.parametrize("zeros", [1, 4096, 300_000])
+def test_zero_bytes_deep_in_text_are_refused(tmp_path, name, zeros):
+    rows = "".join(f"{n % 90},Station {n % 7}\n" for n in range(60_000))
+    path = write(tmp_path / name, f"card,station\n{rows}1,Sta" + "\0" * zeros + f"tion 1\n{rows}")
+    with pytest.raises(InputError, match=r"line 60,002: .*zero bytes"):
+        read(path)
+
+
+def test_zero_bytes_in_a_comment_of_coordinates_are_refused(tmp_path):
+    rows = "1 2 3\n" * 60_000
+    with pytest.raises(InputError, match="zero bytes"):
+        read(write(tmp_path / "a.tns", f"{rows}# part" + "\0" * 4096 + f"2 3\n{rows}"))
+
+
+@pytest.mark.parametrize("others", [1, 20])
+@pytest.mark.parametrize("line", ["c9,s1,5000\n", "Ann,Elm,many"])
+def test_a_part_of_one_line_is_not_taken_for_a_header(tmp_path, others, line):
+    for part in range(others):
+        write(tmp_path / f"part-{part}.csv", f"card,station,count\nc{part},s1,2\nc{part},s2,3\n")
+    write(tmp_path / "part-x.csv", "Station,Card,Count\n")
+    assert len(read(tmp_path).rows) == 2 * others
+    write(tmp_path / "part-y.csv", line)
+    with pytest.raises(InputError, match=r"part-y.csv.*only line"):
+        read(tmp_path)
