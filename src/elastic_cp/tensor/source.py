@@ -1,7 +1,7 @@
 """Input files and their entries, as the readers describe them."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date
 from typing import Any, Literal
 
@@ -170,6 +170,20 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
         return (self.source, self.clock_column) if self.clock_column else (self.source,)
 
 
+class Landmark(msgspec.Struct, frozen=True, array_like=True):
+    """Hashes of a file's first entries, to look for in the other files. input/overlaps.py explains them."""
+
+    path: str
+    fingerprint: str
+    partitions: Partitions
+    as_text: bool
+    """Integer labels were hashed as their digits."""
+    is_timed: bool
+    """The entries are single events, with times that are not those of slots."""
+    windows: tuple[int, ...]
+    groups: bytes
+
+
 class Schema(msgspec.Struct, frozen=True, kw_only=True):
     modes: tuple[Mode, ...]
     value: str | None
@@ -182,12 +196,13 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """So many that no other file begins with them by chance."""
     only_line: tuple[str, ...] = ()
     """The cells of a file of one line, which has no modes. Only other files can tell if it is a header."""
+    landmarks: tuple[Landmark, ...] = ()
     dated_by: str | None = None
     """The mode that was the first to tell a row's date, where the modes have been put in another order."""
 
     def led_by(self, modes: Sequence[Mode], *, only: bool) -> "Schema":
         """For reading the same rows with these modes first. `only` is right where none is left out."""
-        others = () if only else [mode for mode in self.modes if mode not in modes]
+        others = () if only and not self.landmarks else [mode for mode in self.modes if mode not in modes]
         dated_by = self.dated_mode.name if self.dated_mode else None
         return msgspec.structs.replace(self, modes=(*modes, *others), dated_by=dated_by)
 
@@ -230,3 +245,5 @@ class Batch:
     kept_at: np.ndarray | None = None
     """Positions among the rows read, unless all were kept."""
     seen: Seen = NOTHING_SEEN
+    seconds: Mapping[str, np.ndarray] = field(default_factory=dict)
+    """Each row's local time, for the modes that are made from times."""

@@ -234,7 +234,7 @@ def _describe(path: str, root: str, check: Callable[[str], None]) -> InputFile:
             fingerprint=fingerprint,
             pieces=pieces,
             rows=rows,
-            likeness=_likeness(path, size, content),
+            likeness=_likeness(path, content),
             partitions=partitions_in(os.path.dirname(path[len(root) :])),
         )
 
@@ -269,13 +269,9 @@ def _identify(path: str) -> tuple[int, int, str, bytes | None]:
     return size, mtime_ns, fingerprint, content
 
 
-def _likeness(path: str, size: int, content: bytes | None) -> str:
-    """The start of the content and its length modulo 2^32, which a gzip file keeps in its last bytes."""
-    codec = codec_of(path)
-    if content is None or codec:
+def _likeness(path: str, content: bytes | None) -> str:
+    """Of the start of the content. Its length is not known without decompressing it all."""
+    if content is None or codec_of(path):
         with open_bytes(path, content) as stream:
             content = stream.read(_END_BYTES)
-    if codec == "gzip" and size >= 4:
-        with open_stored(path) as file:
-            size = int.from_bytes(file.read_at(4, size - 4), "little")
-    return f"{xxhash.xxh3_128_hexdigest(content[:_END_BYTES])}-{size % 2**32}"
+    return xxhash.xxh3_128_hexdigest(content[:_END_BYTES])

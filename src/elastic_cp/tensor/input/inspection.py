@@ -213,7 +213,8 @@ class _Census:
         ]
         if not long:
             return
-        schema = self._schema.led_by([mode for mode, _ in long], only=not self._options.may_drop_rows)
+        schema = replace(self._schema, landmarks=())
+        schema = schema.led_by([mode for mode, _ in long], only=not self._options.may_drop_rows)
         schema = replace(schema, value=schema.value if self._options.drop_incomplete else None)
         for batch in read_whole(piece, schema, self._options, self._first_bad):
             for (_, counts), column in zip(long, batch.labels, strict=False):

@@ -5,14 +5,8 @@ from concurrent.futures import Executor
 from contextlib import suppress
 from typing import NamedTuple
 
-import numpy as np
-import pyarrow as pa
-import xxhash
-from msgspec.structs import replace
-
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import decoded
-from elastic_cp.tensor.input import small_files
+from elastic_cp.tensor.input import openings, overlaps, small_files
 from elastic_cp.tensor.input.columns.agreement import merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.columns.rows import FirstBad, batches
@@ -35,9 +29,6 @@ __all__ = [
     "read_schemas",
     "read_whole",
 ]
-
-_OPENING_ROWS = 256
-_FEWEST_OPENING_ROWS = 4
 
 
 class Joined(NamedTuple):
@@ -74,20 +65,21 @@ def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
     with unchanged(file):
         table = _with_partitions(open_table(file.path, options), file, options)
         schema = choose_schema(table, options)
-        return _with_opening(table, schema, options) if schema and schema.modes else schema
+        return openings.of_file(table, file, schema, options) if schema and schema.modes else schema
 
 
 def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Schema | None:
     """What a run of small files says, or None if each must be asked."""
     with suppress(InputError):
-        table = _with_partitions(small_files.joined(files, options)[0], files[0], options)
+        joined, lines = small_files.joined(files, options)
+        table = _with_partitions(joined, files[0], options)
         if (schema := choose_schema(table, options)) and not schema.doubt:
             # Only a comparison of the files can tell whether some have lost their leading zeros.
             digits = [mode.evidence.digits for mode in schema.modes if mode.evidence]
             if not any(
                 own and own.padded and own.plain and len(own.plain[0]) < len(own.padded[0]) for own in digits
             ):
-                return schema
+                return openings.of_run(table, files, lines, schema, options)
     return None
 
 
@@ -121,7 +113,7 @@ def read_piece(
     with unchanged(file):
         table = _with_partitions(open_table(file.path, options), file, options)
         if table.rows:
-            yield from batches(table, piece, schema, options, first_bad)
+            yield from batches(table, piece, schema, options, first_bad, alone=file)
 
 
 def read_joined(
@@ -133,32 +125,13 @@ def read_joined(
         found = list(batches(_with_partitions(table, files[0], options), 0, schema, options, first_bad))
     except InputError:
         return None
-    # No file has more rows than lines. So if the totals agree, the lines tell whose each row is.
-    if len(found) != 1 or len(found[0].values) + found[0].dropped != sum(lines):
+    kept = small_files.rows_by_file(found, lines)
+    if kept is None or overlaps.first_overlap(found[0], schema, files, kept):
         return None
-    batch, bounds = found[0], np.cumsum([0, *lines])
-    kept = lines if batch.kept_at is None else np.diff(np.searchsorted(batch.kept_at, bounds)).tolist()
-    return Joined(batch, kept, np.subtract(lines, kept).tolist())
+    return Joined(found[0], kept, [total - rows for total, rows in zip(lines, kept, strict=True)])
 
 
 def _with_partitions(table: Table, file: InputFile, options: InputOptions) -> Table:
     return (
         PartitionedTable(table, file.partitions) if file.partitions and not options.first_edition else table
     )
-
-
-def _with_opening(table: Table, schema: Schema, options: InputOptions) -> Schema:
-    """Times count by date and hour, since one week's timetable has the same hours as the next's."""
-    modes = []
-    for mode in sorted(schema.modes, key=lambda mode: mode.name.lower()):
-        modes += [mode, replace(mode, time_part="date")] if mode.time_part else [mode]
-    with suppress(InputError):
-        rows = batches(
-            table, 0, replace(schema, modes=tuple(modes)), options, lambda _: None, most=_OPENING_ROWS
-        )
-        if (first := next(rows, None)) and len(first.values) >= _FEWEST_OPENING_ROWS:
-            labels = [decoded(column).cast(pa.string()).to_pylist() for column in first.labels]
-            opening = xxhash.xxh3_64_hexdigest(repr((labels, first.values.astype(float).tolist())).encode())
-            is_long = bool(np.count_nonzero(first.values) >= _OPENING_ROWS // 2)
-            return replace(schema, opening=opening, opening_is_long=is_long)
-    return schema

@@ -7,10 +7,11 @@ from itertools import islice
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input import overlaps
 from elastic_cp.tensor.input.columns.cells import TWO_SPELLINGS
 from elastic_cp.tensor.input.columns.doubts import advice
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
-from elastic_cp.tensor.input.formats import suffix_of
+from elastic_cp.tensor.input.formats import table_suffix
 from elastic_cp.tensor.input.formats.delimited import NAME_THE_COLUMNS
 from elastic_cp.tensor.source import Evidence, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.spellings import same_number
@@ -63,7 +64,10 @@ def merge_schemas(
         raise InputError(
             f"the input has the modes {', '.join(names)}, but the result has {', '.join(fitted)}"
         )
-    return Schema(modes=tuple(modes), value=first.value)
+    merged = Schema(modes=tuple(modes), value=first.value)
+    marks = () if is_refit or options.allow_overlap else overlaps.chosen([own for _, own in found], merged)
+    is_one_file = len(found) == 1 and all(mark.path == marks[0].path for mark in marks)
+    return merged if is_one_file else replace(merged, landmarks=marks)
 
 
 def _alike(name: str, modes: dict[str, Mode]) -> Mode:
@@ -93,10 +97,10 @@ def _refuse_overlaps(found: Found, options: InputOptions) -> None:
     """
     seen: dict[object, InputFile] = {}
     for file, schema in found:
-        suffix = suffix_of(file.path)
+        suffix = table_suffix(file.path)
         stem = file.path[: file.path.lower().rindex(suffix)] if suffix else file.path
         for key in [stem, *([(schema.opening, file.partitions)] if schema.opening else [])]:
-            if suffix_of((other := seen.setdefault(key, file)).path) != suffix:
+            if table_suffix((other := seen.setdefault(key, file)).path) != suffix:
                 raise InputError(
                     f"{other.path} and {file.path} look like one table in two formats, whose entries would "
                     f"count twice; name one kind, as in '{os.path.dirname(file.path)}/*{suffix}'"

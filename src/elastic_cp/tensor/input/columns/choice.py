@@ -40,8 +40,8 @@ class _Asked(NamedTuple):
 def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     check_time_options(options)
     if not table.rows:
-        names = tuple(table.stored.untyped) if options.reader_edition >= 5 else ()
-        return Schema(modes=(), value=None, only_line=names) if names else None
+        line = tuple(table.stored.untyped) if options.reader_edition >= 5 else ()
+        return Schema(modes=(), value=None, only_line=line) if line else None
     asked = [_split_mode(table, text) for text in options.modes or ()]
     named = [table.find(name) for each in asked for name in (each.column, each.clock_column) if name]
     value = _value_column(table, options, named)

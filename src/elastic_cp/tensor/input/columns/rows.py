@@ -15,7 +15,8 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.input.columns import cells
 from elastic_cp.tensor.input.columns.timestamps import days_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
-from elastic_cp.tensor.source import Batch, InputOptions, Mode, Schema, Seen
+from elastic_cp.tensor.input.overlaps import first_overlap
+from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.spellings import tidied, without_idle_zeros, words_of
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
@@ -23,9 +24,19 @@ FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
 
 
 def batches(
-    table: Table, piece: int, schema: Schema, options: InputOptions, first_bad: FirstBad, *, most: int = 0
+    table: Table,
+    piece: int,
+    schema: Schema,
+    options: InputOptions,
+    first_bad: FirstBad,
+    *,
+    most: int = 0,
+    alone: InputFile | None = None,
 ) -> Iterator[Batch]:
-    """With `most`, only that many rows from the start of each small chunk."""
+    """With `most`, only that many rows from the start of each small chunk.
+
+    `alone` is the table's file, if its rows are to be refused where another file has them too.
+    """
     names = [name for mode in schema.modes for name in mode.sources] + (
         [schema.value] if schema.value else []
     )
@@ -37,7 +48,11 @@ def batches(
     for chunk in table.chunks(piece, list(dict.fromkeys(own.values())), small=bool(most)):
         named = Chunk({name: chunk.columns[own[name]][: most or None] for name in names}, chunk.place)
         for start in range(0, len(named.columns[names[0]]), BATCH_ROWS):
-            yield _Rows(table, named, start, options).batch(schema, first_bad)
+            some = _Rows(table, named, start, options)
+            batch = some.batch(schema, first_bad)
+            if alone and (overlap := first_overlap(batch, schema, [alone], [len(batch.values)])):
+                raise InputError(f"{some.place(overlap.row)}: {overlap.cause}")
+            yield batch
 
 
 def _no_labels(schema: Schema) -> list[pa.Array]:
@@ -57,6 +72,7 @@ class _Rows:
         self._count = len(next(iter(self._columns.values())))
         self._kept: np.ndarray | None = None
         self._days: frozenset[int] = frozenset()
+        self._seconds: dict[str, np.ndarray] = {}
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
         for name in {mode.source for mode in schema.modes if not (mode.time_part or mode.as_hex)}:
@@ -81,7 +97,8 @@ class _Rows:
             return Batch(_no_labels(schema), np.empty(0), *dropped, Seen(lists=lists))
         self._days = frozenset()  # Only those of the rows that are kept.
         labels = list(map(self._labels, schema.modes))
-        return Batch(labels, self._values(schema.value, first_bad), *dropped, Seen(self._days, lists))
+        values = self._values(schema.value, first_bad)
+        return Batch(labels, values, *dropped, Seen(self._days, lists), self._seconds)
 
     def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:
         gaps = {
@@ -147,6 +164,7 @@ class _Rows:
                 if mode.clock_column:
                     column = with_clock(column, self._columns[mode.clock_column])
                 seconds = local_seconds(column, mode.time_part, mode.date_order, self._options)
+                self._seconds[mode.name] = seconds
                 if not self._days and not mode.undated:
                     self._days = days_in(seconds)
                 return time_labels(seconds, mode.time_part)
@@ -186,5 +204,8 @@ class _Rows:
             raise self._error(bad.row, name, str(bad)) from None
 
     def _error(self, row: int, name: str, cause: str) -> InputError:
+        return InputError(f"{self.place(row)}, column {name!r}: {cause}")
+
+    def place(self, row: int) -> str:
         row = self._start + (row if self._kept is None else int(self._kept[row]))
-        return InputError(f"{self._table.path}, {self._chunk.place(row)}, column {name!r}: {cause}")
+        return f"{self._table.path}, {self._chunk.place(row)}"

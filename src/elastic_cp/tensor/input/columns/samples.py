@@ -26,15 +26,18 @@ def first_rows(table: Table, names: list[str]) -> dict[str, pa.Array] | None:
     return None
 
 
+def spread_pieces(table: Table) -> list[tuple[int, float]]:
+    """Pieces from all over the file, each with the number of its rows that is worth a look."""
+    pieces = range(0, table.pieces, max(1, table.pieces // 16))
+    return [(piece, _ROWS_TO_CONFIRM / len(pieces)) for piece in pieces]
+
+
 def spread_rows(table: Table, column: str) -> Iterator[pa.Array]:
     """A bounded number of cells from all over the file, since sorted files start unlike they go on."""
-    pieces = range(0, table.pieces, max(1, table.pieces // 16))
-    for piece in pieces:
-        rows = 0
+    for piece, wanted in spread_pieces(table):
         for chunk in table.chunks(piece, [column], small=True):
             yield decoded(chunk.columns[column])
-            rows += len(chunk.columns[column])
-            if rows * len(pieces) >= _ROWS_TO_CONFIRM:
+            if (wanted := wanted - len(chunk.columns[column])) <= 0:
                 break
 
 

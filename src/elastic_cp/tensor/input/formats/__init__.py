@@ -26,6 +26,11 @@ def suffix_of(path: str) -> str:
     return name[dot:] if (dot := name.rfind(".")) > 0 else ""
 
 
+def table_suffix(path: str) -> str:
+    """The same if it names a format. Parquet may have any name, such as `taps.2025-03-03`."""
+    return suffix if (suffix := suffix_of(path)) in (*TABLE_SUFFIXES, *PLAIN_TEXT) else ""
+
+
 def open_table(path: str, options: InputOptions, content: bytes | None = None) -> Table:
     """`content` is that of a file that has been read already, as stored."""
     if (text := _text_in(path, content)) is None:

@@ -1,0 +1,190 @@
+"""Finding the rows of one file in another, so that a table is not added to a part of itself.
+
+Where two files share a stretch of rows, one of them begins within the other. So each file's first entries
+are its landmark, and every batch of every file is searched for the landmarks of the others. The search is on
+the labels and values that are fitted, so formats, codecs, filters and readers make no difference.
+
+A landmark is found if WINDOW of its entries follow each other. A part that was picked out by some column
+lies scattered in its table, so GROUP of its entries suffice, in any order, where chance cannot explain them.
+Each landmark has two windows and two groups, since the end of a batch may cut through one.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.source import Batch, InputFile, Landmark, Schema
+
+WINDOW = 128
+GROUP = 24
+MOST_LANDMARKS = 512
+"""They are stored with the job, and sent to every node."""
+_REPEATS_IN_A_GROUP = 2
+"""Where entries repeat more often than this, they are common enough to occur in any file."""
+_SLOT_S = 300
+_ODD = np.uint64(0x9E3779B97F4A7C15)
+_SIEVE_BITS = 18
+
+
+class Overlap(NamedTuple):
+    row: int
+    """In the batch."""
+    landmark: Landmark
+
+    @property
+    def cause(self) -> str:
+        return (
+            f"here are the same entries as {self.landmark.path} begins with, so they would count twice. "
+            "Leave one of the files out, or say --allow-overlap to add them up"
+        )
+
+
+def landmarks(
+    batch: Batch, schema: Schema, files: Sequence[InputFile], rows: Sequence[int]
+) -> tuple[Landmark, ...]:
+    """Of files that have so many `rows` each in the batch, for either kind that their labels may get."""
+    found, bounds = [], np.cumsum([0, *rows]).tolist()
+    has_integers = any(mode.kind == "integer" and not mode.time_part for mode in schema.modes)
+    dated = batch.seconds.get(schema.dated_mode.name) if schema.dated_mode else None
+    for as_text in (True, False)[: 1 + has_integers] if len(batch.values) else ():
+        all_keys = _keys(batch, schema, as_text)
+        for file, start, stop in zip(files, bounds, bounds[1:], strict=False):
+            own = slice(start, min(stop, start + 2 * WINDOW))
+            keys, counts = all_keys[own], batch.values[own] != 0
+            ends = (slice(WINDOW), slice(-WINDOW, None)) if len(keys) >= WINDOW else ()
+            windows = {
+                int(keys[e].sum()) for e in ends if len(set(keys[e][counts[e]].tolist())) >= WINDOW // 2
+            }
+            is_timed = dated is not None and bool((dated[own] % _SLOT_S).any())
+            distinct = list(dict.fromkeys(_short(keys[counts]).tolist()))
+            has_groups = len(distinct) >= GROUP and (is_timed or file.partitions)
+            groups = np.array(distinct[:GROUP] + distinct[-GROUP:] if has_groups else [], "<u4").tobytes()
+            if windows or groups:
+                home = file.path, file.fingerprint, file.partitions
+                found.append(Landmark(*home, as_text, is_timed, tuple(sorted(windows)), groups))
+    return tuple(found)
+
+
+def chosen(schemas: Sequence[Schema], merged: Schema) -> tuple[Landmark, ...]:
+    """Those that suit the kinds of the merged modes. Of very many files, those of a sample."""
+    kinds = {mode.name.lower(): mode.kind for mode in merged.modes}
+    own = [mark for schema in schemas for mark in schema.landmarks]
+    as_text = all(mark.as_text for mark in own) or any(
+        mode.kind != kinds[mode.name.lower()] for schema in schemas for mode in schema.modes
+    )
+    suited = sorted((mark for mark in own if mark.as_text == as_text), key=lambda mark: mark.fingerprint)
+    return tuple(suited[:MOST_LANDMARKS])
+
+
+def first_overlap(
+    batch: Batch, schema: Schema, files: Sequence[InputFile], rows: Sequence[int]
+) -> Overlap | None:
+    """Where another file's landmark is, among the files that have so many `rows` each in the batch."""
+    if not schema.landmarks or len(batch.values) < GROUP:
+        return None
+    keys, ends = _keys(batch, schema, schema.landmarks[0].as_text), np.cumsum(rows)
+    windows, groups = _wanted(schema.landmarks)
+
+    def file_at(row: int) -> InputFile:
+        return files[int(ends.searchsorted(row, "right"))]
+
+    sums = np.zeros(len(keys) + 1, np.uint64)
+    np.cumsum(keys, out=sums[1:])
+    for window, found in windows.rows_with(sums[WINDOW:] - sums[:-WINDOW]).items():
+        for mark in windows.owners[window]:
+            for row in found:
+                if _may_repeat(file_at(row), mark):
+                    return Overlap(row, mark)
+    met = groups.rows_with(_short(keys)) if groups.owners else {}
+    for mark in dict.fromkeys(mark for key in met for mark in groups.owners[key]):
+        for group in np.frombuffer(mark.groups, "<u4").reshape(-1, GROUP).tolist():
+            if all(key in met for key in group) and any(_may_repeat(file, mark) for file in files):
+                places = [[row for row in met[key] if _may_repeat(file_at(row), mark)] for key in group]
+                if all(places) and _is_no_chance(places, file_at(places[0][0]), mark):
+                    return Overlap(places[0][0], mark)
+    return None
+
+
+def _may_repeat(file: InputFile, mark: Landmark) -> bool:
+    """Not the landmark's own file, nor one that a folder's name sets apart from it."""
+    cells = dict(mark.partitions)
+    is_own = (file.fingerprint, file.partitions) == (mark.fingerprint, mark.partitions)
+    return not is_own and all(cells.get(name, cell) == cell for name, cell in file.partitions)
+
+
+def _is_no_chance(places: list[list[int]], file: InputFile, mark: Landmark) -> bool:
+    """Single events, each with its minute; or a partition's entries in a file above the partitions."""
+    are_rare = sum(map(len, places)) <= GROUP + _REPEATS_IN_A_GROUP
+    return (mark.is_timed and are_rare) or len(file.partitions) < len(mark.partitions)
+
+
+class _Wanted:
+    """Numbers to look for. A table of their low bits spares most rows the search."""
+
+    def __init__(self, owners: dict[int, list[Landmark]]) -> None:
+        self.owners, self._numbers = owners, np.array(sorted(owners), np.uint64)
+        self._sieve = np.zeros(1 << _SIEVE_BITS, np.bool_)
+        self._sieve[self._low_bits(self._numbers)] = True
+
+    def rows_with(self, numbers: np.ndarray) -> dict[int, list[int]]:
+        rows = np.flatnonzero(self._sieve.take(self._low_bits(numbers)))
+        rows = rows[
+            self._numbers.take(self._numbers.searchsorted(numbers[rows]), mode="clip") == numbers[rows]
+        ]
+        rows = rows[np.argsort(numbers[rows], kind="stable")]
+        distinct, starts = np.unique(numbers[rows], return_index=True)
+        some = (part[:WINDOW].tolist() for part in np.split(rows, starts[1:]))
+        return dict(zip(distinct.tolist(), some, strict=False))
+
+    @staticmethod
+    def _low_bits(numbers: np.ndarray) -> np.ndarray:
+        bits: np.ndarray = numbers.view(np.int64) & (1 << _SIEVE_BITS) - 1
+        return bits
+
+
+@lru_cache(maxsize=4)
+def _wanted(marks: tuple[Landmark, ...]) -> tuple[_Wanted, _Wanted]:
+    windows: dict[int, list[Landmark]] = {}
+    groups: dict[int, list[Landmark]] = {}
+    for mark in marks:
+        for window in mark.windows:
+            windows.setdefault(window, []).append(mark)
+        for key in np.frombuffer(mark.groups, "<u4").tolist():
+            groups.setdefault(key, []).append(mark)
+    return _Wanted(windows), _Wanted(groups)
+
+
+def _short(keys: np.ndarray) -> np.ndarray:
+    return keys >> np.uint64(32)
+
+
+def _keys(batch: Batch, schema: Schema, as_text: bool) -> np.ndarray:
+    """A hash of each entry. Times count to the minute, since one week has the same hours as the next."""
+    keys = np.zeros(len(batch.values), np.uint64)
+    # A reader may ask for a mode again, further on, with another part of its times.
+    columns = {mode.name: own for mode, own in reversed(list(zip(schema.modes, batch.labels, strict=True)))}
+    for name in sorted(columns, key=str.lower):
+        seconds = batch.seconds.get(name)
+        numbers = _numbers(columns[name], as_text) if seconds is None else seconds // 60
+        np.add(keys, numbers, out=keys, dtype=np.uint64, casting="unsafe")
+        keys *= _ODD
+    if schema.value:
+        with np.errstate(over="ignore"):
+            keys += batch.values.astype(np.float32).view(np.uint32)
+    for _ in range(2):
+        keys *= _ODD
+        keys ^= _short(keys)
+    return keys
+
+
+def _numbers(column: pa.Array, as_text: bool) -> np.ndarray:
+    if pa.types.is_dictionary(column.type):
+        return _numbers(column.dictionary, as_text).take(as_numpy(column.indices))
+    if pa.types.is_integer(column.type) and not as_text:
+        return as_numpy(column)
+    return Labels.from_arrow(column.cast(pa.string())).hashes()
