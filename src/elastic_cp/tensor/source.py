@@ -136,7 +136,11 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     digits: Digits | None = None
     fractions: tuple[str, ...] = ()
     """Some of the labels like `4120.10`."""
+    meanings: tuple[tuple[str, str], ...] = ()
+    """Some of the times, hashes or truths, each with the label that spells it."""
     unrepeated: Unrepeated | None = None
+    counts_rows: bool = False
+    """The column's first cells go up by one, from 0 or 1. In joined files they may begin again in each."""
 
 
 class Mode(msgspec.Struct, frozen=True, kw_only=True):
@@ -217,6 +221,18 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         return next((mode for mode in dated if self.dated_by in (None, mode.name)), None)
 
 
+class Numerals(msgspec.Struct, frozen=True, array_like=True):
+    """What a batch shows of a mode's labels that are numbers. numerals.py weighs it."""
+
+    mode: str
+    shortest: int = 0
+    longest_padded: int = 0
+    idle_fractions: bool = False
+    """Some are like `4120.10`."""
+    are_apart: bool = False
+    """It has a pair like `07` and `7`."""
+
+
 class Seen(msgspec.Struct, frozen=True, array_like=True):
     """What some rows showed, besides their entries."""
 
@@ -224,9 +240,10 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """Of the first mode that is made from timestamps, counted from 1970."""
     lists: frozenset[str] = frozenset()
     """Those of `leave_out` that have a row's label."""
+    numerals: frozenset[Numerals] = frozenset()
 
     def __or__(self, other: "Seen") -> "Seen":
-        return Seen(self.days | other.days, self.lists | other.lists)
+        return Seen(self.days | other.days, self.lists | other.lists, self.numerals | other.numerals)
 
 
 NOTHING_SEEN = Seen()

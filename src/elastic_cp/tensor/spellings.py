@@ -4,20 +4,19 @@ Most columns need no change, and Arrow's text functions cost more than parsing a
 looks at the column's bytes with NumPy.
 """
 
-import re
 from collections.abc import Callable, Iterable, Sequence
-from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from elastic_cp.tensor import float_ids
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 
-WITH_EXPONENT = r"^-?[0-9]([.,][0-9]+)?[eE]\+[0-9][0-9]$"
+TWO_SPELLINGS = "may be the same ids; write them alike, or say --exact-labels to keep them apart"
 _WITH_FRACTION = r"^-?[0-9]+\.[0-9]*[1-9]0*$"
-_DIGITS_SHOWN_IN_FULL = 11
-"""Spreadsheets round longer numbers. A shorter one with an exponent, such as R's 1e+05, is exact."""
+_WITH_ZEROS = r"^(-?[0-9]+)(?:\.0+|,00?|,00000*)$|^(-?[0-9]{4,}),000$"
+"""`1,000` is a thousand."""
 
 
 def trimmed(texts: pa.Array) -> pa.Array:
@@ -44,16 +43,30 @@ def tidied(column: pa.Array, *, padded: bool = True) -> pa.Array:
     return trimmed(column) if words is column else _by_word(column, trimmed)
 
 
-def with_whole_numbers(column: pa.Array) -> pa.Array:
-    """`7.0` and `7e+00` become `7`: ids are written so once they have been through floating point."""
+def with_whole_numbers(column: pa.Array, *, wary: bool = True) -> pa.Array:
+    """`7.0` and `7e+00` become `7`: ids are written so once they have been through floating point.
+
+    Those that may have lost digits stay as they are. Readers before the fifth edition were not `wary`.
+    """
 
     def respell(words: pa.Array) -> pa.Array:
+        long = words.filter(pc.match_substring_regex(words, float_ids.LONG_WITH_ZEROS))
+        if float_ids.are_rounded(long.to_pylist()):
+            return words
+        words = pc.replace_substring_regex(words, _WITH_ZEROS, r"\1\2")
+        found = pc.match_substring_regex(words, float_ids.ANY_EXPONENT)
+        if not (short := words.filter(found).to_pylist()):
+            return words
+        longest = pc.max(pc.binary_length(words.filter(pc.ascii_is_decimal(words)))).as_py() or 0
+        return pc.replace_with_mask(words, found, text_array(float_ids.in_full(short, longest)))
+
+    def respell_trustingly(words: pa.Array) -> pa.Array:
         words = pc.replace_substring_regex(words, r"^(-?[0-9]+)\.0+$", r"\1")
-        found = pc.match_substring_regex(words, WITH_EXPONENT)
-        exact = [_in_full(word) for word in words.filter(found).to_pylist()]
+        found = pc.match_substring_regex(words, float_ids.WITH_EXPONENT)
+        exact = list(map(float_ids.in_full_before_fifth_edition, words.filter(found).to_pylist()))
         return pc.replace_with_mask(words, found, text_array(exact)) if exact else words
 
-    return _by_word(column, respell) if may_hold_floats(column) else column
+    return _by_word(column, respell if wary else respell_trustingly) if may_hold_floats(column) else column
 
 
 def without_idle_zeros(column: pa.Array) -> pa.Array:
@@ -75,7 +88,7 @@ def as_read(texts: pa.Array) -> pa.Array:
 def may_hold_floats(column: pa.Array) -> bool:
     words = words_of(column)
     text = _bytes(words)
-    if text.min(initial=127) > ord(".") or not any((text == mark).any() for mark in b".+"):
+    if text.min(initial=127) > ord(".") or not any((text == mark).any() for mark in b".,+"):
         return False
     firsts, lasts = _ends(words)
     return bool(((firsts <= ord("9")) & (lasts >= ord("0")) & (lasts <= ord("9"))).any())
@@ -113,6 +126,10 @@ def words_of(column: pa.Array) -> pa.Array:
     return column.dictionary if pa.types.is_dictionary(column.type) else column
 
 
+def holds_byte(texts: pa.Array, byte: bytes) -> bool:
+    return bool((_bytes(texts) == ord(byte)).any())
+
+
 def first_bytes(texts: pa.Array) -> np.ndarray:
     """Each cell's first byte, or 0 for an empty one."""
     if not len(text := _bytes(texts).view(np.uint8)):
@@ -139,15 +156,6 @@ def among(texts: pa.Array, words: Sequence[str]) -> np.ndarray:
         rows = rows[np.isin(firsts, [word[0] for word in possible], kind="table")]
         found[rows] |= as_numpy(pc.is_in(texts.take(as_arrow(rows)), text_array(words)))
     return found
-
-
-def _in_full(word: str) -> str:
-    """Unchanged if digits have been lost, or it is no whole number."""
-    number = Decimal(word.replace(",", "."))
-    digits = number.adjusted() + 1
-    all_shown = len(re.sub(r"\D", "", word[:-4])) >= digits and abs(number) <= 2**53
-    exact = digits <= _DIGITS_SHOWN_IN_FULL or all_shown
-    return str(int(number)) if exact and number == int(number) else word
 
 
 def _by_word(column: pa.Array, change: Callable[[pa.Array], pa.Array]) -> pa.Array:

@@ -1,4 +1,6 @@
-"""Whether the loss can take the tensor that was loaded, and with which epsilon."""
+"""Whether the tensor that was loaded can be fitted, and with which epsilon."""
+
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -10,7 +12,8 @@ from elastic_cp.protocol.core.records import Folder
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor.dictionary import Dictionary
-from elastic_cp.tensor.source import Schema
+from elastic_cp.tensor.numerals import PairSearch
+from elastic_cp.tensor.source import Schema, Seen
 
 
 async def admitted(view: View, problem: Problem, schema: Schema, dictionaries: Folder) -> Problem:
@@ -27,13 +30,31 @@ async def admitted(view: View, problem: Problem, schema: Schema, dictionaries: F
     return replace(problem, epsilon=loss.epsilon_for(problem.shape, totals))
 
 
+async def refuse_two_spellings(view: View, schema: Schema, seen: Seen, dictionaries: Folder) -> None:
+    """Fetches the labels, a shard at a time, only if what the readers saw allows two for one number."""
+    searches = {
+        index: search
+        for index, mode in enumerate(schema.modes)
+        if (search := PairSearch(mode, seen)).is_needed
+    }
+    for step in (PairSearch.collect, PairSearch.refuse) if searches else ():
+        for shard in range(len(dictionaries.files)):
+            for mode, labels in (await _fetch(view, dictionaries, shard)).labels.items():
+                if mode in searches:
+                    await view.cluster.host.threads.compute(partial(step, searches[mode], labels))
+
+
+async def _fetch(view: View, dictionaries: Folder, shard: int) -> Dictionary:
+    name, stored = dictionaries.name(shard), dictionaries.files[shard]
+    data = await view.call(view.by_id[stored.holders[0]], Get(name, stored.checksum))
+    return packing.unpack(data, Dictionary)
+
+
 async def _labels_holding(view: View, dictionaries: Folder, least: float) -> dict[int, object]:
     """By mode, a label whose margin is above `least`."""
     found = {}
     for shard in range(len(dictionaries.files)):
-        name, stored = dictionaries.name(shard), dictionaries.files[shard]
-        data = await view.call(view.by_id[stored.holders[0]], Get(name, stored.checksum))
-        dictionary = packing.unpack(data, Dictionary)
+        dictionary = await _fetch(view, dictionaries, shard)
         for mode, margins in dictionary.margins.items():
             for label in dictionary.labels[mode].take((margins > least).nonzero()[0]).to_list():
                 found[mode] = label

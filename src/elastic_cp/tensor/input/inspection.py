@@ -27,6 +27,7 @@ from elastic_cp.tensor.input.reading import (
     read_whole,
 )
 from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.numerals import refuse_pairs
 from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.survey import (
     Survey,
@@ -117,6 +118,7 @@ def inspect(
             list(pool.map(census.sketch, pieces))
             list(pool.map(census.seek_lists, pieces))
     options.require_lists_used(census.seen)
+    census.refuse_two_spellings()
     return census.report(files, Settings(rank=rank, loss=loss), nodes)
 
 
@@ -226,6 +228,9 @@ class _Census:
             for batch in read_whole(piece, self._schema, self._options, self._first_bad):
                 with self._lock:
                     self.seen |= batch.seen
+
+    def refuse_two_spellings(self) -> None:
+        refuse_pairs(self._schema.modes, (counts.labels for counts in self._counts), self.seen)
 
     def complete(self, files: list[InputFile]) -> bool:
         return all(map(self._was_read, files))

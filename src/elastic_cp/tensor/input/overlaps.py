@@ -160,7 +160,8 @@ def _wanted(marks: tuple[Landmark, ...]) -> tuple[_Wanted, _Wanted]:
 
 
 def _short(keys: np.ndarray) -> np.ndarray:
-    return keys >> np.uint64(32)
+    upper: np.ndarray = keys >> np.uint64(32)
+    return upper
 
 
 def _keys(batch: Batch, schema: Schema, as_text: bool) -> np.ndarray:

@@ -14,7 +14,7 @@ from elastic_cp.tensor.input.files import full_hash, refuse_twins, suspected_twi
 from elastic_cp.tensor.input.formats import open_table
 from elastic_cp.tensor.input.formats.partitioned import PartitionedTable
 from elastic_cp.tensor.input.formats.table import Table
-from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
+from elastic_cp.tensor.source import Batch, Evidence, InputFile, InputOptions, Mode, Schema
 
 __all__ = [
     "FirstBad",
@@ -73,13 +73,9 @@ def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Sch
     with suppress(InputError):
         joined, lines = small_files.joined(files, options)
         table = _with_partitions(joined, files[0], options)
-        if (schema := choose_schema(table, options)) and not schema.doubt:
-            # Only a comparison of the files can tell whether some have lost their leading zeros.
-            digits = [mode.evidence.digits for mode in schema.modes if mode.evidence]
-            if not any(
-                own and own.padded and own.plain and len(own.plain[0]) < len(own.padded[0]) for own in digits
-            ):
-                return openings.of_run(table, files, lines, schema, options)
+        schema = choose_schema(table, options)
+        if schema and not schema.doubt and not any(map(_needs_each_file, schema.modes)):
+            return openings.of_run(table, files, lines, schema, options)
     return None
 
 
@@ -129,6 +125,14 @@ def read_joined(
     if kept is None or overlaps.first_overlap(found[0], schema, files, kept):
         return None
     return Joined(found[0], kept, [total - rows for total, rows in zip(lines, kept, strict=True)])
+
+
+def _needs_each_file(mode: Mode) -> bool:
+    """Only a comparison of the files can tell whether some spell their labels in another way."""
+    evidence = mode.evidence or Evidence()
+    own, meanings = evidence.digits, [meaning for meaning, _ in evidence.meanings]
+    lost_zeros = own and own.padded and own.plain and len(own.plain[0]) < len(own.padded[0])
+    return bool(lost_zeros or evidence.counts_rows or len(set(meanings)) < len(meanings))
 
 
 def _with_partitions(table: Table, file: InputFile, options: InputOptions) -> Table:

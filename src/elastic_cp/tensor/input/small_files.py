@@ -60,6 +60,7 @@ def joined(files: Sequence[InputFile], options: InputOptions) -> tuple[Delimited
     whole = DelimitedTable(TextFile(first.path, heading + b"\n".join([*parts, b""])), options)
     if (whole.heading, whole.types) != (heading, table.types):
         raise InputError(f"the files after {first.path} change its header")
+    whole.files = len(files)
     return whole, lines
 
 

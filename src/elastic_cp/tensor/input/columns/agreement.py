@@ -1,6 +1,7 @@
 """One schema from what each file says, or an error that names two files that disagree."""
 
 import os
+from collections import defaultdict
 from collections.abc import Sequence
 from itertools import islice
 
@@ -8,13 +9,12 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import overlaps
-from elastic_cp.tensor.input.columns.cells import TWO_SPELLINGS
 from elastic_cp.tensor.input.columns.doubts import advice
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
 from elastic_cp.tensor.input.formats.delimited import NAME_THE_COLUMNS
 from elastic_cp.tensor.source import Evidence, InputFile, InputOptions, Mode, Schema
-from elastic_cp.tensor.spellings import same_number
+from elastic_cp.tensor.spellings import TWO_SPELLINGS, same_number
 
 Found = Sequence[tuple[InputFile, Schema]]
 _Views = list[tuple[InputFile, Mode]]
@@ -55,11 +55,13 @@ def merge_schemas(
         views = [view for view in views if not _evidence(view[1]).blank] or views
         if fitted is None:
             _refuse_nearly_unique(views, first)
+            _refuse_row_numbers(views, first)
         if not is_refit:
             _refuse_two_spellings(views)
+            _refuse_two_labels_of_one_meaning(views)
         names = [name for name in fitted or () if name.lower() == mode.name.lower()]
         name = names[0] if len(names) == 1 else mode.name
-        modes.append(replace(_merge_mode(views), name=name, column=mode.column))
+        modes.append(replace(_merge_mode(views, options), name=name, column=mode.column))
     if fitted is not None and sorted(fitted) != sorted(names := [mode.name for mode in modes]):
         raise InputError(
             f"the input has the modes {', '.join(names)}, but the result has {', '.join(fitted)}"
@@ -122,10 +124,27 @@ def _refuse_nearly_unique(views: _Views, schema: Schema) -> None:
     witnesses = [label for found in evidence for label in found.smallest]
     if len(set(witnesses)) < (1 - REPEAT_SHARE) * len(witnesses):
         return
+    raise _no_mode(views, schema, "is nearly unique by row")
+
+
+def _refuse_row_numbers(views: _Views, schema: Schema) -> None:
+    """Unless it is one of a file's only two modes: a day's file may list its zones in order."""
+    file, _ = views[0]
+    enough = _ROWS_TO_JUDGE if schema.value is None else _ROWS_TO_JUDGE_WITH_VALUES
+    evidence = [_evidence(mode) for _, mode in views]
+    rows = sum(each.unrepeated.rows for each in evidence if each.unrepeated)
+    folders = {name for name, _ in file.partitions}
+    stored = [mode for mode in schema.modes if mode.source not in folders and not mode.time_part]
+    dated = schema.dated_mode is not None and schema.value is None
+    if len(stored) + dated > 2 and rows >= enough and all(each.counts_rows for each in evidence):
+        raise _no_mode(views, schema, "numbers the rows of each file")
+
+
+def _no_mode(views: _Views, schema: Schema, fault: str) -> InputError:
     file, mode = views[0]
     others = advice([other.source for other in schema.modes if other.name.lower() != mode.name.lower()])
-    raise InputError(
-        f"{file.path}: column {mode.source!r} is nearly unique by row, so it has no pattern to find. "
+    return InputError(
+        f"{file.path}: column {mode.source!r} {fault}, so it has no pattern to find. "
         f"Leave it out with {others}; or name it in --modes to keep it, or in --value"
     )
 
@@ -152,6 +171,27 @@ def _refuse_two_spellings(views: _Views) -> None:
         )
 
 
+def _refuse_two_labels_of_one_meaning(views: _Views) -> None:
+    homes: dict[str, tuple[InputFile, list[str]]] = {}
+    for file, mode in views if not any(_is_typed(mode) for _, mode in views) else ():
+        spellings = defaultdict(list)
+        for meaning, label in _evidence(mode).meanings:
+            spellings[meaning].append(label)
+        for meaning, labels in spellings.items():
+            other, theirs = homes.setdefault(meaning, (file, labels))
+            if not set(labels) & set(theirs):
+                part = f". A part of a time, such as {mode.source}:date in --modes, is one in any spelling"
+                raise InputError(
+                    f"{other.path} and {file.path}, column {mode.source!r}: {theirs[0]!r} and {labels[0]!r} "
+                    f"{TWO_SPELLINGS}{part if ' ' in meaning else ''}"
+                )
+
+
+def _is_typed(mode: Mode) -> bool:
+    """Then the other files' text is read as that type."""
+    return mode.as_hex or mode.label_type in ("date32", "bool")
+
+
 def _columns(schema: Schema) -> tuple[list[tuple[str, str]], str]:
     modes = sorted((mode.name.lower(), mode.source.lower()) for mode in schema.modes)
     return modes, (schema.value or "").lower()
@@ -162,7 +202,7 @@ def _describe(schema: Schema) -> str:
     return f"({', '.join(mode.source for mode in schema.modes)}; {value})"
 
 
-def _merge_mode(views: _Views) -> Mode:
+def _merge_mode(views: _Views, options: InputOptions) -> Mode:
     def agreed(what: str, stated: list[tuple[InputFile, object]]) -> None:
         stated = [(file, fact) for file, fact in stated if fact is not None]
         for file, fact in islice(stated, 1, None):
@@ -177,6 +217,8 @@ def _merge_mode(views: _Views) -> Mode:
     agreed("type", [(file, families.get(mode.label_type, "integers or text")) for file, mode in views])
     agreed("first index and size", [(file, mode.declared) for file, mode in views])
     agreed("order of day and month", [(file, mode.date_order) for file, mode in views])
+    if options.reader_edition >= 5 and (typed := next(filter(_is_typed, modes), None)) and not typed.as_hex:
+        modes = [replace(typed, date_order=mode.date_order) for mode in modes]
     declared = next((mode.declared for mode in modes if mode.declared), None)
     types = {mode.label_type for mode in modes}
     integers = declared or all(mode.kind == "integer" for mode in modes)

@@ -1,23 +1,26 @@
 """From a column as its file holds it to labels and values. A cell that cannot be one raises `BadCell`."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text
+from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
+from elastic_cp.tensor.float_ids import ANY_EXPONENT, LONG_WITH_ZEROS, WITH_EXPONENT
+from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.spellings import (
-    WITH_EXPONENT,
+    TWO_SPELLINGS,
     among,
     fractions_in,
+    holds_byte,
     may_hold_floats,
     same_number,
     with_whole_numbers,
     words_of,
 )
 
-TWO_SPELLINGS = "may be the same ids; write them alike, or say --exact-labels to keep them apart"
 _LARGEST_EXACT = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): 2**53}
 _SHOWN_CHARACTERS = 60
 _THOUSANDS = r"^[-+]?[1-9][0-9]{0,2}(%s[0-9]{3})+$"
@@ -37,9 +40,33 @@ def bad_cell(column: pa.Array, row: int, complaint: str) -> BadCell:
     return BadCell(row, f"{shown!r} {complaint}" if is_text(column.type) else f"{shown} {complaint}")
 
 
+def unusable(column: pa.Array, error: Exception) -> str:
+    return f"its {column.type} cannot be read ({error}); store it as text, numbers or times"
+
+
 def refuse(column: pa.Array, bad: np.ndarray, complaint: str) -> None:
     if bad.any():
         raise bad_cell(column, int(bad.argmax()), complaint)
+
+
+def missing_cells(column: pa.Array, options: InputOptions, *, nan_is_empty: bool) -> np.ndarray | None:
+    """As `empty_cells`. A marker that was given, such as -1, counts in any type and spelling."""
+    if not options.missing or options.reader_edition < 5:
+        return empty_cells(column, options.markers, nan_is_empty=nan_is_empty)
+    given, kind = text_array(options.missing), words_of(column).type
+    markers = [*options.missing, *with_whole_numbers(given).to_pylist()]
+    if is_text(kind):
+        whole = (m for m in markers if m.removeprefix("-").isdecimal() and not options.exact_labels)
+        floats = [marker + end for marker in whole for end in (".0", ".00", ",0", ",00")]
+        return empty_cells(column, [*options.missing, *floats], nan_is_empty=nan_is_empty)
+    empty, column = empty_cells(column, (), nan_is_empty=nan_is_empty), decoded(column)
+    if pa.types.is_timestamp(kind) and kind.tz:
+        markers += [f"{marker}{end}" for marker in markers for end in ("Z", "T00Z")]
+    for marker in set(markers):
+        with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+            marked = as_numpy(pc.is_in(column, text_array([marker]).cast(kind)))
+            empty = marked if empty is None else empty | marked
+    return empty if empty is not None and empty.any() else None
 
 
 def empty_cells(column: pa.Array, markers: Sequence[str], *, nan_is_empty: bool) -> np.ndarray | None:
@@ -78,6 +105,24 @@ def integer_labels(column: pa.Array) -> pa.Array:
     return _cast(column, pa.int64(), complaint)
 
 
+def truths(column: pa.Array) -> pa.Array:
+    """Text of a column that other files store as booleans."""
+    if not is_text((column := decoded(column)).type):
+        return column
+    words = pc.replace_substring_regex(pc.utf8_lower(column), r"^(?:(t)rue|(f)alse|([01])\.0)$", r"\1\2\3")
+    found = pc.index_in(words, text_array(["f", "t", "0", "1"]))
+    refuse(column, as_numpy(found.is_null()), "is not true or false, as this column is in another file")
+    return as_arrow(as_numpy(found) % 2)
+
+
+def hex_digits(column: pa.Array) -> pa.Array:
+    """Text of a column that other files store as bytes."""
+    digits = pc.replace_substring_regex(pc.utf8_lower(column := decoded(column)), r"^0x|^\\x|[- ]", "")
+    wrong = ~as_numpy(pc.match_substring_regex(digits, "^([0-9a-f]{2})+$"))
+    refuse(column, wrong, "is not hexadecimal, and another file has bytes in this column")
+    return digits
+
+
 def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:
     """Strings, or a dictionary of strings that are all in use."""
     if pa.types.is_dictionary(column.type) and is_text(column.type.value_type) and not hexadecimal:
@@ -95,15 +140,17 @@ def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:
     return _cast(column, pa.string(), "is not UTF-8 text")
 
 
-def one_spelling(texts: pa.Array) -> pa.Array:
+def one_spelling(texts: pa.Array, *, wary: bool) -> pa.Array:
     """Undoes what floating point did to ids, and refuses those that it has spoilt."""
-    if not may_hold_floats(texts := with_whole_numbers(texts)):
+    if not may_hold_floats(texts := with_whole_numbers(texts, wary=wary)):
         return texts
-    if pc.any(pc.match_substring_regex(pc.unique(words_of(texts)), WITH_EXPONENT)).as_py():
+    spoilt = f"{ANY_EXPONENT}|{LONG_WITH_ZEROS}" if wary else WITH_EXPONENT
+    if pc.any(pc.match_substring_regex(pc.unique(words_of(texts)), spoilt)).as_py():
         cause = (
-            "looks like an id that a spreadsheet has rounded; export it again as text, or say --exact-labels"
+            "looks like an id that a spreadsheet or floating point has rounded; export it again as text, "
+            "or say --exact-labels"
         )
-        refuse(texts := decoded(texts), as_numpy(pc.match_substring_regex(texts, WITH_EXPONENT)), cause)
+        refuse(texts := decoded(texts), as_numpy(pc.match_substring_regex(texts, spoilt)), cause)
     if pair := same_number(fractions_in(texts)):
         row = decoded(texts).to_pylist().index(pair[1])
         raise BadCell(row, f"{pair[0]!r} and {pair[1]!r} {TWO_SPELLINGS}")
@@ -124,8 +171,15 @@ def check_range(labels: pa.Array, first: int, count: int | None) -> None:
         )
 
 
+def has_decimal_comma(column: pa.Array) -> bool:
+    if not is_text((words := words_of(column)).type) or not holds_byte(words, b","):
+        return False
+    return bool(pc.any(pc.match_substring_regex(words, ",([0-9]{1,2}|[0-9]{4,})$|^-?0,")).as_py())
+
+
 def values(column: pa.Array, thousands: str | None, *, decimal_comma_likely: bool) -> np.ndarray:
-    column = decoded(column)
+    if is_bytes((column := decoded(column)).type):
+        raise BadCell(0, "the values are bytes that are not text; store them as numbers")
     if is_text(column.type):
         column = (
             _parse_numbers(column, decimal_comma_likely)

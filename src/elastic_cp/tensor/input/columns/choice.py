@@ -11,6 +11,8 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_bytes, is_text
 from elastic_cp.tensor.input.columns import doubts, samples
+from elastic_cp.tensor.input.columns.cells import unusable
+from elastic_cp.tensor.input.columns.meanings import meanings_of
 from elastic_cp.tensor.input.columns.timestamps import (
     TIME_PARTS,
     check_time_options,
@@ -55,6 +57,8 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     sample = samples.first_rows(table, list(table.types if all_columns else dict.fromkeys(named)))
     if sample is None:
         return None
+    for name in sorted({*named, table.find(value) if value else ""} & sample.keys()):
+        _refuse_unusable(table, name, sample[name], is_value=name not in named)
     if not asked:
         named = [name for name in named if not is_unnamed(name) or len(samples.filled(sample[name], options))]
         asked = list(map(_Asked, named))
@@ -84,6 +88,14 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     return schema
 
 
+def _refuse_unusable(table: Table, name: str, cells: pa.Array, *, is_value: bool) -> None:
+    try:
+        if is_value or pa.types.is_timestamp(cells.type):
+            cells[: None if is_bytes(cells.type) else 1].cast(pa.string())
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+        raise InputError(f"{table.path}, column {name!r}: {unusable(cells, error)}") from None
+
+
 def _modes(
     table: Table, asked: list[_Asked], sample: dict[str, pa.Array], options: InputOptions
 ) -> tuple[Mode, ...]:
@@ -107,17 +119,22 @@ def _modes(
             mode = replace(_time_mode(table, name, own, part, cells, options), clock_column=clock)
         mode = _with_size(table, mode, options.shape[position] if options.shape else 0)
         if part is None and mode.declared is None and not options.labels_as_written:
-            fractions = fractions_in(cells)[:_MOST_FRACTIONS] if is_text(cells.type) else []
-            digits = (
-                None
-                if options.strip_zeros
-                else samples.digits_of(cells, are_all=len(sample[own]) >= table.rows)
-            )
-            evidence = replace(evidence, digits=digits, fractions=tuple(fractions))
+            evidence = _with_spellings(evidence, cells, options, are_all=len(sample[own]) >= table.rows)
         if not options.modes and mode.declared is None and table.first_index is None and len(cells):
-            evidence = replace(evidence, unrepeated=samples.unrepeated(table, own, sample[own]))
+            counts = options.reader_edition >= 5 and samples.counts_rows(cells, table.stored.files)
+            unrepeated = samples.unrepeated(table, own, sample[own])
+            evidence = replace(evidence, unrepeated=unrepeated, counts_rows=counts)
         modes.append(replace(mode, column=None if column == name else column, evidence=evidence))
     return tuple(modes)
+
+
+def _with_spellings(evidence: Evidence, cells: pa.Array, options: InputOptions, *, are_all: bool) -> Evidence:
+    if options.reader_edition >= 5:
+        cells = samples.spelled(cells)
+        evidence = replace(evidence, meanings=meanings_of(cells, options.date_order))
+    fractions = fractions_in(cells)[:_MOST_FRACTIONS] if is_text(cells.type) else []
+    digits = None if options.strip_zeros else samples.digits_of(cells, are_all=are_all)
+    return replace(evidence, digits=digits, fractions=tuple(fractions))
 
 
 def _split_mode(table: Table, text: str) -> _Asked:

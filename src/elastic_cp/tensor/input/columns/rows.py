@@ -16,8 +16,9 @@ from elastic_cp.tensor.input.columns import cells
 from elastic_cp.tensor.input.columns.timestamps import days_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.overlaps import first_overlap
+from elastic_cp.tensor.numerals import signs_in
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema, Seen
-from elastic_cp.tensor.spellings import tidied, without_idle_zeros, words_of
+from elastic_cp.tensor.spellings import TWO_SPELLINGS, tidied, without_idle_zeros, words_of
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
 """A loss's data check: the position of the first value that it does not allow, and why."""
@@ -71,6 +72,7 @@ class _Rows:
         self._columns = {name: column[start : start + BATCH_ROWS] for name, column in chunk.columns.items()}
         self._count = len(next(iter(self._columns.values())))
         self._kept: np.ndarray | None = None
+        self._wary = options.reader_edition >= 5
         self._days: frozenset[int] = frozenset()
         self._seconds: dict[str, np.ndarray] = {}
 
@@ -98,15 +100,23 @@ class _Rows:
         self._days = frozenset()  # Only those of the rows that are kept.
         labels = list(map(self._labels, schema.modes))
         values = self._values(schema.value, first_bad)
-        return Batch(labels, values, *dropped, Seen(self._days, lists), self._seconds)
+        signs = (
+            signs_in(mode, own)
+            for mode, own in zip(schema.modes, labels, strict=True)
+            if self._wary
+            and mode.kind == "text"
+            and not (mode.time_part or mode.as_hex or options.exact_labels)
+        )
+        return Batch(
+            labels, values, *dropped, Seen(self._days, lists, frozenset(filter(None, signs))), self._seconds
+        )
 
     def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:
         gaps = {
             name: empty
             for name, column in self._columns.items()
             if name in names
-            and (empty := cells.empty_cells(column, self._options.markers, nan_is_empty=name != value))
-            is not None
+            and (empty := cells.missing_cells(column, self._options, nan_is_empty=name != value)) is not None
         }
         if not gaps:
             return
@@ -114,7 +124,8 @@ class _Rows:
             name = min(gaps, key=lambda name: int(gaps[name].argmax()))
             row, what = int(gaps[name].argmax()), "value" if name == value else "label"
             cause = f"the {what} is empty; --drop-incomplete leaves such rows out and counts them"
-            if (marker := self._columns[name][row].as_py()) in self._options.markers:
+            marker = self._columns[name][row].as_py()
+            if marker not in (None, "") and (self._options.missing or not isinstance(marker, float)):
                 cause = cause.replace("is empty", f"is missing ({marker})")
                 cause += "" if name == value else ". If it is a real label, say --missing ''"
             raise self._error(row, name, cause)
@@ -138,11 +149,11 @@ class _Rows:
         options = self._options
         found = left_out.among(labels, listed, but_for_zeros=options.strip_zeros)
         if options.reader_edition >= 3 and not (options.strip_zeros or options.exact_labels):
-            cause = f"and one in the list of --leave-out {cells.TWO_SPELLINGS}. --strip-zeros joins them"
+            cause = f"and one in the list of --leave-out {TWO_SPELLINGS}. --strip-zeros joins them"
             with self._column(mode.source):
                 cells.refuse(labels, left_out.among(labels, listed, but_for_zeros=True) & ~found, cause)
         if options.reader_edition >= 5 and not options.exact_labels:
-            cause = f"and one in the list of --leave-out differ only in case, and {cells.TWO_SPELLINGS}"
+            cause = f"and one in the list of --leave-out differ only in case, and {TWO_SPELLINGS}"
             with self._column(mode.source):
                 cells.refuse(labels, left_out.among_but_for_case(labels, listed) & ~found, cause)
         return found
@@ -168,6 +179,10 @@ class _Rows:
                 if not self._days and not mode.undated:
                     self._days = days_in(seconds)
                 return time_labels(seconds, mode.time_part)
+            if self._wary and mode.as_hex and not is_bytes(self._table.types[self._table.find(mode.source)]):
+                return cells.hex_digits(column)
+            if mode.label_type == "bool":
+                column = cells.truths(column)
             first_index = self._table.first_index
             is_bounded = mode.declared is not None or first_index is not None
             if mode.kind == "integer" and column.type == pa.int32() and not is_bounded:
@@ -183,14 +198,14 @@ class _Rows:
             texts = cells.text_labels(column, hexadecimal=mode.as_hex)
             if not self._options.labels_as_written:
                 is_raw = is_bytes(column.type) and not mode.as_hex
-                texts = cells.one_spelling(tidied(texts) if is_raw else texts)
+                texts = cells.one_spelling(tidied(texts) if is_raw else texts, wary=self._wary)
             return without_idle_zeros(texts) if self._options.strip_zeros and not mode.as_hex else texts
 
     def _values(self, name: str | None, first_bad: FirstBad) -> np.ndarray:
         if name is None:
             return np.ones(self._count, np.uint8)
         with self._column(name) as column:
-            likely = self._table.decimal_comma_likely
+            likely = self._table.decimal_comma_likely or (self._wary and cells.has_decimal_comma(column))
             values = cells.values(column, self._options.thousands, decimal_comma_likely=likely)
             if (bad := first_bad(values)) is not None:
                 raise cells.BadCell(*bad)
@@ -202,6 +217,8 @@ class _Rows:
             yield self._columns[name]
         except cells.BadCell as bad:
             raise self._error(bad.row, name, str(bad)) from None
+        except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+            raise self._error(0, name, cells.unusable(self._columns[name], error)) from None
 
     def _error(self, row: int, name: str, cause: str) -> InputError:
         return InputError(f"{self.place(row)}, column {name!r}: {cause}")

@@ -1,14 +1,17 @@
 """Looking at some of a column's cells, to learn what it holds."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import as_arrow, decoded, is_text
-from elastic_cp.tensor.input.columns.cells import empty_cells
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text
+from elastic_cp.tensor.input.columns.cells import missing_cells
 from elastic_cp.tensor.input.formats.table import Table
 from elastic_cp.tensor.source import Digits, InputOptions, Unrepeated
+from elastic_cp.tensor.spellings import as_read
 
 REPEAT_SHARE = 0.05
 """A column is nearly unique if fewer of its rows than this repeat a label."""
@@ -19,8 +22,9 @@ _CELLS_MATCHED = 1000
 
 
 def first_rows(table: Table, names: list[str]) -> dict[str, pa.Array] | None:
+    """Of files that were joined, all rows, since each has first rows of its own."""
     for piece in range(table.pieces):
-        for chunk in table.chunks(piece, names, small=True):
+        for chunk in table.chunks(piece, names, small=table.stored.files == 1):
             if len(chunk.columns[names[0]]):
                 return {name: decoded(column) for name, column in chunk.columns.items()}
     return None
@@ -42,7 +46,7 @@ def spread_rows(table: Table, column: str) -> Iterator[pa.Array]:
 
 
 def filled(cells: pa.Array, options: InputOptions) -> pa.Array:
-    empty = empty_cells(cells, options.markers, nan_is_empty=True)
+    empty = missing_cells(cells, options, nan_is_empty=True)
     return cells if empty is None else cells.filter(as_arrow(~empty))
 
 
@@ -61,6 +65,27 @@ def holds_integers(cells: pa.Array) -> bool:
     if is_text(cells.type):
         return all_match(cells, r"[0-9]+(\.0+)?")
     return bool(pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type))
+
+
+def spelled(cells: pa.Array) -> pa.Array:
+    """The distinct labels as the reader will have them, if they are text or whole numbers."""
+    if pa.types.is_floating(cells.type):
+        with suppress(pa.ArrowInvalid):
+            return pc.unique(cells.cast(pa.float64()).cast(pa.int64()))
+    if is_text(cells.type) or pa.types.is_decimal(cells.type):
+        return as_read(pc.unique(cells).cast(pa.string()))
+    return cells
+
+
+def counts_rows(cells: pa.Array, files: int) -> bool:
+    """Whether the cells go up by one, from 0 or 1 in each of so many files."""
+    if not holds_integers(cells) or len(cells) < 2 * files:
+        return False
+    with suppress(pa.ArrowInvalid):
+        numbers = as_numpy(cells.cast(pa.float64()))
+        starts = numbers[np.append(True, np.diff(numbers) != 1)]
+        return len(starts) <= files and bool(np.isin(starts, (0, 1)).all())
+    return False
 
 
 def digits_of(cells: pa.Array, *, are_all: bool) -> Digits | None:

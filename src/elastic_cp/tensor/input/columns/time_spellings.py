@@ -41,6 +41,14 @@ _OTHER_DIRECTIVES = {
     **dict.fromkeys("zZ", f"(?P<zone>{_OFFSET}|[a-z_]+/[-+a-z0-9_/]+)"),
     **{"S": "(?:[0-5]?[0-9]|60)", "f": "[0-9]+", "a": "[a-z]{3}", "A": "[a-z]+", "%": "%"},
 }
+_IN_FULL = {
+    **{"Y": "[0-9]{4}", "y": "[0-9]{2}", "m": "[0-9]{2}", "d": "[0-9]{2}", "j": "[0-9]{3}", "f": "[0-9]+"},
+    **{"H": "(?P<hour>4[0-7]|[0-3][0-9])", "I": "(?P<hour>1[0-2]|0[1-9])"},
+    **{"M": "(?P<minute>[0-5][0-9])", "S": "(?:[0-5][0-9]|60)"},
+}
+"""Where numbers touch, only the first may lack its leading zero, or none could tell where they part."""
+_BEFORE_ONE = {"%H%M": "[1-5]?[0-9]", "%H%M%S": "(?:[1-5]?[0-9][0-5][0-9]|[1-5]?[0-9])"}
+"""Clocks that are kept as integers, in the first hour of the day."""
 
 
 class Spelling(NamedTuple):
@@ -49,6 +57,10 @@ class Spelling(NamedTuple):
     day_groups: tuple[str, ...] = ()
     day_format: str | None = None
     """For `strptime`, of the day's groups joined by spaces."""
+    hour_may_lack: bool = False
+    """The clock is a whole number, such as 5 for 00:05."""
+    zone: str = ""
+    """One that the format spells out."""
 
 
 STAMP = Spelling(rf"(?i)^(?P<day>.+?)(?:(?:T|,? +){_CLOCK})?$", ("day",))
@@ -56,20 +68,28 @@ TIME_OF_DAY = Spelling(rf"(?i)^{_CLOCK}$")
 
 
 @cache
-def spelling_of(time_format: str) -> Spelling:
-    """`strptime` takes microseconds a row, so its notation is turned into a pattern that Arrow can match."""
-    where, pattern, used = f"--time-format {time_format!r}", "", ""
-    for directive, text in re.findall(r"%(.?)|(\s+|.)", time_format):
+def spelling_of(time_format: str, *, wary: bool = True) -> Spelling:
+    """`strptime` takes microseconds a row, so its notation is turned into a pattern that Arrow can match.
+
+    Readers before the fifth edition were not `wary` of numbers that touch, or of a zone in plain letters.
+    """
+    where, pattern, used, hour_may_lack = f"--time-format {time_format!r}", "", "", False
+    for run, text in re.findall(f"((?:%[{''.join(_IN_FULL)}])+|%.?)|(\\s+|.)", time_format):
         if text:
             pattern += r"[\s\p{Zs}]+" if text.isspace() else rf"\x{{{ord(text):x}}}"
-        elif directive in _DAY_DIRECTIVES:
-            pattern += f"(?P<day{len(used)}>{_DAY_DIRECTIVES[directive]})"
-            used += directive
-        elif directive in _OTHER_DIRECTIVES:
-            pattern += _OTHER_DIRECTIVES[directive]
-        else:
-            known = " ".join(f"%{name}" for name in (*_DAY_DIRECTIVES, *_OTHER_DIRECTIVES))
-            raise InputError(f"{where}: %{directive} is not known; there are {known}")
+            continue
+        fields = ""
+        for place, directive in enumerate(run[1::2] or [""]):
+            spelled = (_DAY_DIRECTIVES | _OTHER_DIRECTIVES).get(directive)
+            if spelled is None:
+                known = " ".join(f"%{name}" for name in (*_DAY_DIRECTIVES, *_OTHER_DIRECTIVES))
+                raise InputError(f"{where}: %{directive} is not known; there are {known}")
+            spelled = _IN_FULL[directive] if wary and (place or "f" in run[2:]) else spelled
+            fields += f"(?P<day{len(used)}>{spelled})" if directive in _DAY_DIRECTIVES else spelled
+            used += directive * (directive in _DAY_DIRECTIVES)
+        if wary and run in _BEFORE_ONE and not re.search("%[zZ]", time_format):
+            fields, hour_may_lack = f"(?:{fields}|{_BEFORE_ONE[run]})", True
+        pattern += fields
     clock = {name: pattern.count(f"<{name}>") for name in ("hour", "minute", "half", "zone")}
     whole_day = re.fullmatch("[Yy]j|[BYbmy]{2}d", "".join(sorted(used, key=lambda name: name in "dj")))
     has_year = len(set(used) & set("Yy")) == 1 and len(set(used)) == len(used)
@@ -82,11 +102,16 @@ def spelling_of(time_format: str) -> Spelling:
         raise InputError(f"{where}: %I needs %p, to tell the morning from the afternoon")
     absent = "".join(f"(?P<{name}>)" for name, count in clock.items() if not count)
     groups = tuple(f"day{number}" for number in range(len(used)))
-    return Spelling(f"(?i)^{pattern}{absent}$", groups, " ".join(f"%{name}" for name in used) or None)
+    day_format = " ".join(f"%{name}" for name in used) or None
+    zone = re.search(f"(?<!%)({_OFFSET})$", time_format)
+    spelled_out = zone[1] if zone and wary and used and clock["hour"] and not clock["zone"] else ""
+    return Spelling(f"(?i)^{pattern}{absent}$", groups, day_format, hour_may_lack, spelled_out)
 
 
-def day_number(text: str, order: DateOrder, day_format: str | None = None) -> int | None:
-    """Days since 1970, or None if the text is no date."""
+def day_number(
+    text: str, order: DateOrder, day_format: str | None = None, *, is_stated: bool = False
+) -> int | None:
+    """Days since 1970, or None if it is no date. Points mean the day first, unless the order `is_stated`."""
     formats: tuple[str, ...] = _DAY_FORMATS
     if day_format:
         formats = (day_format,)
@@ -96,7 +121,7 @@ def day_number(text: str, order: DateOrder, day_format: str | None = None) -> in
         if order == "ymd":
             formats = ("%y/%m/%d",)
         else:
-            formats = (("%d/%m/" if order == "dmy" or mark == "." else "%m/%d/") + year,)
+            formats = (("%d/%m/" if order == "dmy" or (mark == "." and not is_stated) else "%m/%d/") + year,)
     elif re.fullmatch("[0-9]{8}", text):
         formats = ("%Y%m%d",)
     for spelling in formats:

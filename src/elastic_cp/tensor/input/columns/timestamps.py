@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
+from functools import partial
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import numpy as np
@@ -48,9 +49,19 @@ def check_time_options(options: InputOptions) -> None:
 def with_clock(dates: pa.Array, clock: pa.Array) -> pa.Array:
     """Two columns as the text of one. A database's dates often carry a midnight of their own."""
     coded = decoded(dates).dictionary_encode()
-    midnight = r"[ T](00:00(:00(\.0+)?)?Z?|12:00(:00)? AM)$"
+    midnight = r"[ T](0?0:00(:00(\.0+)?)?Z?|12:00(:00)? AM)$"
     days = pc.replace_substring_regex(coded.dictionary.cast(pa.string()), midnight, "")
-    return _joined([days.take(coded.indices), decoded(clock).cast(pa.string())])
+    return _joined([days.take(coded.indices), _clock_text(decoded(clock))])
+
+
+def _clock_text(clock: pa.Array) -> pa.Array:
+    """A duration is the time since midnight, as pandas keeps the hours of a service day."""
+    if not pa.types.is_duration(clock.type):
+        return clock.cast(pa.string())
+    seconds = as_numpy(clock.view(pa.int64())) // _TICKS_A_SECOND[clock.type.unit]
+    distinct, codes = np.unique(seconds, return_inverse=True)
+    texts = [f"{each // _HOUR_S:02}:{each // 60 % 60:02}:{each % 60:02}" for each in distinct.tolist()]
+    return text_array(texts).take(as_arrow(codes))
 
 
 def local_seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> np.ndarray:
@@ -109,7 +120,7 @@ def holds_dates(texts: pa.Array) -> bool:
 def lacks_dates(cells: pa.Array, options: InputOptions) -> bool:
     """Whether the first cell is only a time of day."""
     if options.time_format not in (None, *spellings.NUMBER_FORMATS) and len(cells):
-        spelling = spellings.spelling_of(options.time_format)
+        spelling = spellings.spelling_of(options.time_format, wary=options.reader_edition >= 5)
         if not spelling.day_groups and not pa.types.is_temporal(cells.type):
             return _matches(cells[:1].cast(pa.string()), spelling.pattern)
     clock = pa.types.is_time(cells.type) or pa.types.is_duration(cells.type)
@@ -177,7 +188,8 @@ def _text_seconds(texts: pa.Array, part: str, order: DateOrder | None, options: 
     """A format that is given serves every column that it fits. The others must need no order."""
     given, spelling, complaint = options.time_format, STAMP, _NOT_A_TIME
     if given and given not in spellings.NUMBER_FORMATS:
-        spelling, complaint = spellings.spelling_of(given), f"does not fit --time-format {given!r}"
+        spelling = spellings.spelling_of(given, wary=options.reader_edition >= 5)
+        complaint = f"does not fit --time-format {given!r}"
     if spelling is STAMP or not _matches(texts, spelling.pattern):
         if _matches(texts, TIME_OF_DAY.pattern):
             spelling = TIME_OF_DAY
@@ -189,7 +201,10 @@ def _text_seconds(texts: pa.Array, part: str, order: DateOrder | None, options: 
     if not spelling.day_groups and part != "hour":
         raise bad_cell(texts, 0, f"has no date; {_join(part)}")
     orders = [order] if order else _orders(options)
-    return _spelled_seconds(texts, spelling, orders, part in ("hour", "hour-of-week"), complaint)
+    needs_time = part in ("hour", "hour-of-week") and not spelling.hour_may_lack
+    is_stated = options.date_order is not None and options.reader_edition >= 5
+    seconds, zoned = _spelled_seconds(texts, spelling, orders, needs_time, complaint, is_stated=is_stated)
+    return (seconds - (_zone_seconds(spelling.zone) or 0), True) if spelling.zone else (seconds, zoned)
 
 
 def _iso(texts: pa.Array) -> pa.Array | None:
@@ -202,7 +217,13 @@ def _iso(texts: pa.Array) -> pa.Array | None:
 
 
 def _spelled_seconds(
-    texts: pa.Array, spelling: Spelling, orders: list[DateOrder], needs_time: bool, complaint: str
+    texts: pa.Array,
+    spelling: Spelling,
+    orders: list[DateOrder],
+    needs_time: bool,
+    complaint: str,
+    *,
+    is_stated: bool,
 ) -> _Seconds:
     """Splits each distinct cell into fields, which have so few distinct values that Python can read them."""
     coded = texts.dictionary_encode()
@@ -229,7 +250,8 @@ def _spelled_seconds(
             orders = spellings.possible_orders(fields["day"].dictionary.to_pylist(), orders)
             unclear = f"could be in more than one order; say which with --date-order {' or '.join(orders)}"
             read("day", lambda day: 0 if len({day_number(day, o) for o in orders}) == 1 else None, unclear)
-        seconds += read("day", lambda day: day_number(day, orders[0], spelling.day_format)) * _DAY_S
+        number = partial(day_number, order=orders[0], day_format=spelling.day_format, is_stated=is_stated)
+        seconds += read("day", number) * _DAY_S
     zoned = read("zone", bool)
     if zoned.min() != zoned.max():
         raise bad_cell(texts, int((zoned != zoned[0]).argmax()), "mixes timestamps with and without a zone")

@@ -6,6 +6,7 @@ import re
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import date
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -45,6 +46,9 @@ def meanings(footer: pq.FileMetaData, schema: pa.Schema, edition: int) -> dict[s
         stored = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
         if edition >= 3 and is_bytes(stored):
             found[field.name] = Meaning(field.type, _text_if_it_is)
+        if pa.types.is_decimal(stored) and stored.bit_width < 128:  # Few of Arrow's functions take these.
+            wide = pa.decimal128(stored.precision, stored.scale)
+            found[field.name] = Meaning(wide, partial(_as_type, wide))
         extension, details = _extension(field)
         if extension == "arrow.uuid":
             found[field.name] = Meaning(pa.string(), lambda column: as_hex(_storage(column), (8, 12, 16, 20)))
@@ -85,6 +89,10 @@ def wide_by(schema: pa.Schema) -> str | None:
 def _on_clock_of(zone: str) -> Meaning:
     zoned = pa.timestamp("us", re.sub("^(GMT|UTC)(?=[-+])", "", zone))
     return Meaning(pa.timestamp("us"), lambda column: pc.local_timestamp(column.view(zoned)))
+
+
+def _as_type(kind: pa.DataType, column: pa.Array) -> pa.Array:
+    return decoded(column).cast(kind)
 
 
 def _text_if_it_is(column: pa.Array) -> pa.Array:

@@ -35,6 +35,8 @@ class Table(ABC):
     first_index: int | None = None
     """In a file of coordinates, the lowest index allowed."""
     decimal_comma_likely = False
+    files = 1
+    """More where small files were joined."""
 
     def __init__(self, path: str) -> None:
         self.path = path
