@@ -1,12 +1,11 @@
 import errno
-from types import SimpleNamespace
 
 import pytest
 
 from elastic_cp.cluster.ledger import etcd_log, founding
-from elastic_cp.cluster.ledger.etcd_member import EtcdMember
 from elastic_cp.cluster.ledger.etcd_process import find_program
 from elastic_cp.cluster.ledger.founding import Standing
+from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.errors import InputError
 
 
@@ -15,9 +14,8 @@ def test_a_full_disk_never_leaves_a_founder_without_its_log(tmp_path, monkeypatc
     folder, store = tmp_path / "etcd", founding.store
     (folder / "member/wal").mkdir(parents=True)
     (folder / "member/wal/0.wal").touch()
-    member = object.__new__(EtcdMember)
-    member._etcd = SimpleNamespace(folder=folder)
-    member._standing = founder = founding.Standing(1, "a", ("a", "b"), is_blank=False)
+    member = MemberFolder(folder, "")
+    member.standing = founder = founding.Standing(1, "a", ("a", "b"), is_blank=False)
     other = founding.Standing(1, "b", founder.founding, is_blank=False)
     room = iter([True] * writes_left)
 
@@ -28,9 +26,9 @@ def test_a_full_disk_never_leaves_a_founder_without_its_log(tmp_path, monkeypatc
 
     monkeypatch.setattr(founding, "store", store_while_there_is_room)
     with pytest.raises(OSError, match="No space"):
-        member._set_data_aside()
+        member.set_aside(keeps_log=True)
     assert etcd_log.has_log(folder) == (writes_left == 0)
-    assert etcd_log.has_log(folder) or not founding.my_founding(member._standing, [other], is_first=True)
+    assert etcd_log.has_log(folder) or not founding.my_founding(member.standing, [other], is_first=True)
 
 
 def test_only_hosts_that_were_all_blank_found_a_ledger():
@@ -51,11 +49,11 @@ def test_etcd_releases_that_cannot_serve_are_refused(tmp_path):
         program.chmod(0o700)
         return str(program)
 
-    for release in ("3.4.16", "3.5.8", "3.5.21", "3.6.0"):
+    for release in ("3.4.21", "3.5.8", "3.5.21", "3.6.0"):
         assert find_program(etcd(release)).path == str(tmp_path / release)
     with pytest.raises(InputError, match=r"without TLS 1\.3"):
         find_program(etcd("3.4.18", go="1.12.17"))
-    for release in ("3.3.25", "3.5.0", "3.5.7"):
+    for release in ("3.3.25", "3.4.16", "3.4.20", "3.5.0", "3.5.7"):
         with pytest.raises(InputError, match=f"is etcd {release}"):
             find_program(etcd(release))
 
@@ -77,8 +75,8 @@ def test_the_standings_of_earlier_releases_are_read_and_a_later_format_is_refuse
     path = tmp_path / "standing.json"
     path.write_text('{"format": 1, "mark": "a", "founding": ["a", "b"], "is_blank": false' + more + "}")
     (tmp_path / ".writing-left").touch()
-    assert founding.load(tmp_path) == Standing(1, "a", ("a", "b"), is_blank=False)
+    assert founding.load(tmp_path) == Standing(founding.FORMAT, "a", ("a", "b"), is_blank=False)
     assert list(tmp_path.iterdir()) == [path]
-    path.write_text('{"format": 2}')
-    with pytest.raises(InputError, match="has format 2"):
+    path.write_text('{"format": 3}')
+    with pytest.raises(InputError, match="has format 3"):
         founding.load(tmp_path)

@@ -3,6 +3,7 @@
 Of Raft the model keeps this: any majority of the seats that vote can elect the newest log among them, and
 commit or not. Logs are known by their order alone, and hosts are alike, so there are finitely many states.
 A disk may go back or be emptied while another member still has all that was committed.
+`test_restart_stories.py` adds Raft's terms, forks, and disks that are damaged or belong elsewhere.
 """
 
 import itertools
@@ -10,9 +11,9 @@ from typing import NamedTuple
 
 import pytest
 
-from elastic_cp.cluster.ledger import resuming
+from elastic_cp.cluster.ledger import lines, resuming
 from elastic_cp.cluster.ledger.etcd_log import Position
-from elastic_cp.cluster.ledger.founding import Standing
+from elastic_cp.cluster.ledger.founding import Resumption, Standing
 
 EMPTY, WHOLE = 0, 100
 """A log of WHOLE or more has all that was committed."""
@@ -47,10 +48,10 @@ def canonical(hosts):
 
 def reports(hosts, present):
     def report(host):
-        standing = Standing(1, "", generation=host.is_current, is_learner=host.is_learner)
-        return resuming.Report(
-            standing, Position(2 - host.is_current, host.log) if host.log else None, host.votes
-        )
+        line = (Resumption("", Position(2, 0)),) * host.is_current
+        standing = Standing(1, "", resumptions=line, is_learner=host.is_learner)
+        end = Position(2 - host.is_current, host.log) if host.log else None
+        return lines.Report(standing, end, host.votes, seats=sum(each.seated for each in hosts))
 
     return {str(each): report(hosts[each]) for each in present}
 
@@ -98,7 +99,7 @@ def service(hosts):
             elif (
                 not host.votes
                 and host.log
-                and str(each) in resuming.current(reports(after, range(len(hosts))))
+                and str(each) in lines.current(reports(after, range(len(hosts))), len(hosts))
             ):
                 yield changed(after, [each], votes=True)
             elif not host.votes and not any(h.is_learner and not h.seated for h in hosts if h is not host):
@@ -122,7 +123,7 @@ def resumptions(hosts):
     """Without the absent hosts' history, so that the heir's log is whole by definition."""
     for size in range(len(hosts) // 2 + 1, len(hosts) + 1):
         for present in itertools.combinations(range(len(hosts)), size):
-            if (heir := resuming.heir(reports(hosts, present))) is None:
+            if (heir := resuming.heir(reports(hosts, present), len(hosts))) is None:
                 continue
             whole = [each for each in present if hosts[each].log >= WHOLE and hosts[each].is_current]
             if whole and int(heir) not in whole:
@@ -135,7 +136,7 @@ def resumptions(hosts):
 def going_on_alone(hosts):
     said = reports(hosts, range(len(hosts)))
     for each, host in enumerate(hosts):
-        if host.votes and resuming.is_sole_heir(str(each), said, len(hosts)):
+        if host.votes and resuming.goes_on_unasked(str(each), said, len(hosts)):
             if host.log < WHOLE:
                 raise Broken(f"a host goes on alone without all that was committed: {hosts}")
             after = [other._replace(is_current=False, seated=False) for other in hosts]
@@ -184,12 +185,12 @@ def test_three_hosts_that_all_answer_serve_unaided_after_any_resumptions_too():
 @pytest.mark.parametrize(
     "bug",
     [
-        lambda rule, me, said: me in resuming.current(said),
+        lambda rule, me, said: me in lines.current(said, len(said)),
         lambda rule, me, said: rule(
-            me, {n: resuming.Report(r.standing, r.log_end, False) for n, r in said.items()}
+            me, {n: lines.Report(r.standing, r.log_end, False) for n, r in said.items()}
         ),
         lambda rule, me, said: rule(
-            me, {n: resuming.Report(Standing(1, ""), r.log_end, r.votes) for n, r in said.items()}
+            me, {n: lines.Report(Standing(1, ""), r.log_end, r.votes) for n, r in said.items()}
         ),
     ],
     ids=["all start at once", "running members are not counted", "generations are ignored"],

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import hmac
 import ssl
 import stat
 from collections.abc import AsyncIterator
@@ -64,11 +65,11 @@ class Keys:
 
 
 class ClusterConfig:
-    def __init__(self, path: Path, file: ClusterFile, key: bytes) -> None:
+    def __init__(self, path: Path, file: ClusterFile, secret: bytes) -> None:
         self.path = path
         """The cluster file, also for a local cluster."""
         self.file = file
-        self.key = key
+        self.secret = secret
         self.keys = Keys.beside(path)
         self.is_local = not file.ledger_hosts
         self.data_folders = None if self.is_local else file.data_folders
@@ -84,6 +85,19 @@ class ClusterConfig:
         except OSError as error:
             raise InputError(f"there is no cluster at {path}: {error.strerror}") from error
         return cls(path, file, _read_key(Keys.beside(path)))
+
+    @functools.cached_property
+    def key(self) -> bytes:
+        """What nodes and clients prove to each other.
+
+        A copy of a local cluster has the original's secret, and its nodes' addresses. So the key depends on
+        which file the ledger is, and only those who share a ledger can talk.
+        """
+        if self.is_local:
+            with contextlib.suppress(OSError):  # Opening the ledger reports it.
+                found = self.sqlite_path.stat()
+                return hmac.digest(self.secret, b"ledger %d %d" % (found.st_dev, found.st_ino), "sha256")
+        return self.secret
 
     @property
     def sqlite_path(self) -> Path:

@@ -1,16 +1,22 @@
 """What a real machine runs: one node a core, and an etcd member if the machine is a ledger host.
 
 The data folder holds `lock`, `nodes/<slot>/` and, on a ledger host, `etcd/`.
+A slot beyond the count of nodes still runs if it holds files, but takes no work.
+A machine that finds out late that it is a ledger host starts over as one. One without room to start waits.
 """
 
 import asyncio
+import contextlib
+import errno
+import itertools
 import logging
 import os
 import signal
 import socket
-from collections.abc import Sequence
+from collections.abc import Coroutine, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from elastic_cp import resources
 from elastic_cp.cluster.config import ClusterConfig
@@ -22,6 +28,11 @@ from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
 from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
 from elastic_cp.cluster.storage import files
 from elastic_cp.errors import ElasticError, InputError
+
+LOOK_EVERY_S = 2.0
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
+_NAME_IS_TAKEN = 2
+"""An exit status of the nodes' parent."""
 
 log = logging.getLogger(__name__)
 
@@ -49,29 +60,76 @@ def run_machine(config: ClusterConfig, data_dir: Path, options: MachineOptions |
     if config.is_local:
         raise InputError(f"{config.path} is a local cluster; start it with `elastic-cp cluster up`")
     data_dir = Path(data_dir).absolute()
-    address, ledger_host = _find_place(config, options)
+    asyncio.run(_until_stopped(config, data_dir, options))
+
+
+async def _until_stopped(config: ClusterConfig, data_dir: Path, options: MachineOptions) -> None:
+    stop = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    while not stop.is_set():
+        await _until_one_ends(stop.wait(), _serve(config, data_dir, options))
+
+
+async def _until_one_ends(*work: Coroutine[Any, Any, object]) -> None:
+    """And until the others have cleaned up."""
+    tasks = [asyncio.create_task(each) for each in work]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    for task in done:
+        task.result()
+
+
+async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions) -> None:
+    """Returns if the machine turns out to be a ledger host."""
+    hosts = [host.hostname for host in ledger_hosts_of(config)]
+    known = addresses.resolve_those_known(hosts)
+    address, ledger_host = _find_place(config, options, known)
     listen = addresses.resolve(options.listen) if options.listen else address
     nodes = _plan_nodes(config, data_dir, options, address, listen, ledger_host is not None)
-    if ledger_host is None and not nodes:
+    unknown = [name for name in hosts if name not in known]
+    if ledger_host is None and not nodes and not unknown:
         raise InputError("this machine is not a ledger host, so it needs at least one node")
     etcd = None
     if ledger_host is not None:
-        etcd = EtcdProcess(
-            find_program(options.etcd or "etcd"), ledger_host, listen, data_dir / "etcd", config.keys
-        )
+        program, also = find_program(options.etcd or "etcd"), addresses.aliases(ledger_host.hostname, listen)
+        etcd = EtcdProcess(program, ledger_host, listen, data_dir / "etcd", config.keys, also)
+    elif unknown:
+        log.warning("cannot find %s; if that is this machine, its member starts later", ", ".join(unknown))
+    elif (data_dir / "etcd").exists():
+        log.warning("%s holds a ledger, but no ledger host's name leads to this machine", data_dir)
     plan = Plan(cluster_file=str(config.path), nodes=nodes, ends_with_launcher=True, restart=True)
-    lock = _claim(data_dir)
+    lock = await _claim(data_dir)
     try:
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
-        asyncio.run(_serve(config, plan, options.entry, etcd))
+        member = EtcdMember(config, etcd).run() if etcd else _until_ledger_host(config, options)
+        await _until_one_ends(member, *([_keep_nodes(plan, options.entry)] if nodes else []))
     finally:
         os.close(lock)
 
 
-def _find_place(config: ClusterConfig, options: MachineOptions) -> tuple[str, LedgerHost | None]:
-    """This machine's address, and which ledger host it is, if any."""
+async def _until_ledger_host(config: ClusterConfig, options: MachineOptions) -> None:
+    """After a power cut names may resolve late, and a replacement may get its name only once it runs."""
+    hosts = [host.hostname for host in ledger_hosts_of(config)]
+    while True:
+        await asyncio.sleep(LOOK_EVERY_S)
+        known = await asyncio.to_thread(addresses.resolve_those_known, hosts)
+        with contextlib.suppress(InputError):
+            if (await asyncio.to_thread(_find_place, config, options, known))[1]:
+                return
+        if len(known) == len(hosts):
+            await asyncio.sleep(10 * LOOK_EVERY_S)
+
+
+def _find_place(
+    config: ClusterConfig, options: MachineOptions, known: dict[str, str]
+) -> tuple[str, LedgerHost | None]:
+    """This machine's address, and which ledger host it is, if any. `known` has the hosts' addresses."""
     hosts = ledger_hosts_of(config)
-    known = addresses.resolve_those_known([host.hostname for host in hosts])
     if options.address:
         address = addresses.resolve(options.address)
         mine = [host for host in hosts if known.get(host.hostname) == address]
@@ -99,51 +157,48 @@ def _plan_nodes(
 ) -> list[NodePlan]:
     count = resources.cores() if options.nodes is None else options.nodes
     first_port = config.file.node_port if options.port is None else options.port
-    if count < 0 or first_port <= 0 or first_port + count > 65536:
+    folders = [path for path in data_dir.glob("nodes/*") if path.name.isdecimal()]
+    keeping = sorted(
+        int(path.name) for path in folders if int(path.name) >= count and any(path.glob("files/*"))
+    )
+    if count < 0 or first_port <= 0 or first_port + max([count - 1, *keeping]) > 65535:
         raise InputError(f"cannot run {count} nodes on the ports from {first_port}")
+    if keeping:
+        log.info("%d more nodes run without work, since they hold files", len(keeping))
     machine = options.machine or socket.gethostname()
     return [
         NodePlan(
             id=f"{machine}-{slot}",
             machine=machine,
             data_dir=str(data_dir / "nodes" / str(slot)),
-            nodes_on_host=count,
+            nodes_on_host=count or len(keeping),
+            works=slot < count,
             on_ledger_host=on_ledger_host,
             listen=listen,
             advertise=address,
             port=first_port + slot,
         )
-        for slot in range(count)
+        for slot in (*range(count), *keeping)
     ]
 
 
-def _claim(data_dir: Path) -> int:
-    try:
-        files.make_folder(data_dir)
-        lock = files.open_lock(data_dir / "lock")
-    except OSError as error:
-        raise InputError(f"cannot use {data_dir} for data: {error.strerror}") from error
+async def _claim(data_dir: Path) -> int:
+    backoff = Backoff(LOOK_EVERY_S)
+    for attempt in itertools.count():
+        try:
+            files.make_folder(data_dir)
+            lock = files.open_lock(data_dir / "lock")
+            break
+        except OSError as error:
+            if error.errno not in _NO_ROOM:
+                raise InputError(f"cannot use {data_dir} for data: {error.strerror}") from error
+            if not attempt:
+                log.warning("waiting for room in %s: %s", data_dir, error.strerror)
+        await asyncio.sleep(backoff.after_end_s())
     if not files.try_lock(lock):
         os.close(lock)
         raise InputError(f"{data_dir} is in use by another `elastic-cp node`")
     return lock
-
-
-async def _serve(config: ClusterConfig, plan: Plan, entry: Sequence[str], etcd: EtcdProcess | None) -> None:
-    stop = asyncio.Event()
-    for number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    tasks: list[asyncio.Task[object]] = [asyncio.create_task(stop.wait())]
-    if etcd is not None:
-        tasks.append(asyncio.create_task(EtcdMember(config, etcd).run()))
-    if plan.nodes:
-        tasks.append(asyncio.create_task(_keep_nodes(plan, entry)))
-    done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    for task in pending:
-        task.cancel()
-    await asyncio.gather(*pending, return_exceptions=True)
-    for task in done:
-        task.result()
 
 
 async def _keep_nodes(plan: Plan, entry: Sequence[str]) -> None:
@@ -151,11 +206,10 @@ async def _keep_nodes(plan: Plan, entry: Sequence[str]) -> None:
     backoff = Backoff()
     has_started = False
     while True:
-        launch = Launch(plan, entry)
+        launch, status = Launch(plan, entry), None
         try:
-            await asyncio.to_thread(launch.wait)
+            await _until_listening(launch)
             has_started = True
-            log.info("the nodes are listening")
             status = await asyncio.to_thread(launch.process.wait)
             log.warning("the nodes' parent ended with status %d", status)
         except ElasticError as error:
@@ -164,4 +218,20 @@ async def _keep_nodes(plan: Plan, entry: Sequence[str]) -> None:
             log.error("%s", error)
         finally:
             launch.stop()
+        if status == _NAME_IS_TAKEN:
+            name = plan.nodes[0].machine
+            raise InputError(
+                f"another running machine is named {name}; give this one its own name with --machine"
+            )
         await asyncio.sleep(backoff.after_end_s())
+
+
+async def _until_listening(launch: Launch) -> None:
+    """A node that lacks room is left to the parent, which tries it again, while the others serve."""
+    try:
+        await asyncio.to_thread(launch.wait)
+        log.info("the nodes are listening")
+    except ElasticError as error:
+        if not any(f"[Errno {number}]" in str(error) for number in _NO_ROOM):
+            raise
+        log.warning("waiting for room, since %s", error)

@@ -68,8 +68,8 @@ class Snapshot:
 
 
 def token_for(config: ClusterConfig) -> str:
-    """Derived one way from the cluster's key, so it opens the dashboard and nothing else."""
-    return hmac.new(config.key, b"elastic-cp dashboard 1", "sha256").hexdigest()[:32]
+    """Derived one way from the cluster's secret, so it opens the dashboard and nothing else."""
+    return hmac.new(config.secret, b"elastic-cp dashboard 1", "sha256").hexdigest()[:32]
 
 
 def take_snapshot(cluster: Cluster) -> Snapshot:

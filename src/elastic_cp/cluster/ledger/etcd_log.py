@@ -14,7 +14,8 @@ from typing import BinaryIO, NamedTuple
 import google_crc32c
 
 _FRAME = struct.Struct("<Q")
-_ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 2, 3, 4, 5
+_METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 1, 2, 3, 4, 5
+_CHANGES_MEMBERS = 1
 
 
 class Position(NamedTuple):
@@ -24,13 +25,25 @@ class Position(NamedTuple):
     entry: int
 
 
+class Log(NamedTuple):
+    end: Position
+    """That of the last entry, or of a later snapshot from the leader."""
+    ledger: int
+    """etcd's id of the cluster. It is drawn at the founding, and no resumption changes it."""
+    member: int
+    committed: int
+    """The member has noted that entries up to here are committed. More may be."""
+    snapshot: int
+    """The entry of the last snapshot, or 0 if that lies in an earlier file."""
+
+
 class _Tail(NamedTuple):
     """A file, up to the first record that a crash has torn."""
 
     length: int
     checksum: int
-    last: dict[int, bytes]
-    """By type, the data of the last record."""
+    last: dict[int, dict[int, int]]
+    """By type, the integers of the last record."""
     final: bytes
     """The last frame. Its checksum covers all before it."""
 
@@ -45,39 +58,55 @@ def has_log(folder: Path) -> bool:
     return bool(_files(folder))
 
 
-def end_of(folder: Path) -> Position | None:
-    """That of the last entry, or of a later snapshot from the leader. None if the log cannot be read."""
+def read(folder: Path) -> Log | None:
+    """None if there is no log, or it cannot be read."""
     with contextlib.suppress(OSError):
         for path in reversed(_files(folder)):
             last = _tail(path).last
             # A later entry replaces earlier ones, whatever its index. Own snapshots lie behind the end.
             ends = [
-                Position(fields[2], fields[index])
+                Position(last[kind][2], last[kind][index])
                 for kind, index in ((_ENTRY, 3), (_SNAPSHOT, 1))
-                if kind in last and (fields := _fields(last[kind])[0])
+                if last.get(kind)
             ]
             if ends:
-                return max(ends)
+                names, state, snapshot = (last.get(kind, {}) for kind in (_METADATA, _STATE, _SNAPSHOT))
+                return Log(max(ends), names.get(2, 0), names.get(1, 0), state.get(3, 0), snapshot.get(1, 0))
     return None
 
 
-def commit_all(folder: Path) -> None:
-    """Marks every entry as committed, as a leader with this log would.
+def end_of(folder: Path) -> Position | None:
+    log = read(folder)
+    return log.end if log else None
+
+
+def commit_all(folder: Path, *, up_to: int, promotes: bool) -> int:
+    """Marks every entry as committed, as a leader with this log would, and returns the last.
 
     A member may note a commit after the client hears of it, and `--force-new-cluster` drops the rest.
+    Empty entries fill the log `up_to` an entry. If it `promotes`, one more gives this member a vote.
     """
-    path, end = _files(folder)[-1], end_of(folder)
-    assert end is not None
-    tail = _tail(path)
-    term = max(end.term, _fields(tail.last.get(_STATE, b""))[0].get(1, 0))
-    state = _integers(term, 0, end.entry)
-    record = _integers(_STATE, google_crc32c.extend(tail.checksum, state)) + bytes([26, len(state)]) + state
-    padding = -len(record) % 8
+    path, log = _files(folder)[-1], read(folder)
+    assert log is not None
+    tail, last = _tail(path), max(log.end.entry, up_to)
+    term = max(log.end.term, tail.last.get(_STATE, {}).get(1, 0))
+    records = [(_ENTRY, _message(0, term, entry + 1)) for entry in range(log.end.entry, last)]
+    if promotes:
+        last += 1
+        change = _message(0, 0, log.member, b'{"id":%d,"isPromote":true}' % log.member)
+        records.append((_ENTRY, _message(_CHANGES_MEMBERS, term, last, change)))
+    records.append((_STATE, _message(term, 0, last)))
     with open(path, "r+b") as file:
         file.truncate(file.seek(tail.length))
-        file.write(_FRAME.pack(len(record) | (padding and 0x80 | padding) << 56) + record + bytes(padding))
+        checksum = tail.checksum
+        for kind, data in records:
+            record = _message(kind, checksum := google_crc32c.extend(checksum, data), data)
+            padding = -len(record) % 8
+            file.write(_FRAME.pack(len(record) | (padding and 0x80 | padding) << 56))
+            file.write(record + bytes(padding))
         file.flush()
         os.fsync(file.fileno())
+    return last
 
 
 def _files(folder: Path) -> list[Path]:
@@ -97,7 +126,7 @@ def _tail(path: Path) -> _Tail:
 
 
 def _extended(known: _Tail, file: BinaryIO) -> _Tail:
-    offset, checksum, last, final = known.length, known.checksum, dict(known.last), known.final
+    offset, checksum, final, bodies = known.length, known.checksum, known.final, {}
     size = os.fstat(file.fileno()).st_size
     with contextlib.suppress(LookupError, struct.error):
         while frame := _FRAME.unpack(head := file.read(_FRAME.size))[0]:
@@ -108,7 +137,10 @@ def _extended(known: _Tail, file: BinaryIO) -> _Tail:
             if len(record) < padded or (kind != _CHECKSUM and google_crc32c.extend(checksum, body) != said):
                 break
             final = head + record
-            offset, checksum, last[kind] = offset + len(final), said, body
+            offset, checksum, bodies[kind] = offset + len(final), said, body
+    last = dict(known.last)
+    for kind in bodies.keys() & {_METADATA, _ENTRY, _STATE, _SNAPSHOT}:
+        last[kind] = _fields(bodies[kind])[0]
     return _Tail(offset, checksum, last, final)
 
 
@@ -134,13 +166,15 @@ def _varint(data: bytes, offset: int) -> tuple[int, int]:
     raise IndexError("an integer has no end")
 
 
-def _integers(*values: int) -> bytes:
+def _message(*values: int | bytes) -> bytes:
     """A protobuf message with these as its first fields."""
     message = bytearray()
     for field, value in enumerate(values, 1):
-        message.append(field << 3)
-        while value >= 0x80:
-            message.append(value & 0x7F | 0x80)
-            value >>= 7
-        message.append(value)
+        number, rest = (value, b"") if isinstance(value, int) else (len(value), value)
+        message.append(field << 3 | (0 if isinstance(value, int) else 2))
+        while number >= 0x80:
+            message.append(number & 0x7F | 0x80)
+            number >>= 7
+        message.append(number)
+        message += rest
     return bytes(message)

@@ -1,33 +1,33 @@
 """Keeps this machine's etcd member running, and replaces it when its data is lost or cannot be used.
 
-with a log      vote when `resuming` allows it; if a later generation serves, set the log aside
-no log          take part in the founding, or else join as a learner, which gets a vote once it has caught up
-fails at once   after three times, if the others serve and the program is not at fault, set the log aside
+with a log         vote when `resuming` allows it
+no log             take part in the founding, or else join as a learner, with a vote once it has caught up
+a flaw, or a line  that is not the one that serves: set the log aside, but only while the others serve
+another ledger's   stay out, and leave the data alone
+fails at once      after three times that is a flaw, but the data is kept unless the program is not at fault
 """
 
 import asyncio
 import contextlib
 import hashlib
 import logging
-import shutil
 import signal
 import time
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.ledger import etcd_log, founding, resuming
-from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, serves
-from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost, ledger_hosts_of
-from elastic_cp.cluster.ledger.operating import Resume, ask_reports
-from elastic_cp.cluster.ledger.resuming import Report
+from elastic_cp.cluster.ledger import etcd_log, founding, lines, resuming, succession
+from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
+from elastic_cp.cluster.ledger.fellows import AskReports, Fellows, Halt, Resume
+from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
+from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.server import serve
 from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.cluster.processes.backoff import STEADY_S, Backoff
-from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Request
 from elastic_cp.protocol.core.tasks import first
@@ -37,6 +37,8 @@ RETRY_S = 0.25
 LOOK_EVERY_S = 1.0
 LONGEST_WAIT_S = 4.0
 """Between starts. While this member is out, one more failure may stop the ledger."""
+UNFIT_S = 30.0
+"""After a line could not begin here, so that the next heir gets its turn."""
 
 log = logging.getLogger(__name__)
 
@@ -46,93 +48,128 @@ class EtcdMember:
         self._config = config
         self._etcd = etcd
         self._me = etcd.host.hostname
-        self._hosts = {host.hostname: host for host in ledger_hosts_of(config)}
-        self._others = [host for host in self._hosts.values() if host != etcd.host]
         self._network = TcpNetwork(config.key, config.caller_tls)
-        self._standing = founding.load(etcd.folder)
+        self._fellows = Fellows(config, self._network, etcd.host)
+        self._count = len(self._fellows.hosts)
         self._votes = False
         """A disk is not swapped under a running process, so this outlasts restarts of etcd alone."""
         self._is_resuming = False
-        """This run of etcd begins a generation, and has not served yet."""
+        self._failing_until = 0.0
         self._complaint = ""
-        self._orders: asyncio.Queue[tuple[Resume, asyncio.Future[bool]]] = asyncio.Queue()
+        self._orders: asyncio.Queue[tuple[Resume | Halt, Reports, asyncio.Future[bool]]] = asyncio.Queue()
         try:
+            self._folder = MemberFolder(etcd.folder, etcd.host.peer_url)
             etcd.check_ports()
-            self._listener = sockets.listen(etcd.listen, etcd.host.founding_port)
+            self._listeners = [sockets.listen(each, etcd.host.founding_port) for each in etcd.addresses]
         except OSError as error:
             raise InputError(f"this machine cannot serve the ledger: {error}") from error
 
     async def run(self) -> None:
-        try:
-            async with serve(self._listener, self._answer, self._config.key, self._config.server_tls):
-                is_alone = False
-                while True:
-                    async with asyncio.TaskGroup() as group:
-                        supervising = group.create_task(self._supervise(is_alone=is_alone))
-                        order, obeyed = await self._orders.get()
-                        supervising.cancel()
-                    obeyed.set_result(self._obey(order))
-                    is_alone = obeyed.result() and order.heir == self._me
-        finally:
-            await self._network.close()
+        await asyncio.to_thread(self._folder.inspect)
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(self._network.close)
+            for listener in self._listeners:
+                gate = serve(listener, self._answer, self._config.key, self._config.server_tls)
+                await stack.enter_async_context(gate)
+            while True:
+                async with asyncio.TaskGroup() as group:
+                    supervising = group.create_task(self._supervise())
+                    order, present, obeyed = await self._orders.get()
+                    supervising.cancel()
+                if isinstance(order, Halt):
+                    log.warning("the ledger is to resume from another host")
+                    self._votes = False
+                has_obeyed = isinstance(order, Halt) or await self._begin_line(order, present)
+                if not obeyed.done():
+                    obeyed.set_result(has_obeyed)
 
-    async def _answer(self, request: Request[Any]) -> Report | bool:
+    async def _answer(self, request: Request[Any]) -> Report | dict[str, Report] | bool:
+        if isinstance(request, Halt):
+            mine = await self._report()
+            return not mine.is_resuming and mine.log_end == request.log_end and await self._obey(request, {})
         if isinstance(request, Resume):
-            self._orders.put_nowait((request, obeyed := asyncio.get_running_loop().create_future()))
-            return bool(await obeyed)
-        return await self._report()
+            if request.heir != self._me:
+                return await self._fellows.order(request.heir, request)
+            return await self._resume(request, await self._reports())
+        return await (self._reports() if isinstance(request, AskReports) else self._report())
 
-    def _obey(self, order: Resume) -> bool:
-        """etcd has stopped. A log that has moved since the order was given shows that the ledger serves."""
-        log.warning("the ledger is to resume from %s", order.heir)
-        if etcd_log.end_of(self._etcd.folder) != order.log_end:
+    async def _obey(self, order: Resume | Halt, present: Reports) -> bool:
+        self._orders.put_nowait((order, present, obeyed := asyncio.get_running_loop().create_future()))
+        return bool(await obeyed)
+
+    async def _resume(self, order: Resume, reports: Reports) -> bool:
+        """Unless this host is not the heir, or the ledger serves after all, or has resumed meanwhile."""
+        if not succession.should_begin(self._me, reports, self._count, loses_history=order.loses_history):
             return False
+        if await self._fellows.first_serving(lines.groups({n: r for n, r in reports.items() if r.votes})):
+            return False
+        is_as_before = not self._is_resuming and self._folder.standing.line == reports[self._me].standing.line
+        return is_as_before and await self._obey(order, reports)
+
+    async def _begin_line(self, order: Resume, present: Reports) -> bool:
+        """etcd has stopped."""
+        log.warning("the ledger is to resume from this host")
+        self._is_resuming = True
         try:
-            if order.heir == self._me:
-                etcd_log.commit_all(self._etcd.folder)
-                self._amend(generation=order.generation, is_learner=False)
-                self._votes = True
-            else:
-                self._set_data_aside()
-        except OSError as error:
-            self._complain(f"the ledger's folder cannot be written: {error}")
-            return False
-        return True
+            has_begun = await succession.begin_line(
+                self._etcd,
+                self._folder,
+                self._fellows,
+                present,
+                self._reports,
+                loses_history=order.loses_history,
+            )
+        except succession.Unfit as error:
+            self._complain(f"the ledger cannot resume from this host: {error}")
+            self._failing_until, has_begun = time.monotonic() + UNFIT_S, False
+        finally:
+            self._is_resuming = False
+        self._votes |= has_begun
+        return has_begun
 
-    async def _supervise(self, *, is_alone: bool) -> None:
+    async def _supervise(self) -> None:
         backoff, failures = Backoff(LONGEST_WAIT_S), 0
         while True:
             try:
                 self._etcd.check_ports()
-                if failures >= FAILURES_BEFORE_REPLACING and await self._should_be_replaced():
-                    self._set_data_aside()
+                if failures >= FAILURES_BEFORE_REPLACING and await self._give_way():
                     failures = 0
                 members, token = await self._prepare()
                 self._votes, self._complaint, started = True, "", time.monotonic()
-                self._is_resuming, is_alone = is_alone, False
                 status = await self._run(members, token)
                 log.warning("etcd ended with status %d", status)
                 gave_up_at_once = status >= 0 and time.monotonic() - started < STEADY_S
                 failures = failures + 1 if gave_up_at_once else 0
             except OSError as error:
-                log.error("etcd cannot start: %s", error)
+                self._complain(f"etcd cannot start: {error}")
                 failures = 0
             await asyncio.sleep(backoff.after_end_s())
 
-    async def _should_be_replaced(self) -> bool:
-        """The data is at fault only if the same program and settings have served, here or on another host."""
+    async def _give_way(self) -> bool:
+        """Lets the others start without a member that keeps failing. Returns whether it is replaced.
+
+        The data is at fault only if the same program and settings have served, here or on another host.
+        """
         reports = await self._reports()
-        is_proven = any(each.standing.served_with == self._etcd.setup for each in reports.values())
-        if etcd_log.has_log(self._etcd.folder) and not is_proven:
+        has_log, mine = etcd_log.has_log(self._etcd.folder), reports[self._me]
+        serving = await self._fellows.serving(reports)
+        if serving is None:
+            self._failing_until = time.monotonic() + LONGEST_WAIT_S
+            self._votes &= len(reports) < self._count  # It could not get its vote back without all hosts.
+        if has_log and not any(each.standing.served_with == self._etcd.setup for each in reports.values()):
             self._complain(
                 f"{self._etcd.program.path} keeps failing, and has served on no ledger host with these"
                 " settings, so the data is kept; go back to the release that ran before"
             )
             return False
-        return await self._others_serve(reports)
+        if serving is None or (has_log and not _is_of_one_line(mine, lines.any_of(serving))):
+            return False
+        self._votes = False
+        self._folder.set_aside(keeps_log=not mine.standing.is_learner)
+        return True
 
     async def _run(self, members: Sequence[LedgerHost], token: str | None) -> int:
-        running = asyncio.create_task(self._etcd.run(members, token, is_alone=self._is_resuming))
+        running = asyncio.create_task(self._etcd.run(members, token))
         try:
             await first(asyncio.shield(running), self._watch(), self._settle_in())
         finally:
@@ -142,15 +179,21 @@ class EtcdMember:
 
     async def _watch(self) -> None:
         """Returns if the ledger has resumed without this member, which was only paused or cut off."""
-        while self._votes:
+        while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            reports, mine = await self._reports(), self._standing.generation
-            self._votes = all(each.standing.generation <= mine for each in reports.values())
-            if not self._is_resuming and resuming.is_sole_heir(self._me, reports, len(self._hosts)):
-                async with self._ledger([]) as own:
-                    if not await serves(own):
-                        order = Resume(self._me, resuming.next_generation(reports), reports[self._me].log_end)
-                        self._orders.put_nowait((order, asyncio.Future()))
+            if await self._is_overruled(reports := await self._reports()):
+                return
+            await self._resume_if_due(reports)
+
+    async def _is_overruled(self, reports: Reports) -> bool:
+        must_stop, rivals = resuming.rivals(self._me, reports, self._count)
+        if must_stop or await self._fellows.first_serving(rivals):
+            self._votes = False
+        return not self._votes
+
+    async def _resume_if_due(self, reports: Reports) -> None:
+        if resuming.goes_on_unasked(self._me, reports, self._count):
+            await self._resume(Resume(self._me, loses_history=False), reports)
 
     async def _settle_in(self) -> None:
         """Has a learner promoted, which etcd refuses until it has caught up. Never returns."""
@@ -158,80 +201,104 @@ class EtcdMember:
         while True:
             await asyncio.sleep(RETRY_S)
             with contextlib.suppress(LedgerUnavailable, OSError):
-                async with self._ledger([own]) as ledger:
+                async with self._fellows.ledger_at([own]) as ledger:
                     status = await ledger.gateway.post_patiently("maintenance/status", {})
                     if not status.get("isLearner"):
                         await ledger.peek("probe")
-                        self._is_resuming = False
-                        self._amend(served_with=self._etcd.setup, is_learner=False)
+                        self._failing_until = 0.0
+                        self._folder.amend(served_with=self._etcd.setup, is_learner=False)
                         log.info("this member serves")
                         break
-                async with self._ledger(host.client_address for host in self._others) as others:
+                async with self._fellows.ledger(host.hostname for host in self._fellows.others) as others:
                     me = {"ID": status["header"]["member_id"]}
                     await others.gateway.post("cluster/member/promote", me)
         await asyncio.Future()
 
     async def _prepare(self) -> tuple[Sequence[LedgerHost], str | None]:
         """Waits until etcd may start. Returns its fellow members, and the token if it is a founder."""
-        hosts = list(self._hosts.values())
+        hosts = list(self._fellows.hosts.values())
         if etcd_log.has_log(self._etcd.folder):
-            if self._votes or await first(self._until_others_serve(), self._until_safe()):
+            if self._votes and not await self._is_overruled(await self._reports()):
                 return hosts, None
-            log.warning("the ledger has resumed without this member")
-            self._set_data_aside()
+            if await first(self._until_others_serve(), self._until_safe()):
+                return hosts, None
+            flaw = self._folder.flaw
+            log.warning("%s", flaw.value if flaw else "the ledger has resumed without this member")
+            self._folder.set_aside(keeps_log=True)
         self._votes = False
         while True:
             reports = await self._reports()
-            others = [reports[h.hostname].standing if h.hostname in reports else None for h in self._others]
-            if marks := founding.my_founding(self._standing, others, is_first=self._etcd.host == hosts[0]):
+            if marks := self._my_founding(reports):
                 log.info("founding the ledger")
-                self._amend(founding=marks, is_blank=False)
+                self._folder.amend(founding=marks, is_blank=False)
                 return hosts, hashlib.sha256("".join(marks).encode()).hexdigest()
-            if await self._others_serve(reports):
+            if serving := await self._fellows.serving(reports):
                 with contextlib.suppress(LedgerUnavailable):
-                    return await self._join(reports), None
-            if all(each.standing.is_blank for each in reports.values()):
-                self._complain(
-                    f"waiting for all the ledger hosts, to found the ledger{self._silent(reports)}"
-                )
-            else:
-                self._complain(
-                    f"waiting for a majority of the ledger's members, to join{self._silent(reports)}"
-                )
+                    return await self._join(serving, reports), None
+            self._complain(self._why_not_joining(reports))
             await asyncio.sleep(RETRY_S)
 
+    def _my_founding(self, reports: Reports) -> tuple[str, ...]:
+        names = [host.hostname for host in self._fellows.others]
+        return founding.my_founding(
+            self._folder.standing,
+            [reports[name].standing if name in reports else None for name in names],
+            is_first=self._me == next(iter(self._fellows.hosts)),
+            # The entries that list the founders have the term 1.
+            has_had_leader=any(each.log_end and each.log_end.term > 1 for each in reports.values()),
+        )
+
+    def _why_not_joining(self, reports: Reports) -> str:
+        silent = self._fellows.silent(reports)
+        if all(each.standing.is_blank for each in reports.values()):
+            return f"waiting for all the ledger hosts, to found the ledger{silent}"
+        if silent or any(each.log_end or each.votes for each in reports.values()):
+            return f"waiting for a majority of the ledger's members, to join{silent}"
+        return "no host has the ledger's log; restore a backup, or empty every machine's data directory"
+
     async def _until_others_serve(self) -> bool:
-        """Returns whether this host's log is of their generation."""
-        while not await self._others_serve(reports := await self._reports()):
+        """Returns whether this host's log can be used with theirs."""
+        while True:
+            if serving := await self._fellows.serving(reports := await self._reports()):
+                mine, theirs = reports[self._me], lines.any_of(serving)
+                if mine.ledger in (0, theirs.ledger):
+                    return not self._folder.flaw and _is_of_one_line(mine, theirs)
+                await asyncio.sleep(LONGEST_WAIT_S)
             await asyncio.sleep(RETRY_S)
-        return self._me in resuming.current(reports)
 
     async def _until_safe(self) -> bool:
         while True:
-            if silent := self._silent(reports := await self._reports()):
-                self._complain(f"waiting for all the ledger hosts, since one may have a newer log{silent}")
-            elif resuming.may_vote(self._me, reports):
+            reports = await self._reports()
+            if len(reports) == self._count and resuming.may_vote(self._me, reports):
                 return True
-            else:
-                self._complain("waiting for the hosts with newer logs to serve")
+            self._complain(self._why_not_voting(reports))
+            await self._resume_if_due(reports)
             await asyncio.sleep(RETRY_S)
 
-    async def _others_serve(self, reports: dict[str, Report]) -> bool:
-        """Whether the latest generation commits without this member."""
-        async with self._ledger(self._voting(reports)) as others:
-            return bool(self._voting(reports)) and await serves(others)
+    def _why_not_voting(self, reports: Reports) -> str:
+        mine, sides = reports[self._me], lines.sides(reports, self._count)
+        if mine.ledger and all(lines.any_of(side).ledger != mine.ledger for side in sides):
+            return (
+                f"{self._etcd.folder} holds another cluster's ledger, and is left alone;"
+                " start this host on its own data directory, or on an empty one"
+            )
+        if mine.flaw:
+            return f"this member cannot vote: {mine.flaw.value}"
+        if silent := self._fellows.silent(reports):
+            return f"waiting for all the ledger hosts, since one may have a newer log{silent}"
+        if len(sides) > 1:
+            return "waiting for the operator, since the hosts hold different ledgers"
+        return "waiting for the hosts with newer logs to serve"
 
-    def _voting(self, reports: dict[str, Report]) -> list[str]:
-        voting = [name for name, each in resuming.current(reports).items() if each.votes and name != self._me]
-        return [self._hosts[name].client_address for name in voting]
-
-    async def _join(self, reports: dict[str, Report]) -> list[LedgerHost]:
+    async def _join(self, serving: Reports, reports: Reports) -> list[LedgerHost]:
         """A new identity has cast no votes and acknowledged nothing, so it has nothing to forget."""
         log.warning("this machine has no ledger data; joining the ledger as a new member")
-        generation = max(each.standing.generation for each in resuming.current(reports).values())
-        self._amend(founding=(), is_blank=False, is_learner=True, generation=generation)
-        mine, present = self._etcd.host.peer_url, {self._hosts[name].peer_url for name in reports}
-        async with self._ledger(self._voting(reports)) as others:
+        hosts, (generation, resumptions) = self._fellows.hosts, lines.any_of(serving).standing.line
+        self._folder.amend(
+            founding=(), is_blank=False, is_learner=True, generation=generation, resumptions=resumptions
+        )
+        mine, present = self._etcd.host.peer_url, {hosts[name].peer_url for name in reports}
+        async with self._fellows.ledger(serving) as others:
             listing, _ = await others.gateway.post("cluster/member/list", {})
             for member in listing["members"]:
                 (url,) = member["peerURLs"]
@@ -242,54 +309,27 @@ class EtcdMember:
                 "cluster/member/add", {"peerURLs": [mine], "isLearner": True}
             )
         urls = {url for member in listing["members"] for url in member["peerURLs"]}
-        return [host for host in self._hosts.values() if host.peer_url in urls]
-
-    @contextlib.asynccontextmanager
-    async def _ledger(self, addresses: Iterable[str]) -> AsyncIterator[EtcdLedger]:
-        assert self._config.caller_tls is not None
-        ledger = EtcdLedger(list(addresses) or [self._etcd.host.client_address], self._config.caller_tls)
-        try:
-            yield ledger
-        finally:
-            await ledger.close()
+        return [host for host in hosts.values() if host.peer_url in urls]
 
     async def _report(self) -> Report:
-        log_end = await asyncio.to_thread(etcd_log.end_of, self._etcd.folder)
-        return Report(self._standing, log_end, self._votes, self._complaint)
+        found = await asyncio.to_thread(self._folder.report)
+        while found.standing != self._folder.standing:  # A line must not be told with another line's vote.
+            found = await asyncio.to_thread(self._folder.report)
+        is_failing = found.flaw in (None, Flaw.AHEAD) and time.monotonic() < self._failing_until
+        flaw = Flaw.FAILING if is_failing else found.flaw
+        return msgspec.structs.replace(
+            found, votes=self._votes, complaint=self._complaint, flaw=flaw, is_resuming=self._is_resuming
+        )
 
-    async def _reports(self) -> dict[str, Report]:
+    async def _reports(self, among: Reports | None = None) -> dict[str, Report]:
         """Of the hosts that answer, this one included."""
-        return await ask_reports(self._network, self._others) | {self._me: await self._report()}
-
-    def _silent(self, reports: dict[str, Report]) -> str:
-        silent = [name for name in self._hosts if name not in reports]
-        return f"; no answer from {', '.join(silent)}" if silent else ""
+        return await self._fellows.reports(among or self._fellows.hosts) | {self._me: await self._report()}
 
     def _complain(self, text: str) -> None:
         if text != self._complaint:
             log.warning("%s", text)
             self._complaint = text
 
-    def _amend(self, **changes: Any) -> None:
-        if (standing := msgspec.structs.replace(self._standing, **changes)) != self._standing:
-            self._take(standing)
 
-    def _take(self, standing: founding.Standing) -> None:
-        founding.store(self._etcd.folder, standing)
-        self._standing = standing
-
-    def _set_data_aside(self) -> None:
-        folder = self._etcd.folder
-        aside = folder.with_name(f"{folder.name}.old")
-        # First, since whatever fails later, a host without its log must never pass for the founder it was.
-        # On a full disk this raises, and the log, which is not at fault, stays.
-        self._take(founding.fresh(is_blank=False))
-        self._votes = False
-        log.warning("this member is replaced; its last log is kept in %s", aside)
-        if etcd_log.has_log(folder):
-            shutil.rmtree(aside, ignore_errors=True)
-            folder.rename(aside)
-        else:
-            shutil.rmtree(folder, ignore_errors=True)
-        files.sync(folder.parent)
-        self._take(founding.fresh(is_blank=False))
+def _is_of_one_line(one: Report, other: Report) -> bool:
+    return one.ledger in (0, other.ledger) and one.standing.line == other.standing.line

@@ -29,7 +29,7 @@ class Program:
 
 
 def find_program(name: str | Path) -> Program:
-    """Refuses releases that would start, but never serve."""
+    """Refuses releases that would start, but never serve, or lose writes."""
     path = shutil.which(name)
     if path is None:
         raise InputError(
@@ -40,11 +40,12 @@ def find_program(name: str | Path) -> Program:
     release, go = _numbers(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", said), _numbers(rb"go(\d+)\.(\d+)", said)
     which = f"etcd {'.'.join(map(str, release))}" if release else "not etcd"
     # 3.3 lacks flags that are used here. TLS 1.3 came with Go 1.13, and 3.5 turned it off at first.
+    # Before 3.4.21, a single member confirms a write before it is on the disk (etcd's issue 14370).
     if () < go < (1, 13):
         which += ", built without TLS 1.3"
-    elif release >= (3, 5, 8) or (3, 4) <= release < (3, 5):
+    elif release >= (3, 5, 8) or (3, 4, 21) <= release < (3, 5):
         return Program(path, release)
-    raise InputError(f"{path} is {which}; the ledger needs etcd 3.4.19 or a later 3.4, or 3.5.8 or later")
+    raise InputError(f"{path} is {which}; the ledger needs etcd 3.4.21 or a later 3.4, or 3.5.8 or later")
 
 
 def _numbers(pattern: bytes, text: bytes) -> tuple[int, ...]:
@@ -94,6 +95,12 @@ class EtcdProcess:
     listen: str
     folder: Path
     keys: Keys
+    also_listen: tuple[str, ...] = ()
+    """For callers on this machine, where its own name has a loopback address."""
+
+    @property
+    def addresses(self) -> tuple[str, ...]:
+        return self.listen, *self.also_listen
 
     @property
     def setup(self) -> str:
@@ -103,17 +110,28 @@ class EtcdProcess:
 
     def check_ports(self) -> None:
         """Raises OSError if one is taken, which must not be mistaken for damaged data."""
-        for port in (self.host.port, self.host.port + 1):
-            sockets.listen(self.listen, port).close()
+        for address in self.addresses:
+            sockets.listen(address, self.host.port).close()
+        sockets.listen(self.listen, self.host.port + 1).close()
 
-    async def run(
-        self, members: Sequence[LedgerHost], founding_token: str | None = None, *, is_alone: bool = False
-    ) -> int:
-        """Returns the exit status. Once there is a log only `is_alone` counts, which removes all others."""
+    async def run(self, members: Sequence[LedgerHost], founding_token: str | None = None) -> int:
+        """Returns the exit status. Once there is a log, neither argument counts."""
+        return await self._run(self._flags(members, founding_token))
+
+    async def run_alone(self, client_port: int, peer_port: int) -> int:
+        """Removes all other members, and takes a snapshot at every chance, on ports that nobody calls."""
+        private = {
+            "listen-client-urls": _urls([self.listen], client_port),
+            "listen-peer-urls": _urls([self.listen], peer_port),
+            "force-new-cluster": "true",
+            "snapshot-count": 1,
+        }
+        return await self._run(self._flags([self.host], None) | private)
+
+    async def _run(self, flags: dict[str, object]) -> int:
         process = await asyncio.create_subprocess_exec(
             self.program.path,
-            *(f"--{name}={value}" for name, value in self._flags(members, founding_token).items()),
-            *["--force-new-cluster"] * is_alone,
+            *(f"--{name}={value}" for name, value in flags.items()),
             stdin=asyncio.subprocess.DEVNULL,
             env=_without_etcd_settings(),
             preexec_fn=_end_with_parent if sys.platform == "linux" else None,
@@ -140,8 +158,8 @@ class EtcdProcess:
         return {
             "name": self.host.member_name,
             "data-dir": self.folder,
-            "listen-client-urls": f"https://{sockets.join_address(self.listen, self.host.port)}",
-            "listen-peer-urls": f"https://{sockets.join_address(self.listen, self.host.port + 1)}",
+            "listen-client-urls": _urls(self.addresses, self.host.port),
+            "listen-peer-urls": _urls([self.listen], self.host.port + 1),
             "advertise-client-urls": f"https://{self.host.client_address}",
             "initial-advertise-peer-urls": self.host.peer_url,
             "initial-cluster": ",".join(f"{host.member_name}={host.peer_url}" for host in members),
@@ -157,10 +175,15 @@ class EtcdProcess:
             "auto-compaction-mode": "periodic",
             "auto-compaction-retention": "1m",  # Old revisions are never read.
             "quota-backend-bytes": 8 << 30,
+            "max-request-bytes": 10 << 20,  # Above the largest value. Some releases cannot replay more.
             "snapshot-count": 5000,  # Entries stay in memory until a snapshot, and manifests are large.
             "logger": "zap",
             "log-level": "error",
         }
+
+
+def _urls(addresses: Sequence[str], port: int) -> str:
+    return ",".join(f"https://{sockets.join_address(address, port)}" for address in addresses)
 
 
 def _end_with_parent() -> None:

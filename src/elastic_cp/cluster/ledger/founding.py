@@ -2,7 +2,8 @@
 
 Silence proves nothing, so the ledger is founded only when every ledger host says that it is blank. Each
 empty disk gets a random mark. The first host collects the marks, and the list of them is the founding.
-A host whose mark is in a founding has had the same disk since, so it has forgotten nothing.
+A host whose mark is in a founding may take part until the ledger has had a leader. After that it may have
+voted, and lost its log since, so it joins as a new member.
 """
 
 import contextlib
@@ -13,12 +14,20 @@ from pathlib import Path
 
 import msgspec
 
-from elastic_cp.cluster.ledger.etcd_log import has_log
+from elastic_cp.cluster.ledger.etcd_log import Position, has_log
 from elastic_cp.cluster.storage import files, json_files
+from elastic_cp.errors import InputError
 
-FORMAT = 1
+FORMAT = 2
 
 log = logging.getLogger(__name__)
+
+
+class Resumption(msgspec.Struct, frozen=True):
+    token: str
+    """Random, so that no two resumptions pass for one."""
+    after: Position
+    """How far the logs went that it knew of, and took the place of."""
 
 
 class Standing(msgspec.Struct, frozen=True):
@@ -30,11 +39,21 @@ class Standing(msgspec.Struct, frozen=True):
     is_blank: bool = True
     """The host has neither founded nor joined a ledger."""
     generation: int = 0
-    """Rises when the operator resumes the ledger."""
+    """Format 1 numbered its resumptions by a clock. This is the last of those."""
+    resumptions: tuple[Resumption, ...] = ()
+    """Those that led to this log, from the first."""
     is_learner: bool = False
     """It has joined, and may have no vote yet."""
     served_with: str = ""
     """The release and settings of etcd with which the member last served."""
+
+    @property
+    def line(self) -> "Line":
+        return self.generation, self.resumptions
+
+
+Line = tuple[int, tuple[Resumption, ...]]
+"""Within one line, Raft keeps the logs alike. Logs of two lines must never meet."""
 
 
 def fresh(*, is_blank: bool) -> Standing:
@@ -48,15 +67,26 @@ def load(folder: Path) -> Standing:
         with contextlib.suppress(OSError):
             unfinished.unlink()
     try:
-        return json_files.read(folder / "standing.json", Standing, FORMAT)
+        return _read(folder / "standing.json")
     except FileNotFoundError:
         pass
     except (json_files.Damaged, OSError) as error:
         log.warning("%s; it is written anew", error)
-    standing = fresh(is_blank=not has_log(folder))
+    standing = fresh(is_blank=not has_log(folder) and not _has_traces(folder))
     with contextlib.suppress(OSError):
         store(folder, standing)
     return standing
+
+
+def _read(path: Path) -> Standing:
+    with contextlib.suppress(InputError):
+        return msgspec.structs.replace(json_files.read(path, Standing, 1), format=FORMAT)
+    return json_files.read(path, Standing, FORMAT)
+
+
+def _has_traces(folder: Path) -> bool:
+    """Whether the data directory shows that there has been a ledger: a log set aside, or a job's files."""
+    return any(any(folder.parent.glob(each)) for each in (f"{folder.name}.old*", "nodes/*/files/*"))
 
 
 def store(folder: Path, standing: Standing) -> None:
@@ -64,9 +94,15 @@ def store(folder: Path, standing: Standing) -> None:
     files.write_durably(folder / "standing.json", json_files.encode(standing))
 
 
-def my_founding(mine: Standing, others: Sequence[Standing | None], *, is_first: bool) -> tuple[str, ...]:
-    """The founding that this host is part of. Empty if there is none, or none yet."""
+def my_founding(
+    mine: Standing, others: Sequence[Standing | None], *, is_first: bool, has_had_leader: bool = False
+) -> tuple[str, ...]:
+    """The founding that this host, which has no log, is part of. Empty if there is none, or none yet."""
     known = [standing for standing in (mine, *others) if standing is not None]
+    if has_had_leader or any(standing.served_with for standing in known):
+        return ()
+    if not mine.is_blank and None in others:
+        return ()  # It has begun once, and only the others can tell that nothing came of that.
     for standing in known:
         if mine.mark in standing.founding:
             return standing.founding

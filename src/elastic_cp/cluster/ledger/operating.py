@@ -1,85 +1,104 @@
-"""The operator's side of a ledger that waits: learning why, and telling it to go on without some hosts."""
+"""The operator's side of a ledger that waits: learning why, and telling it to go on without some hosts.
+
+The hosts are asked what they hear of each other, so one that only this client cannot reach is not given up.
+"""
 
 import asyncio
 from collections.abc import Sequence
 
 from elastic_cp.cluster.config import ClusterConfig, connect
-from elastic_cp.cluster.ledger import resuming
+from elastic_cp.cluster.ledger import lines, resuming
 from elastic_cp.cluster.ledger.etcd_ledger import serves
-from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
-from elastic_cp.cluster.ledger.resuming import Report
+from elastic_cp.cluster.ledger.fellows import ASK_S, PATIENCE_S, AskReports, Resume, ask_reports
+from elastic_cp.cluster.ledger.lines import Report, Reports
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.ports import Network, Request
-from elastic_cp.protocol.core.tasks import every, now
+from elastic_cp.protocol.core.ports import Network
+from elastic_cp.protocol.core.tasks import both, every, now
 
-ASK_S = 3.0
 UNAIDED_S = 10.0
 """Hosts that all answer get this long to start by themselves."""
-PATIENCE_S = 60.0
-
-
-class AskReport(Request[Report], frozen=True):
-    pass
-
-
-class Resume(Request[bool], frozen=True):
-    """The heir begins the generation, and any other host sets its log aside. False if the log has moved."""
-
-    heir: str
-    generation: int
-    log_end: Position | None
-
-
-async def ask_reports(network: Network, hosts: Sequence[LedgerHost]) -> dict[str, Report]:
-    answers = await every(ask(network, host.gate_address, AskReport(), ASK_S) for host in hosts)
-    return {host.hostname: report for host, report in zip(hosts, answers, strict=True) if report}
 
 
 async def why_waiting(config: ClusterConfig, network: Network) -> list[str]:
-    """A line for each ledger host, and what to type. Nothing if none answers."""
+    """A line for each ledger host, and what to do. Nothing if none answers."""
     hosts = ledger_hosts_of(config)
-    if not (reports := await ask_reports(network, hosts)):
+    reports, _ = await _survey(network, hosts)
+    if not reports:
         return []
     said = {name: each.complaint or "ready" for name, each in reports.items()}
-    lines = [f"{host.hostname}: {said.get(host.hostname, 'no answer')}" for host in hosts]
-    if resuming.heir(reports):
-        option = "" if 2 * len(reports) > len(hosts) else " --lose-history"
-        command = f"elastic-cp cluster resume --cluster {config.path}{option}"
-        lines.append(f"start any host that is down; or give up what only those know, with: {command}")
-    return lines
+    states = [f"{host.hostname}: {said.get(host.hostname, 'no answer')}" for host in hosts]
+    return states + _advice(reports, len(hosts), f"elastic-cp cluster resume --cluster {config.path}")
+
+
+def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
+    sides = lines.sides(reports, hosts)
+    if len(sides) > 1:
+        which = " | ".join(", ".join(side) for side in sides)
+        return [
+            f"these hosts hold different ledgers, and each may have jobs that the others lack: {which}",
+            "start each host on its right data directory; or stop those that you give up, and ask again",
+        ]
+    if resuming.heir(reports, hosts) is None:
+        names = [name for side in sides for name in side]
+        return [f"mend the data of {', '.join(names)}; or stop them to give it up, and ask again"] * bool(
+            names
+        )
+    if not resuming.loses_history(reports, hosts):
+        return [f"start any host that is down; or go on without those, with: {command}"]
+    return [
+        "start any host that is down, and mend any whose data is at fault, since they may hold saved work;"
+        f" only if they are off for good, give up what only those know, with: {command} --lose-history"
+    ]
 
 
 async def resume_ledger(config: ClusterConfig, *, lose_history: bool) -> None:
-    """Returns when the ledger serves, with every host that answers as a member."""
+    """Returns when the ledger serves, with every host that answers and can join it as a member."""
     if config.is_local:
         raise InputError(f"{config.path} is a local cluster; start it with `elastic-cp cluster up`")
     hosts, began, has_ordered = ledger_hosts_of(config), now(), False
     async with connect(config) as (network, ledger):
         while now() < began + PATIENCE_S:
-            reports = await ask_reports(network, hosts)
-            if await serves(ledger):
-                if not has_ordered or all(r.votes and not r.standing.is_learner for r in reports.values()):
+            is_serving, (reports, reached) = await both(serves(ledger), _survey(network, hosts))
+            if is_serving:
+                if not has_ordered or _have_joined(reports, len(hosts)):
                     return
-            elif not resuming.heir(reports) or (2 * len(reports) <= len(hosts) and not lose_history):
-                break
-            elif not has_ordered and (len(reports) < len(hosts) or now() > began + UNAIDED_S):
-                has_ordered = await _order(network, hosts, reports)
+            elif not has_ordered:
+                heir = resuming.heir(reports, len(hosts))
+                may_start = len(reports) == len(hosts) and now() < began + UNAIDED_S
+                if heir is None or (not lose_history and resuming.loses_history(reports, len(hosts))):
+                    if not may_start:
+                        break
+                elif not may_start:
+                    host = next((host for host in reached if host.hostname == heir), reached[0])
+                    order = Resume(heir, lose_history)
+                    has_ordered = bool(await ask(network, host.gate_address, order, PATIENCE_S))
             await asyncio.sleep(0.25)
         if not await serves(ledger):
-            lines = await why_waiting(config, network) or ["no ledger host answers"]
-            raise ElasticError("\n  ".join(["the ledger has not resumed", *lines]))
+            said = await why_waiting(config, network) or ["no ledger host answers"]
+            raise ElasticError("\n  ".join(["the ledger has not resumed", *said]))
 
 
-async def _order(network: Network, hosts: Sequence[LedgerHost], reports: dict[str, Report]) -> bool:
-    """The heir goes last: with the others gone, the absent hosts cannot keep the old generation going."""
-    heir, addresses = resuming.heir(reports), {host.hostname: host.gate_address for host in hosts}
-    assert heir is not None
-    generation = resuming.next_generation(reports)
-    for name in sorted(reports, key=lambda name: name == heir):
-        if not await ask(
-            network, addresses[name], Resume(heir, generation, reports[name].log_end), PATIENCE_S
-        ):
-            return False
-    return True
+def _have_joined(reports: Reports, hosts: int) -> bool:
+    members = lines.current(reports, hosts)
+    ledgers = {0, *(each.ledger for each in members.values())}
+    expected = {name: each for name, each in reports.items() if each.ledger in ledgers}
+    return bool(members) and all(
+        name in members and each.votes and not each.standing.is_learner for name, each in expected.items()
+    )
+
+
+async def _survey(
+    network: Network, hosts: Sequence[LedgerHost]
+) -> tuple[dict[str, Report], list[LedgerHost]]:
+    """The reports of all hosts that anybody can reach, and the hosts that this client can."""
+
+    async def heard_by(host: LedgerHost) -> dict[str, Report]:
+        if not (own := await ask_reports(network, [host])):
+            return {}
+        return await ask(network, host.gate_address, AskReports(), 2 * ASK_S) or own
+
+    heard = dict(zip(hosts, await every(map(heard_by, hosts)), strict=True))
+    reports = {name: report for each in heard.values() for name, report in each.items()}
+    return reports, [host for host in hosts if heard[host]]

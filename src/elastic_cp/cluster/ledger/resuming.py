@@ -1,67 +1,104 @@
-"""Decides when a ledger host that starts with a log may let its member vote.
+"""Decides when a ledger host that starts with a log may let its member vote, and who begins a new line.
 
 Nothing on a restored disk says that it is old, and its vote can elect a member that lacks committed history.
-So etcd starts only when one of these holds:
+So etcd starts only on a log without a flaw, and only when one of these holds:
 
 the others serve     they have committed without this member, so they have all that it ever acknowledged
 all hosts answer     and those who then vote without the newest log are too few to elect one of their own
 
-Otherwise it takes the operator. The newest log at hand then begins a new *generation* with no other member,
-and all other logs are set aside. So logs that may have forked never meet. If all hosts answer and only one
-has a log of the latest generation, there is nobody to wait for, and that one does so unasked.
+Otherwise the *heir*, the host with the most history, begins a new line with no other member. The others set
+their logs aside once it serves. That takes the operator's word, unless all hosts answer, nothing is lost by
+it, and the members could never serve as they are.
 """
 
-import time
-from collections.abc import Mapping
+import secrets
 
-import msgspec
-
+from elastic_cp.cluster.ledger import lines
 from elastic_cp.cluster.ledger.etcd_log import Position
-from elastic_cp.cluster.ledger.founding import Standing
+from elastic_cp.cluster.ledger.founding import Resumption
+from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
+
+_NO_LOG = Position(0, 0)
 
 
-class Report(msgspec.Struct, frozen=True):
-    """What a ledger host says of itself."""
-
-    standing: Standing
-    log_end: Position | None
-    votes: bool
-    complaint: str = ""
-    """What it waits for."""
-
-
-def current(reports: Mapping[str, Report]) -> dict[str, Report]:
-    """The hosts that take part in the latest generation."""
-    members = {name: each for name, each in reports.items() if each.log_end or each.votes}
-    latest = max((each.standing.generation for each in members.values()), default=0)
-    return {name: each for name, each in members.items() if each.standing.generation == latest}
-
-
-def may_vote(me: str, reports: Mapping[str, Report]) -> bool:
+def may_vote(me: str, reports: Reports) -> bool:
     """`reports` are of all hosts. They rank themselves alike, so several may decide at once."""
-    members = current(reports)
-    newest = max((each.log_end for each in members.values() if each.log_end), default=None)
+    everyone = lines.current(reports, len(reports))
+    members = {name: each for name, each in everyone.items() if each.votes or not each.flaw}
+    newest = max((each.log_end for each in members.values() if each.log_end and not each.flaw), default=None)
+    if me not in members or newest is None or any(each.is_resuming for each in reports.values()):
+        return False
+    if any(each.flaw and each.committed > newest.entry for each in everyone.values()):
+        return False
     behind = sorted(
-        (each.votes, not each.standing.is_learner, each.log_end or Position(0, 0), name)
+        (each.votes, not each.standing.is_learner, each.log_end or _NO_LOG, name)
         for name, each in members.items()
-        if each.log_end != newest
+        if (each.log_end or _NO_LOG) < newest
     )
     too_few = max(1, sum(not each.standing.is_learner for each in members.values()) // 2)
-    return me in members and me not in [name for *_, name in behind[:-too_few]]
+    return me not in [name for *_, name in behind[:-too_few]]
 
 
-def heir(reports: Mapping[str, Report]) -> str | None:
-    """The host from whose log a new generation would begin."""
-    ends = {name: each.log_end for name, each in current(reports).items() if each.log_end}
-    return max(ends, key=ends.__getitem__, default=None)
+def heir(reports: Reports, hosts: int) -> str | None:
+    """The host from whose log, or from whose database if that is ahead, a new line would begin."""
+    members = lines.current(reports, hosts)
+    able = {name: each for name, each in members.items() if each.log_end and each.flaw in (None, Flaw.AHEAD)}
+    if not able:
+        return None
+    # A database does not tell the term of its last entry, but a log that ends before that entry lacks it.
+    needed = max((each.committed for each in able.values() if each.flaw), default=0)
+    ranks = {
+        name: (_end(each).entry >= needed, _end(each), not each.flaw, not each.standing.is_learner, name)
+        for name, each in able.items()
+    }
+    return max(ranks.values())[-1]
 
 
-def is_sole_heir(me: str, reports: Mapping[str, Report], hosts: int) -> bool:
+def loses_history(reports: Reports, hosts: int) -> bool:
+    """Whether a host that is silent, or cannot be the heir, may have committed what the heir lacks."""
+    name, members = heir(reports, hosts), lines.current(reports, hosts)
+    assert name is not None
+    chosen = reports[name]
+    if 2 * len(reports) <= hosts or any(each.committed > _end(chosen).entry for each in members.values()):
+        return True
+    logs = [each for each in members.values() if each.log_end and each.flaw != Flaw.COPIED]
+    witnesses = [each for each in logs if not each.flaw or _end(each) <= _end(chosen)]
+    is_all_known = len(reports) == hosts and len(witnesses) == len(logs)
+    voters = sum(not each.standing.is_learner for each in witnesses)
+    return not is_all_known and 2 * voters < (chosen.seats or hosts)
+
+
+def goes_on_unasked(me: str, reports: Reports, hosts: int) -> bool:
     """Where most disks are empty, they may only be unmounted, so that is for the operator to judge."""
-    logs = sum(each.log_end is not None for each in reports.values())
-    return 1 < len(reports) == hosts and 2 * logs > hosts and list(current(reports)) == [me]
+    mine, members = reports[me], lines.current(reports, hosts)
+    logs = sum(each.log_end is not None and each.ledger == mine.ledger for each in reports.values())
+    if len(reports) < hosts or 2 * logs <= hosts or heir(reports, hosts) != me:
+        return False
+    if loses_history(reports, hosts):
+        return False
+    able = sum(each.flaw in (None, Flaw.FAILING) for each in members.values())
+    return mine.flaw == Flaw.AHEAD or (hosts > 1 and (able == 1 or 2 * able <= mine.seats))
 
 
-def next_generation(reports: Mapping[str, Report]) -> int:
-    """By the clock, so that it also follows a generation that only absent hosts know of."""
-    return max(int(time.time()), *(each.standing.generation + 1 for each in reports.values()))
+def next_resumption(me: str, reports: Reports, hosts: int) -> Resumption:
+    known = lines.reach(lines.current(reports, hosts))
+    return Resumption(secrets.token_hex(8), Position(known.term, max(known.entry, _end(reports[me]).entry)))
+
+
+def rivals(me: str, reports: Reports, hosts: int) -> tuple[bool, list[dict[str, Report]]]:
+    """For a member that votes: whether it must stop, and else the groups that it stops for if they serve.
+
+    A line in which most hosts vote yields to nobody, and every other line yields to it.
+    """
+    mine = reports[me]
+    voting = lines.groups({name: each for name, each in reports.items() if each.votes})
+    others = [g for g in voting if me not in g and lines.any_of(g).standing.line != mine.standing.line]
+    others = [group for group in others if lines.any_of(group).ledger == mine.ledger]
+    if any(2 * len(group) > hosts for group in voting):
+        return any(2 * len(group) > hosts for group in others), []
+    return False, [group for group in others if not lines.descends(mine, lines.any_of(group))]
+
+
+def _end(report: Report) -> Position:
+    end = report.log_end or _NO_LOG
+    return Position(end.term, max(end.entry, report.committed))

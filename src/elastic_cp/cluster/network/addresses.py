@@ -31,6 +31,13 @@ def is_loopback(address: str) -> bool:
     return ipaddress.ip_address(address).is_loopback
 
 
+def aliases(own_name: str, listen: str) -> tuple[str, ...]:
+    """Where else this machine must listen to be found by its own name, which Debian gives 127.0.1.1."""
+    found = resolve_those_known([own_name]).get(own_name, listen)
+    is_covered = found == listen or ipaddress.ip_address(listen).is_unspecified
+    return (found,) if is_loopback(found) and not is_covered else ()
+
+
 def source_toward(address: str) -> str | None:
     """The address from which this machine would call there. Nothing is sent."""
     try:

@@ -1,0 +1,117 @@
+"""An etcd member's database, while etcd cannot be asked. etcd itself never compares it with the log.
+
+The file is bbolt's: pages with a head of 16 bytes, and then elements of 16 bytes that point at their keys.
+The first two pages name the root of a tree of buckets, and the later valid one counts. A small bucket lies
+inside its parent's value. Pages are reused, so a copy of a file in use may be no tree at all.
+"""
+
+import os
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+import msgspec
+
+_PAGE = struct.Struct("<QHHI")
+_META = struct.Struct("<IIIIQQQQQQ")
+_BRANCH_ELEMENT, _LEAF_ELEMENT = struct.Struct("<IIQ"), struct.Struct("<IIII")
+_BRANCH, _LEAF = 1, 2
+_MAGIC = 0xED0CDAED
+_BUCKET_HEAD_BYTES = 16
+
+
+class Damaged(Exception):
+    pass
+
+
+class Seat(msgspec.Struct, frozen=True):
+    id: int
+    peer_urls: tuple[str, ...] = msgspec.field(name="peerURLs")
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
+
+
+class Database(NamedTuple):
+    applied: int = 0
+    """The last entry of the log whose effect it holds."""
+    seats: tuple[Seat, ...] = ()
+
+
+def read(folder: Path, *, checks_every_page: bool) -> Database:
+    """Empty if there is no file, which etcd makes from the log if it can. Raises Damaged or OSError."""
+    path = folder / "member/snap/db"
+    if not path.exists() or not path.stat().st_size:
+        return Database()
+    with open(path, "rb") as file:
+        try:
+            tree = _Tree(file)
+            buckets = dict(tree.items(tree.page(tree.root)))
+            found = {name: dict(tree.bucket(buckets.pop(name, None))) for name in (b"meta", b"members")}
+            for bucket in buckets.values() if checks_every_page else ():
+                for _ in tree.bucket(bucket):
+                    pass
+            seats = tuple(msgspec.json.decode(each, type=Seat) for each in found[b"members"].values())
+        except (struct.error, msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise Damaged(str(error)) from error
+    return Database(int.from_bytes(found[b"meta"].get(b"consistent_index", b""), "big"), seats)
+
+
+class _Tree:
+    def __init__(self, file: BinaryIO) -> None:
+        self._file = file.fileno()
+        self._seen: set[int] = set()
+        first = self._meta(0)
+        second = self._meta(first[1] if first else os.sysconf("SC_PAGESIZE"))
+        if not (metas := [meta for meta in (first, second) if meta]):
+            raise Damaged("its first pages are not a database's")
+        _, self._page_bytes, self.root, pages = max(metas)
+        self._pages = min(pages, os.fstat(self._file).st_size // self._page_bytes)
+
+    def _meta(self, offset: int) -> tuple[int, int, int, int] | None:
+        data = os.pread(self._file, _META.size, offset + _PAGE.size).ljust(_META.size, b"\0")
+        magic, _, page_bytes, _, root, _, _, pages, transaction, checksum = _META.unpack(data)
+        is_valid = magic == _MAGIC and checksum == _fnv1a(data[:-8])
+        return (transaction, page_bytes, root, pages) if is_valid else None
+
+    def page(self, number: int) -> bytes:
+        if number >= self._pages or number in self._seen:
+            raise Damaged(f"page {number} is missing, or is used twice")
+        self._seen.add(number)
+        said, _, _, more = _PAGE.unpack(os.pread(self._file, _PAGE.size, number * self._page_bytes))
+        if said != number or number + more >= self._pages:
+            raise Damaged(f"page {number} holds something else")
+        return os.pread(self._file, (1 + more) * self._page_bytes, number * self._page_bytes)
+
+    def bucket(self, value: bytes | None) -> Iterator[tuple[bytes, bytes]]:
+        if value is not None:
+            (root,) = struct.unpack_from("<Q", value)
+            yield from self.items(self.page(root) if root else value[_BUCKET_HEAD_BYTES:])
+
+    def items(
+        self, page: bytes, low: bytes = b"", high: bytes | None = None
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """The keys must rise, from `low` to below `high`."""
+        number, kind, count, _ = _PAGE.unpack_from(page)
+        if kind not in (_BRANCH, _LEAF):
+            raise Damaged(f"page {number} holds something else")
+        keys, values, children = [], [], []
+        for at in range(_PAGE.size, _PAGE.size + count * _LEAF_ELEMENT.size, _LEAF_ELEMENT.size):
+            if kind == _LEAF:
+                _, start, length, value_length = _LEAF_ELEMENT.unpack_from(page, at)
+                values.append(page[at + start + length : at + start + length + value_length])
+            else:
+                start, length, child = _BRANCH_ELEMENT.unpack_from(page, at)
+                children.append(child)
+            keys.append(page[at + start : at + start + length])
+        if keys and (keys != sorted(set(keys)) or keys[0] < low or (high is not None and keys[-1] >= high)):
+            raise Damaged(f"the keys of page {number} are out of order")
+        yield from zip(keys, values, strict=False)
+        for child, first, after in zip(children, keys, [*keys[1:], high], strict=False):
+            yield from self.items(self.page(child), first, after)
+
+
+def _fnv1a(data: bytes) -> int:
+    value = 0xCBF29CE484222325
+    for byte in data:
+        value = (value ^ byte) * 0x100000001B3 & (1 << 64) - 1
+    return value

@@ -1,0 +1,92 @@
+"""What ledger hosts ask of each other, and what an operator's command asks of them."""
+
+import contextlib
+from collections.abc import AsyncIterator, Container, Iterable, Sequence
+
+from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.ledger import lines
+from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, serves
+from elastic_cp.cluster.ledger.etcd_log import Position
+from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
+from elastic_cp.cluster.ledger.lines import Report, Reports
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Network, Request
+from elastic_cp.protocol.core.tasks import every, first_found
+
+ASK_S = 3.0
+PATIENCE_S = 60.0
+
+
+class AskReport(Request[Report], frozen=True):
+    pass
+
+
+class AskReports(Request[dict[str, Report]], frozen=True):
+    """Of all that the host can reach, which the caller may not."""
+
+
+class Resume(Request[bool], frozen=True):
+    """The heir begins a line, if by its own view it should. Any other host passes this on to it."""
+
+    heir: str
+    loses_history: bool
+
+
+class Halt(Request[bool], frozen=True):
+    """From an heir: stop voting, and keep the log. False if the log has moved, as it does while it serves."""
+
+    log_end: Position | None
+
+
+async def ask_reports(network: Network, hosts: Sequence[LedgerHost]) -> dict[str, Report]:
+    answers = await every(ask(network, host.gate_address, AskReport(), ASK_S) for host in hosts)
+    return {host.hostname: report for host, report in zip(hosts, answers, strict=True) if report}
+
+
+class Fellows:
+    """The ledger hosts, as one of them sees them."""
+
+    def __init__(self, config: ClusterConfig, network: Network, me: LedgerHost) -> None:
+        self._config = config
+        self._network = network
+        self.me = me.hostname
+        self.hosts = {host.hostname: host for host in ledger_hosts_of(config)}
+        self.others = [host for host in self.hosts.values() if host != me]
+
+    async def reports(self, among: Container[str]) -> dict[str, Report]:
+        return await ask_reports(self._network, [host for host in self.others if host.hostname in among])
+
+    async def order(self, name: str, order: Resume | Halt) -> bool:
+        return bool(await ask(self._network, self.hosts[name].gate_address, order, PATIENCE_S))
+
+    async def serving(self, reports: Reports) -> dict[str, Report] | None:
+        """The other hosts that vote in a line which commits now."""
+        voting = {name: each for name, each in reports.items() if each.votes and name != self.me}
+        groups = lines.groups(voting)
+        most = [group for group in groups if 2 * len(group) > len(self.hosts)]
+        return await self.first_serving(most or groups)
+
+    async def first_serving(self, groups: Iterable[dict[str, Report]]) -> dict[str, Report] | None:
+        async def probe(group: dict[str, Report]) -> dict[str, Report] | None:
+            if 2 * len(group) <= min(each.seats for each in group.values()):
+                return None  # Too few, and a probe that fails takes seconds.
+            async with self.ledger(group) as ledger:
+                return group if await serves(ledger) else None
+
+        return await first_found(map(probe, groups))
+
+    def ledger(self, names: Iterable[str]) -> contextlib.AbstractAsyncContextManager[EtcdLedger]:
+        return self.ledger_at([self.hosts[name].client_address for name in names])
+
+    @contextlib.asynccontextmanager
+    async def ledger_at(self, addresses: Sequence[str]) -> AsyncIterator[EtcdLedger]:
+        assert self._config.caller_tls is not None
+        ledger = EtcdLedger(addresses, self._config.caller_tls)
+        try:
+            yield ledger
+        finally:
+            await ledger.close()
+
+    def silent(self, reports: Reports) -> str:
+        silent = [name for name in self.hosts if name not in reports]
+        return f"; no answer from {', '.join(silent)}" if silent else ""

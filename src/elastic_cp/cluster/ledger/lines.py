@@ -1,0 +1,109 @@
+"""Says which of the hosts' logs belong together, and which of them the ledger goes on from.
+
+A log belongs to one *ledger*, which a founding made, and to one *line* of that ledger's resumptions. Only
+within a line can the ends of logs be compared. No clock takes part.
+
+of two ledgers     the one counts that most hosts have
+of two lines       the one counts that was resumed from the other, if it knew of all that the other has
+                   committed, or if most hosts have joined it since
+anything else      is a fork: each side may hold what the other lacks, and only the operator can choose
+"""
+
+import enum
+from collections import defaultdict
+from collections.abc import Mapping
+
+import msgspec
+
+from elastic_cp.cluster.ledger.etcd_log import Position
+from elastic_cp.cluster.ledger.founding import Line, Standing
+
+
+class Flaw(enum.Enum):
+    """Why a member cannot vote with its log."""
+
+    AHEAD = "its database is ahead of its log, as in a backup of a running host"
+    DAMAGED = "its database or its log is damaged"
+    COPIED = "its data directory is another ledger host's, or a copy of one"
+    FAILING = "etcd keeps failing on its data"
+
+
+class Report(msgspec.Struct, frozen=True):
+    """What a ledger host says of itself."""
+
+    standing: Standing
+    log_end: Position | None
+    votes: bool
+    complaint: str = ""
+    """What it waits for."""
+    ledger: int = 0
+    """0 while it has no log."""
+    committed: int = 0
+    """The last entry that its log or its database shows to be committed."""
+    seats: int = 0
+    """How many members have a vote, by its database. 0 if that cannot be read."""
+    flaw: Flaw | None = None
+    is_resuming: bool = False
+    """It is about to begin a line, so nobody may start to vote."""
+
+
+Reports = Mapping[str, Report]
+
+
+def groups(reports: Reports) -> list[dict[str, Report]]:
+    """The hosts that have a log, by ledger and line, the largest group first."""
+    found: dict[tuple[int, Line], dict[str, Report]] = defaultdict(dict)
+    for name, each in sorted(reports.items()):
+        if each.log_end:
+            found[each.ledger, each.standing.line][name] = each
+    return sorted(found.values(), key=len, reverse=True)
+
+
+def sides(reports: Reports, hosts: int) -> list[dict[str, Report]]:
+    """The groups that no other has taken the place of. More than one are a fork."""
+    found = groups(reports)
+    for ledger in {each.ledger for each in reports.values()}:
+        same = [group for group in found if any_of(group).ledger == ledger]
+        if 2 * sum(map(len, same)) > hosts:
+            found = same
+    return [group for group in found if not any(_replaces(other, group, hosts) for other in found)]
+
+
+def current(reports: Reports, hosts: int) -> dict[str, Report]:
+    """The hosts that take part in the line that counts. None do at a fork."""
+    if len(found := sides(reports, hosts)) != 1:
+        return {}
+    line = any_of(found[0]).standing.line
+    starting = {n: r for n, r in reports.items() if r.votes and not r.log_end and r.standing.line == line}
+    return found[0] | starting
+
+
+def any_of(group: Reports) -> Report:
+    return next(iter(group.values()))
+
+
+def descends(later: Report, earlier: Report) -> bool:
+    new, old = later.standing, earlier.standing
+    if later.ledger != earlier.ledger or new.line == old.line:
+        return False
+    if new.generation != old.generation:
+        return new.generation > old.generation and not old.resumptions
+    return new.resumptions[: len(old.resumptions)] == old.resumptions
+
+
+def reach(group: Reports) -> Position:
+    """The highest term of these logs, and the last entry that one knows to be committed."""
+    terms = [each.log_end.term for each in group.values() if each.log_end]
+    return Position(max(terms), max(each.committed for each in group.values()))
+
+
+def _replaces(later: Reports, earlier: Reports, hosts: int) -> bool:
+    new, old = any_of(later), any_of(earlier)
+    if not descends(new, old):
+        return False
+    if 2 * len(later) > hosts:
+        return True
+    if new.standing.generation != old.standing.generation:
+        return False  # Format 1 did not note how far the logs went.
+    known, found = new.standing.resumptions[len(old.standing.resumptions)].after, reach(earlier)
+    return found.term <= known.term and found.entry <= known.entry

@@ -1,0 +1,127 @@
+"""A ledger host's folder: `member/`, which is etcd's, and `standing.json`.
+
+A new line is prepared on a copy, in `next/`. Its `standing.json` is written last, and from then on the copy
+takes the original's place, whatever crashes. A log that is set aside never replaces an earlier one.
+"""
+
+import contextlib
+import itertools
+import logging
+import os
+import shutil
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from elastic_cp.cluster.ledger import etcd_database, etcd_log, founding
+from elastic_cp.cluster.ledger.lines import Flaw, Report
+from elastic_cp.cluster.storage import files
+
+log = logging.getLogger(__name__)
+
+
+class MemberFolder:
+    def __init__(self, path: Path, peer_url: str) -> None:
+        self.path = path
+        self.next = path / "next"
+        self._peer_url = peer_url
+        self._finish_next()
+        self.standing = founding.load(path)
+        self.flaw: Flaw | None = None
+        """As of the last `inspect`."""
+        self._applied = 0
+
+    def inspect(self) -> None:
+        """etcd must not be running."""
+        self.flaw, self._applied = self._find_flaw()
+
+    def _find_flaw(self) -> tuple[Flaw | None, int]:
+        if not etcd_log.has_log(self.path):
+            return None, 0
+        try:
+            database = etcd_database.read(self.path, checks_every_page=True)
+        except (etcd_database.Damaged, OSError) as error:
+            log.warning("the ledger's database cannot be read: %s", error)
+            return Flaw.DAMAGED, 0
+        if (found := etcd_log.read(self.path)) is None:
+            return Flaw.DAMAGED, 0
+        if any(seat.id == found.member and self._peer_url not in seat.peer_urls for seat in database.seats):
+            return Flaw.COPIED, database.applied
+        return Flaw.AHEAD if database.applied > found.end.entry else None, database.applied
+
+    def report(self) -> Report:
+        """What the disk says. etcd may be running."""
+        standing, found, seats = self.standing, etcd_log.read(self.path), 0
+        if found is None:
+            return Report(standing, None, False, flaw=self.flaw)
+        with contextlib.suppress(etcd_database.Damaged, OSError):
+            database = etcd_database.read(self.path, checks_every_page=False)
+            seats = sum(not seat.is_learner for seat in database.seats)
+        committed = max(found.committed, self._applied)
+        return Report(
+            standing, found.end, False, ledger=found.ledger, committed=committed, seats=seats, flaw=self.flaw
+        )
+
+    def amend(self, **changes: Any) -> None:
+        if (standing := msgspec.structs.replace(self.standing, **changes)) != self.standing:
+            founding.store(self.path, standing)
+            self.standing = standing
+
+    def set_aside(self, *, keeps_log: bool) -> None:
+        """Only while a ledger serves without this member."""
+        fresh = founding.fresh(is_blank=False)
+        # First, since whatever fails later, a host without its log must never pass for the founder it was.
+        # On a full disk this raises, and the log, which is not at fault, stays.
+        self.amend(mark=fresh.mark, founding=(), is_blank=False)
+        if keeps_log and etcd_log.has_log(self.path):
+            names = (f"{self.path.name}.old{f'.{n}' if n > 1 else ''}" for n in itertools.count(1))
+            aside = next(path for path in map(self.path.with_name, names) if not os.path.lexists(path))
+            self.path.rename(aside)
+            log.warning("this member is replaced; its last log is kept in %s", aside)
+        else:
+            log.warning("this member is replaced")
+            shutil.rmtree(self.path, ignore_errors=True)
+        self.standing, self.flaw, self._applied = fresh, None, 0
+        files.sync(self.path.parent)
+        founding.store(self.path, fresh)
+
+    def copy_to_next(self) -> int:
+        """Commits all of the copy's log, and returns its last entry. Raises OSError or Damaged."""
+        shutil.rmtree(self.next, ignore_errors=True)
+        files.make_folder(self.next)
+        shutil.copytree(self.path / "member", self.next / "member", ignore=shutil.ignore_patterns("*.tmp"))
+        database, found = etcd_database.read(self.next, checks_every_page=False), etcd_log.read(self.next)
+        if found is None:
+            raise etcd_database.Damaged("its log cannot be read")
+        seat = next((seat for seat in database.seats if seat.id == found.member), None)
+        if seat is None and self.standing.is_learner:
+            raise etcd_database.Damaged("it has not caught up with its own joining")
+        promotes = self.standing.is_learner or (seat is not None and seat.is_learner)
+        last = etcd_log.commit_all(self.next, up_to=database.applied, promotes=promotes)
+        for path in self.next.rglob("*"):
+            files.sync(path)
+        return last
+
+    def take_next(self, resumption: founding.Resumption) -> None:
+        line = (*self.standing.resumptions, resumption)
+        standing = msgspec.structs.replace(self.standing, resumptions=line, is_learner=False)
+        founding.store(self.next, standing)
+        self._finish_next()
+        self.standing, self.flaw, self._applied = standing, None, 0
+
+    def discard_next(self) -> None:
+        """Or finishes it, if it was taken."""
+        self._finish_next()
+        self.standing = founding.load(self.path)
+
+    def _finish_next(self) -> None:
+        if (self.next / "standing.json").exists():
+            if (self.next / "member").exists():
+                with contextlib.suppress(FileNotFoundError):
+                    (self.path / "member").rename(self.next / "former")
+                (self.next / "member").rename(self.path / "member")
+                files.sync(self.path)
+            (self.next / "standing.json").replace(self.path / "standing.json")
+            files.sync(self.path)
+        shutil.rmtree(self.next, ignore_errors=True)

@@ -1,0 +1,94 @@
+"""An heir begins a new line. Until the last step nothing is changed, on this host or any other.
+
+1. The heir's etcd has stopped, and its reports say that it is resuming, so no host starts to vote.
+2. Every host that answers stops voting. The heir must still be the heir by the logs that they are left with.
+3. etcd runs alone on a copy of the heir's data, where no client finds it, until it has served.
+4. If the others are as they were, the copy takes the original's place.
+
+The copy's log starts anew at a snapshot. So members that join get the database, and never replay the empty
+entries which stand in for those that only the database had.
+"""
+
+import asyncio
+import dataclasses
+from collections.abc import Awaitable, Callable
+
+from elastic_cp.cluster.ledger import etcd_database, etcd_log, resuming
+from elastic_cp.cluster.ledger.etcd_ledger import serves
+from elastic_cp.cluster.ledger.etcd_process import EtcdProcess
+from elastic_cp.cluster.ledger.fellows import Fellows, Halt
+from elastic_cp.cluster.ledger.lines import Report, Reports
+from elastic_cp.cluster.ledger.member_folder import MemberFolder
+from elastic_cp.cluster.network import sockets
+from elastic_cp.protocol.core.tasks import every, first
+
+TRIAL_S = 300.0
+
+
+class Unfit(Exception):
+    """etcd cannot begin a line from this host's data."""
+
+
+def should_begin(me: str, reports: Reports, hosts: int, *, loses_history: bool) -> bool:
+    is_heir = resuming.heir(reports, hosts) == me
+    return is_heir and (loses_history or not resuming.loses_history(reports, hosts))
+
+
+async def begin_line(
+    etcd: EtcdProcess,
+    folder: MemberFolder,
+    fellows: Fellows,
+    present: Reports,
+    look: Callable[[Reports], Awaitable[dict[str, Report]]],
+    *,
+    loses_history: bool,
+) -> bool:
+    """False if the `present` hosts are no longer as the decision found them. Raises Unfit."""
+    me, hosts = fellows.me, len(fellows.hosts)
+    others = [name for name in present if name != me]
+
+    async def resumable() -> Reports | None:
+        reports = await look(present)
+        if reports.keys() != present.keys() or any(
+            reports[n].votes or reports[n].is_resuming for n in others
+        ):
+            return None
+        return reports if should_begin(me, reports, hosts, loses_history=loses_history) else None
+
+    if not all(await every(fellows.order(name, Halt(present[name].log_end)) for name in others)):
+        return False
+    if not await resumable():
+        return False
+    try:
+        last = await asyncio.to_thread(folder.copy_to_next)
+        await _serve_alone(dataclasses.replace(etcd, folder=folder.next), fellows, last)
+        if reports := await resumable():
+            folder.take_next(resuming.next_resumption(me, reports, hosts))
+        return bool(reports)
+    except (OSError, etcd_database.Damaged) as error:
+        raise Unfit(str(error) or "etcd does not serve") from error
+    finally:
+        folder.discard_next()
+
+
+async def _serve_alone(etcd: EtcdProcess, fellows: Fellows, last: int) -> None:
+    async def until_it_has_a_snapshot() -> None:
+        async with fellows.ledger_at([sockets.join_address(etcd.listen, ports[0])]) as ledger:
+            while True:
+                found = await asyncio.to_thread(etcd_log.read, etcd.folder)
+                # A snapshot counts once a later write has noted that its entry is committed.
+                if await serves(ledger) and found and found.snapshot > last:
+                    return
+                await asyncio.sleep(0.05)
+
+    with sockets.listen(etcd.listen, 0) as one, sockets.listen(etcd.listen, 0) as other:
+        ports = one.getsockname()[1], other.getsockname()[1]
+    running = asyncio.create_task(etcd.run_alone(*ports))
+    try:
+        async with asyncio.timeout(TRIAL_S):
+            status = await first(asyncio.shield(running), until_it_has_a_snapshot())
+    finally:
+        running.cancel()
+        await asyncio.wait([running])
+    if status is not None:
+        raise Unfit(f"etcd ended with status {status}")

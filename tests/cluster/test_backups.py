@@ -1,0 +1,95 @@
+"""The manual's steps for backup and restore, as they are printed, and copies of a local cluster."""
+
+import os
+import shlex
+import shutil
+import subprocess
+
+import pytest
+
+from elastic_cp import Cluster, generate
+from tests.cli.running import COMMAND, run
+from tests.cli.test_docs import blocks
+from tests.cluster.machines import Machines
+from tests.cluster.waiting import eventually
+from tests.upgrade.test_clusters import assert_same
+
+
+def follow(block, **settings):
+    script = f'elastic_cp() {{ {shlex.join(COMMAND)} "$@"; }}\n' + blocks("backup.md", "sh")[block]
+    environment = os.environ | {name: str(value) for name, value in settings.items()}
+    subprocess.run(["sh", "-c", script.replace("elastic-cp ", "elastic_cp ")], env=environment, check=True)
+
+
+@pytest.fixture
+def taps(tmp_path):
+    generate(tmp_path / "data/taps", 300, 20, kind="neighbourhoods")
+    return tmp_path / "data/taps"
+
+
+@pytest.mark.parametrize("is_cold", [True, False], ids=["cold", "running"])
+def test_machines_come_back_as_they_were_at_the_backup(tmp_path, taps, is_cold):
+    def on_all(block):
+        for machine in machines:
+            follow(block, DATA=machine.data_dir, BACKUP=tmp_path / f"{machine.name}.tgz")
+
+    def while_stopped(block):
+        for machine in machines:
+            machine.stop()
+        on_all(block)
+        for machine in machines:
+            machine.start()
+
+    with Machines(tmp_path, count=4, data_folders=[taps.parent]) as machines:
+        with Cluster(machines.path) as cluster:
+            kept = cluster.submit(taps, 2)
+            before = kept.finish(tmp_path / "before")
+        (while_stopped if is_cold else on_all)(0)
+        with Cluster(machines.path) as cluster:
+            cluster.job(kept.id).delete()
+            cluster.submit(taps, 2).wait()
+        while_stopped(1)
+        machines.wait_ready()
+        with Cluster(machines.path) as cluster:
+            assert [(each.job, each.state) for each in cluster.jobs()] == [(kept.id, "converged")]
+            assert_same(cluster.job(kept.id).export(tmp_path / "after"), before)
+            assert cluster.submit(taps, 2).finish(tmp_path / "new").converged
+
+
+@pytest.mark.parametrize("how", ["as printed", "running", "moved"])
+def test_a_copy_of_a_local_cluster_is_a_cluster_of_its_own(tmp_path, taps, how):
+    original, copy = tmp_path / "original", tmp_path / "copy"
+
+    def homes(cluster):
+        return {node.data_dir.split("/")[-3] for node in cluster.nodes() if node.alive}
+
+    try:
+        with Cluster.up(original, 2) as cluster:
+            job = cluster.submit(taps, 2)
+            before = job.finish(tmp_path / "before")
+        if how == "as printed":
+            follow(2, CLUSTER=original, COPY=copy)
+        elif how == "running":
+            copy_as_it_runs(original, copy)
+        else:
+            run("cluster", "down", original)
+            original.rename(copy)
+        with Cluster.up(original, 2) as first:
+            if how != "moved":
+                first.job(job.id).delete()
+            with Cluster.up(copy) as second:
+                assert (homes(first), homes(second)) == ({"original"}, {"copy"})
+                assert_same(second.job(job.id).export(tmp_path / "after"), before)
+                assert first.jobs() == [] and homes(first) == {"original"}
+    finally:
+        for folder in (original, copy):
+            if folder.exists():
+                run("cluster", "down", folder)
+
+
+def copy_as_it_runs(original, copy):
+    def copies():
+        shutil.rmtree(copy, ignore_errors=True)
+        return subprocess.run(["cp", "-a", original, copy]).returncode == 0  # A file may go meanwhile.
+
+    eventually(copies)
