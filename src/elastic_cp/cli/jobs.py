@@ -58,6 +58,8 @@ def _show_cluster(nodes: list[Node], active: list[Status], as_json: bool) -> Non
         return
     rows = [(node.id, node.machine, node.pid, node.condition, ",".join(node.roles) or None) for node in nodes]
     answer_table(("NODE", "MACHINE", "PID", "STATE", "ROLES"), rows)
+    for machine, reasons in {node.machine: node.in_the_way for node in nodes if node.in_the_way}.items():
+        answer("\n  ".join([f"{machine} is not yet safe to stop:", *reasons]))
     for each in active:
         answer("\n  ".join([f"job {each.job}: {status_line(each)}", *_about(each)]))
     if one_host:

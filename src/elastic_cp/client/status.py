@@ -69,7 +69,9 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     roles: tuple[str, ...]
     drained: bool
     safe_to_stop: bool
-    """Drained, without a role, and with its files copied elsewhere."""
+    """Drained, and needed neither by a job nor by the ledger."""
+    in_the_way: tuple[str, ...] = ()
+    """Why a drained node's machine is not yet safe to stop."""
 
     @property
     def condition(self) -> str:

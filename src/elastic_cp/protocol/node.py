@@ -241,6 +241,8 @@ class Node:
             raise Refused("stale", f"{self._host.me.id} cannot open epoch {number}")
         self._open_from[job] = number
         roles = self._roles.get(job)
+        if roles and roles.session.epoch == request.epoch and roles.session.opened.leader != request.leader:
+            raise Refused("stale", f"{self._host.me.id} has had another epoch {number}")
         if roles is None or roles.session.epoch != request.epoch:
             blocks: dict[int, HeldBlock] = {}
             kept: dict[int, KeptRows] = {}

@@ -26,8 +26,11 @@ from elastic_cp.cluster.processes.backoff import Backoff
 from elastic_cp.cluster.processes.launch import READY, NodePlan, Plan
 from elastic_cp.cluster.processes.memory_kills import FORGET_KILLS_S, MemoryKills
 from elastic_cp.cluster.processes.node_process import MakeNode
+from elastic_cp.protocol.nodes.twins import NameTaken
 
 MAX_OPEN_FILES = 65_536
+NAME_TAKEN = 2
+"""The status of a node, and then of its parent, when another machine has their name."""
 _LAUNCHER = 0
 """Standard input. It becomes readable, and stays so, when the launcher ends or asks for a stop."""
 
@@ -138,6 +141,8 @@ class _Parent:
                 return
             node = self._children.pop(pid)
             code = os.waitstatus_to_exitcode(status)
+            if code == NAME_TAKEN:
+                raise SystemExit(code)
             for_memory = code == -signal.SIGKILL and self._memory_kills.claim()
             log.warning("%s ended with status %d%s", node.id, code, ", for lack of memory" * for_memory)
             # Even without `restart`, since only the node's next start can tell the cluster why it ended.
@@ -161,6 +166,9 @@ class _Parent:
             if self._plan.ends_with_launcher:
                 threading.Thread(target=_end_with_launcher, name="tie", daemon=True).start()
             node_process.run(self._config, node, self._make_node, on_ready=lambda: _report(READY))
+        except NameTaken as error:
+            log.error("%s", error)
+            os._exit(NAME_TAKEN)
         except Exception as error:
             _report(f"{node.id}: {error}")
             log.exception("%s failed", node.id)

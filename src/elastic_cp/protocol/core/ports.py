@@ -142,6 +142,8 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     on_ledger_host: bool = False
     killed_for_memory: bool = False
     """Whether that is how the previous start ended."""
+    home: str = ""
+    """Its machine's address and data folder, which tell apart two machines with one name."""
 
 
 def fail_together(addresses: Iterable[str]) -> bool:

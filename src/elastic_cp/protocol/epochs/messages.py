@@ -60,6 +60,8 @@ class Open(Request[Opened], frozen=True):
     listing_timeout_s: float
     searches: tuple[int, ...]
     """The ranks whose search has not ended."""
+    leader: str = ""
+    """Who opens it, and in which term. A ledger that has gone back gives an epoch's number out again."""
 
 
 class Confirm(Request[None], frozen=True):

@@ -1,6 +1,7 @@
 """What the coordinator's parts share during one epoch: its nodes, and its writer for the job's record."""
 
 import asyncio
+import dataclasses
 import functools
 import logging
 from collections import defaultdict
@@ -230,6 +231,7 @@ class View:
                 listing,
                 timeout_s,
                 searches,
+                f"{me.incarnation}.{self.cluster.term}",
             )
 
         self.opened, listed = await both(
@@ -240,6 +242,7 @@ class View:
         self.inventory = Inventory.from_listings([*listings, *zip(others, listed, strict=True)])
         if not all(map(self.inventory.of, files)):
             self.inventory = await self.take_inventory()
+        self.inventory = dataclasses.replace(self.inventory, is_usable=self.cluster.members.is_usable)
 
     async def take_inventory(self) -> Inventory:
         members, files = self.cluster.members, self.writer.record.files()

@@ -1,14 +1,20 @@
-"""What the leader knows of the jobs' records, and so of the files that nodes must keep."""
+"""What the leader knows of the jobs' records, and so of the files that nodes must keep.
+
+A ledger can go back, by a restore or by `resume --lose-history`. What the catalog remembers is then wrong,
+and its leader must end. Going back takes an outage, so after each one the catalog tells no node what to
+delete until it has been compared with the ledger.
+"""
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Epoch, Refused
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import Signal, every, first
+from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.messages import Retention, Sweep
@@ -17,6 +23,9 @@ RESCAN_EVERY_S = 5.0
 """Clients nudge the leader after they write, so this only covers a lost nudge."""
 GATHER_NEWS_S = 0.25
 """A client that hears of a write reads the record, which costs the ledger as much as the write did."""
+
+OUTAGE_S = 1.5
+"""The leader hears from the ledger twice a second. No ledger stops, goes back and serves again so quickly."""
 
 log = logging.getLogger(__name__)
 
@@ -38,10 +47,14 @@ def retention(record: JobRecord) -> Retention:
 
 
 class Catalog:
-    def __init__(self, registry: Registry, members: Membership, term: int) -> None:
+    def __init__(
+        self, registry: Registry, members: Membership, term: int, learn: Callable[[JobRecord], None]
+    ) -> None:
+        """`learn` passes a record to this catalog, and to whoever else needs it."""
         self.records: dict[str, JobRecord] = {}
         self.is_whole = False
         """Whether the ledger has been scanned."""
+        self.went_back: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.changed = Signal()
         self._registry, self._members, self._term = registry, members, term
         self._written_at: dict[str, float] = {}
@@ -49,14 +62,29 @@ class Catalog:
         self._holds_seen: dict[str, dict[tuple[str, Hold], float]] = {}
         """For each job, since when its holds have been as they are."""
         self._serial = 0
+        self._tell = learn
+        self._scanning = asyncio.Lock()
+        self._heard_at = self._outage_until = now()
+        self._scan_began_at = -math.inf
+        """Of the last that ended."""
 
     def name(self) -> str:
         """Changes whenever a job's retention does."""
         return f"{self._term}.{self._serial}"
 
-    def retentions(self, request: Sweep) -> dict[str, Retention]:
+    def heard_from_ledger(self) -> None:
+        """It has shown that the lease is as this leader left it."""
+        if now() - self._heard_at > OUTAGE_S:
+            self._outage_until = now()
+        self._heard_at = now()
+
+    async def retentions(self, request: Sweep) -> dict[str, Retention]:
         if not request.catalog.startswith(f"{self._term}."):
             raise Refused("stale", "the asker follows another leader")
+        if now() - self._heard_at > OUTAGE_S:
+            await self.scan()
+        elif self._scan_began_at < self._outage_until:
+            await self.scan(self._outage_until)
         return {job: self._retentions[job] for job in request.jobs if job in self._retentions}
 
     def expired_holds(self, job: str) -> list[tuple[str, Hold]]:
@@ -89,21 +117,44 @@ class Catalog:
         await first(ended, gathered, asyncio.sleep(request.at_most_s))
         return has_changed()
 
-    async def rescan(self, learn: Callable[[JobRecord], None]) -> None:
-        while True:
-            for record in await self._registry.jobs():
-                learn(record)
-                if record.uploading and self._members.clock - self._written_at[record.id] >= HOLD_S:
-                    await self._delete_abandoned(record)
-            self.is_whole = True
+    async def scan(self, since: float | None = None) -> None:
+        """Returns once a reading of all records has ended that began no earlier than `since`, or than now."""
+        since = now() if since is None else since
+        async with self._scanning:
+            if self._scan_began_at > since:
+                return
+            began, before = now(), dict(self.records)
+            found = {record.id: record for record in await self._registry.jobs()}
+            for job, known in before.items():
+                if job not in found or not _follows(found[job], known):
+                    log.info("the ledger has gone back: it lacks a write to job %s", job)
+                    self.went_back.set_result(None)
+                    await asyncio.Future()  # Until the leader has ended.
+            for record in found.values():
+                self._tell(record)
+            self.is_whole, self._scan_began_at = True, began
             self.changed.notify()
-            await asyncio.sleep(RESCAN_EVERY_S)
 
-    async def _delete_abandoned(self, upload: JobRecord) -> None:
+    def abandoned_uploads(self) -> list[str]:
         """Nobody may ever learn the id of a job whose client died while it sent the files."""
+        uploading = (job for job, record in self.records.items() if record.uploading)
+        return [job for job in uploading if self._members.clock - self._written_at[job] >= HOLD_S]
+
+    async def delete_upload(self, job: str) -> None:
+        if job not in self.abandoned_uploads():
+            return
+        upload = self.records[job]
         log.info("job %s is deleted, since its upload has stopped", upload.id)
         self.learn(
             await self._registry.update_job(
                 upload.id, lambda record: record.erased() if record.serial == upload.serial else record
             )
         )
+
+
+def _follows(record: JobRecord, known: JobRecord) -> bool:
+    """Whether it is the known one, or comes from it, as far as its tokens reach back."""
+    back = record.serial - known.serial
+    return back >= 0 and (
+        back >= len(record.writes) or not known.writes or record.writes[-1 - back] == known.writes[-1]
+    )

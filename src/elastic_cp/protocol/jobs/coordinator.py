@@ -11,7 +11,7 @@ import math
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import JobRecord, Source, State
 from elastic_cp.protocol.core.tasks import Signal, first, now
 from elastic_cp.protocol.epochs.allocation import Claim, Share
@@ -30,7 +30,7 @@ from elastic_cp.protocol.epochs.view import (
 from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.jobs.attempt import MOST_FRUITLESS_EPOCHS, Attempt
 from elastic_cp.protocol.jobs.upgrading import upgraded
-from elastic_cp.protocol.jobs.watching import Watch
+from elastic_cp.protocol.jobs.watching import Watch, is_past_input
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
 from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.messages import Ready, Sealed
@@ -73,6 +73,8 @@ class Coordinator:
         self._missed: set[str] = set()
         """Refusals for want of a readable file, since training last began."""
         self._blind = Blind()
+        self._reads_on_drained = False
+        """The job has stalled without the drained machines, which may have input that it has yet to load."""
 
     def learn(self, record: JobRecord) -> None:
         self._newest = record
@@ -86,6 +88,11 @@ class Coordinator:
 
     def roles(self) -> dict[str, set[str]]:
         return self._attempt.roles() if self._attempt else {}
+
+    def nodes(self) -> set[str]:
+        """The ids of those that it uses, or is about to."""
+        shares = (self._claim.share, self._attempt and self._attempt.view.share)
+        return {node.id for share in shares if share for node in share.members}
 
     def progress(self) -> m.Progress:
         writer, attempt = self._writer, self._attempt
@@ -199,19 +206,38 @@ class Coordinator:
         attempt = await self._open(share or Share.of_all(members.usable()))
         if share is None and not ranks.are_fitted(writer.record):
             share = await self._take_share()
-            if share != attempt.view.share:
+            if share is None or self._with_readers(share) != attempt.view.share:
                 await self._raise_epoch(None)
                 attempt = await self._open(await self._take_share() or await self._queue())
         await self._watch.over(attempt, attempt.fit(self._earned.get(writer.record.rank), self._on_running))
 
     async def _open(self, share: Share) -> Attempt:
         self._began_at = now()
-        self._attempt = attempt = Attempt(View(self._cluster, self._writer, self._blind, share))
+        view = View(self._cluster, self._writer, self._blind, self._with_readers(share))
+        self._attempt = attempt = Attempt(view)
         await self._watch.over(attempt, attempt.look())
         if attempt.inputs:
             self._claim.sources = attempt.inputs.sources
             self._cluster.allocation.join(self._claim)
         return attempt
+
+    def _with_readers(self, share: Share) -> Share:
+        if not (readers := self._drained_readers() if self._reads_on_drained else []):
+            return share
+        return Share(
+            sorted({*share.members, *readers}, key=lambda node: node.id), share.workers, share.keepers
+        )
+
+    def _drained_readers(self) -> list[Member]:
+        """They get no work and no copies. The watch leaves them once the blocks are stored."""
+        members, sources = self._cluster.members, self._claim.sources
+        if is_past_input(self._writer.record):
+            return []
+        places = {
+            place for s in sources for place in (s.upload.stored.holders if s.upload else s.machines or ())
+        }
+        drained = filter(members.roster.is_drained, members.alive())
+        return [node for node in drained if not sources or places & {node.id, node.machine}]
 
     async def _take_share(self) -> Share | None:
         """The ledger learns of the jobs' turns in the order in which they were given."""
@@ -248,6 +274,10 @@ class Coordinator:
         if view.workers != Share.of_all(view.usable).workers:  # Other nodes may have what it lacks.
             self._claim.wants_all = True
             return None
+        if view.opened and not self._reads_on_drained and self._drained_readers():
+            self._reads_on_drained = True
+            return None
+        self._reads_on_drained = False
         await self._writer.set_state("stalled", str(stall))
         self._cluster.allocation.leave(self._claim)
         await self._stalls.wait_out(stall, view)

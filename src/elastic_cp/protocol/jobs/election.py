@@ -3,7 +3,7 @@
 The leader rewrites its lease in the ledger twice a second. A node takes the lease only if its heartbeats go
 unanswered and it sees the lease's revision stand still for its length, by its own clock. The first in line
 does not wait if it has seen the leader end. Two nodes may both believe that they lead; the epoch in each
-job's record keeps that harmless.
+job's record keeps that harmless. A leader ends when the ledger goes back, and no node leads twice in a term.
 
 Only the successors, who speak to the root of the tree, watch the lease closely. Every other node asks the
 ledger one cheap question at a time, at random moments and ever more rarely, so that they cannot swamp it.
@@ -53,6 +53,8 @@ class Election:
         self._turn = self._random.random()
         """Its place among nodes that would otherwise all act at once."""
         self._led_until = -math.inf
+        self._led_in = 0
+        """The last term in which it led."""
 
     async def run(self) -> None:
         while True:
@@ -84,7 +86,7 @@ class Election:
                 if complaint is None:
                     log.info("%s", complaint := str(error))
             else:
-                if lease is not None and lease.leader == self._me:
+                if lease is not None and lease.leader == self._me and lease.term > self._led_in:
                     return lease, revision
                 if following.lease != followed:  # A leader has called meanwhile.
                     continue
@@ -99,13 +101,18 @@ class Election:
                     return None
                 due_in_s = self._due_in_s(now() - watched_since - stagger_s)
                 if due_in_s <= 0:
-                    mine = Lease(self._me, lease.term + 1 if lease else 1)
+                    mine = Lease(self._me, self._next_term(lease))
                     if claimed := await self._registry.claim_lease(mine, revision):
                         return mine, claimed
                     if now() - began < LOOK_EVERY_S:  # The winner can be followed at once.
                         continue
             await asyncio.sleep(self._pause_s(now() - began, due_in_s))
         return None
+
+    def _next_term(self, lease: Lease | None) -> int:
+        """Also above those that a ledger which has gone back no longer knows, since nodes still do."""
+        known = (lease, self._following.pulse.lease)
+        return 1 + max([self._led_in, *(each.term for each in known if each)])
 
     async def _look(self) -> tuple[Lease | None, int]:
         return await (
@@ -161,7 +168,7 @@ class Election:
         has_ended = isinstance(following.failure, Unreachable) and following.failure.gone
         is_lost = (has_ended or following.silent_s >= following.pulse.silence_s) and following.lease != lease
         predecessor = following.lease.leader if following.lease and is_lost else None
-        self.leader = self._make_leader(lease)
+        self.leader, self._led_in = self._make_leader(lease), lease.term
         self.leader.root.renewal_due_at += self._slack_s()
         following.follow(lease)
         following.leads = True
@@ -172,14 +179,17 @@ class Election:
             self.leader, self._led_until, following.leads = None, now(), False
 
     async def _renew(self, leader: Leader, lease: Lease, revision: int) -> None:
-        """Returns when another node has the lease."""
+        """Returns when another node has the lease, or the ledger has lost a renewal and so gone back."""
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
             if leader.root.defends_lease() and (renewed := await self._registry.claim_lease(lease, revision)):
                 revision = renewed
             else:
-                found, revision = await self._registry.lease()
-                if found != lease:
+                known, (found, revision) = revision, await self._registry.lease()
+                if revision < known:
+                    log.info("the ledger has gone back: it lacks a renewal of the lease")
+                if found != lease or revision < known:
                     self._following.follow(found)
                     return
+            leader.heard_from_ledger()
             leader.root.renewal_due_at = now() + self._slack_s()

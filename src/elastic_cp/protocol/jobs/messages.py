@@ -16,10 +16,15 @@ class NodeStatus(msgspec.Struct, frozen=True):
     alive: bool
     roles: tuple[str, ...] = ()
     drained: bool = False
-    released: bool = False
-    """Drained, without a role, and with its files copied elsewhere: safe to stop."""
+    in_the_way: tuple[str, ...] = ("no leader answers",)
+    """If it is drained: why jobs cannot yet do without its machine."""
     expected: bool = False
     """In the roster, and neither heard from nor given up since this leader began."""
+
+    @property
+    def released(self) -> bool:
+        """Safe to stop, as far as the jobs go."""
+        return self.drained and not self.in_the_way
 
 
 class ListNodes(Request[list[NodeStatus]], frozen=True):

@@ -30,6 +30,7 @@ from elastic_cp.protocol.nodes.heartbeats import (
     Pulse,
     Rouse,
 )
+from elastic_cp.protocol.nodes.twins import NameTaken
 
 GRACE_S = 0.5
 """An answer that is this much later than the next heartbeat is overdue."""
@@ -136,6 +137,8 @@ class Following:
 
     async def run(self) -> None:
         while True:
+            if self.pulse.refuses == self._me.incarnation:
+                raise NameTaken(f"another running machine is named {self._me.machine}")
             self._new_lease.clear()
             if self.lease is None:
                 await self._new_lease.wait()
@@ -143,7 +146,7 @@ class Following:
                 await first(self._new_lease.wait(), self._keep_beating(self.lease))
 
     async def _keep_beating(self, lease: Lease) -> None:
-        while lease == self.lease:
+        while lease == self.lease and self.pulse.refuses != self._me.incarnation:
             self._hurry.clear()
             began, parent, beats = now(), self.parent, list[Awaitable[None]]()
             if parent is not None:

@@ -62,6 +62,8 @@ class Pulse(msgspec.Struct, frozen=True, kw_only=True):
     """Unless the receiver has them."""
     heard: int = 0
     """The `serial` of the lines that the sender has from the receiver."""
+    refuses: str = ""
+    """The incarnation of a node that must end, since another machine has its machine's name."""
 
 
 class Line(msgspec.Struct, frozen=True, array_like=True):

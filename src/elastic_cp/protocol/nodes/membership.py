@@ -14,11 +14,14 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from elastic_cp.protocol.core.mesh import Mesh, arrange
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, TICK_S, Line
+from elastic_cp.protocol.nodes.twins import Twin, are_twins, is_stand_in, stand_in
 
 SUSPECT_AFTER_S = 3.0
 """A silence then shows as a stall, which is due within 5 s."""
@@ -78,10 +81,17 @@ class Membership:
         """By their voucher's address. The time stands for each one's `heard_at`."""
         self._watched: dict[str, Presence] = {}
         """All other nodes."""
+        self._on_machine: dict[str, set[str]] = defaultdict(set)
+        self.twins: dict[Member, Twin] = {}
+        """Nodes that are heard, and not taken in because their machine's name is in use."""
+        self._forgotten_at: dict[str, float] = {}
+        """Nodes that were forgotten while they seemed alive. That may be old news, so they must prove it."""
         self.roster = Roster()
         self.changed = Signal()
         self.generation = 0
         """Rises whenever the nodes that are alive or usable change."""
+        self.drain_serial = 0
+        """Rises whenever a drain begins or is undone."""
         self.clock = 0.0
         self._ticked_at = now
         self._awake_from = -math.inf
@@ -106,12 +116,28 @@ class Membership:
         for node in self.roster.members.keys() - roster.members.keys():
             if node in self.nodes and not self.nodes[node].alive:
                 del self.nodes[node], self._watched[node]
+            elif node in self.nodes:
+                self._forgotten_at[node] = self.clock
         for node, member in roster.members.items():
+            self._forgotten_at.pop(node, None)
             if node not in self.nodes:
                 self._enter(member, False if node in roster.absent else None)
         before, self.roster = self.roster, roster
+        self.drain_serial += before.drained != roster.drained
         if (before.members.keys(), before.drained) != (roster.members.keys(), roster.drained):
             self._change()
+
+    def enrolled(self, alive: Sequence[Member], roster: Roster) -> Roster:
+        """With those of these nodes that are still alive. The same object if that is no news."""
+        forgotten = self._forgotten_at.keys() | (self.roster.members.keys() - roster.members.keys())
+        new = [*filter(self.is_alive, alive), *filter(is_stand_in, self.known())]
+        members = roster.members | {member.id: member for member in new if member.id not in forgotten}
+        homes = {member.home for member in alive}
+        members = {
+            node: each for node, each in members.items() if not (is_stand_in(each) and each.home in homes)
+        }
+        enrolled = replace(roster, members=members, absent=self.absent())
+        return roster if enrolled == roster else enrolled
 
     def hear_all(self, lines: Sequence[Line], before: Sequence[Line]) -> None:
         """A heartbeat's, and those of its sender's last. It drops a node only once that is late."""
@@ -133,6 +159,8 @@ class Membership:
     def hear(self, line: Line, voucher: str) -> Presence | None:
         """None if the line is out of date."""
         member, unreachable, missed = line.member, line.unreachable, line.missed
+        if not self.is_alive(member) and self._is_twin(member):
+            return None
         presence = self._watching(self.nodes.get(member.id) or self._enter(member, None))
         is_hearsay = voucher != member.address
         if is_hearsay and (
@@ -196,6 +224,7 @@ class Membership:
             if 0 < presence.aside_until <= self.clock:
                 presence.aside_until = 0.0
                 self._change()
+        self._judge_strangers()
         if (suspects := self.suspects()) != self._suspects:
             log.info("suspected of being down: %s", " ".join(member.id for member in suspects) or "none")
             self._suspects = suspects
@@ -233,7 +262,13 @@ class Membership:
 
     def settled(self) -> bool:
         """Whether every node of the roster has been heard from or given up."""
-        return all(presence.alive is not None for presence in self._watched.values())
+        is_judged = all(twin.is_refused for twin in self.twins.values())
+        return is_judged and all(presence.alive is not None for presence in self._watched.values())
+
+    def refuses(self, member: Member) -> bool:
+        """Not before the next leader would know of it."""
+        twin = self.twins.get(member)
+        return twin is not None and twin.is_refused and stand_in(member).id in self.roster.members
 
     @functools.cached_property
     def hears_most(self) -> bool:
@@ -244,6 +279,10 @@ class Membership:
     def is_alive(self, member: Member) -> bool:
         presence = self.nodes.get(member.id)
         return presence is not None and bool(presence.alive) and presence.member == member
+
+    def is_usable(self, member: Member) -> bool:
+        """As a first choice."""
+        return self.is_alive(member) and not (self.is_aside(member) or self.roster.is_drained(member))
 
     def is_aside(self, member: Member) -> bool:
         return member.id in self.nodes and self.nodes[member.id].aside_until > 0
@@ -316,7 +355,40 @@ class Membership:
         needed = set(filter(self.is_aside_for_cut, self.usable()))
         return bool(needed) and any(leader in cut and needed.intersection(cut) for cut in self.cuts(0.0))
 
+    def _is_twin(self, member: Member) -> bool:
+        namesakes = (self.nodes[node] for node in self._on_machine[member.machine] if node in self.nodes)
+        rivals = [each for each in namesakes if each.alive is not False and are_twins(each.member, member)]
+        if not rivals:
+            self.twins.pop(member, None)
+            return False
+        twin = self.twins.setdefault(member, Twin(self.clock, self.clock))
+        twin.heard_at = self.clock
+        if not twin.is_refused and any(
+            self._watching(each).heard_at > twin.since + self.patience_s for each in rivals
+        ):
+            log.info("%s at %s is refused: another machine has its name", member.id, member.address)
+            twin.is_refused = True
+            self._enter(stand_in(member), False)
+            self._change()
+        return True
+
+    def _judge_strangers(self) -> None:
+        """Lets go of twins that have fallen silent, and of forgotten nodes that are indeed gone."""
+        for member in [
+            member for member, twin in self.twins.items() if self.clock - twin.heard_at > self.patience_s
+        ]:
+            del self.twins[member]
+            self._change()
+        for node, forgotten_at in list(self._forgotten_at.items()):
+            presence = self._watching(self.nodes[node])
+            if not presence.alive:
+                del self.nodes[node], self._watched[node]
+            if not presence.alive or presence.heard_at > forgotten_at + self.patience_s:
+                del self._forgotten_at[node]
+                self._change()
+
     def _enter(self, member: Member, alive: bool | None) -> Presence:
+        self._on_machine[member.machine].add(member.id)
         self.nodes[member.id] = self._watched[member.id] = Presence(member, self.clock, alive)
         return self.nodes[member.id]
 

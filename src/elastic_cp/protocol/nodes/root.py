@@ -114,7 +114,8 @@ class Root:
             successor=is_few or is_aside or (receiver is not None and receiver.address in self._direct),
             fit_to_lead=now() - self.renewal_due_at < members.patience_s
             and not (members.is_aside(me) or may_hold_more),
-            catalog=self._catalog(),
+            catalog="" if receiver in members.twins else self._catalog(),
+            refuses=receiver.incarnation if receiver and members.refuses(receiver) else "",
             places=self._places if self._places.version not in ("", places) else None,
         )
 

@@ -4,11 +4,10 @@ The holders in the ledger say where a file was made durable. What a node has now
 every read checks the checksum, so an old or empty disk can only look like a missing copy.
 """
 
-import asyncio
+import dataclasses
 import itertools
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -19,15 +18,18 @@ from elastic_cp.protocol.core.records import Folder, JobRecord, Stored
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.storage.messages import Copy, ListFolders, Located, Scrub
 
-COPY_TIMEOUT_S = 300.0
+SCRUB_TIMEOUT_S = 300.0
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Inventory:
     holders: dict[str, list[Member]]
     """By file name."""
     unreadable: frozenset[str] = frozenset()
     """Files of which every copy failed at its last reading."""
+    silent: frozenset[Member] = frozenset()
+    """Nodes that gave no listing."""
+    is_usable: Callable[[Member], bool] = lambda _: True
 
     @classmethod
     async def take(
@@ -48,12 +50,14 @@ class Inventory:
 
     @classmethod
     def from_listings(cls, listings: Iterable[tuple[Member, Mapping[str, list[str]] | None]]) -> "Inventory":
-        holders = defaultdict(list)
+        holders, silent = defaultdict(list), set()
         for member, listing in listings:
+            if listing is None:
+                silent.add(member)
             for path, names in (listing or {}).items():
                 for name in names:
                     holders[f"{path}/{name}"].append(member)
-        return cls(dict(holders))
+        return cls(dict(holders), silent=frozenset(silent))
 
     @classmethod
     async def for_files(
@@ -62,15 +66,19 @@ class Inventory:
         """A copy whose last reading failed counts only where there is no other."""
         readable = await cls.take(caller, members, folders_of(names), timeout_s, readable_only=True)
         wanting = folders_of(name for name in names if not readable.of(name))
-        others = (await cls.take(caller, members, wanting, timeout_s)).holders
-        return cls(others | readable.holders, frozenset(others.keys() - readable.holders.keys()))
+        others = await cls.take(caller, members, wanting, timeout_s)
+        unreadable = frozenset(others.holders.keys() - readable.holders.keys())
+        return cls(others.holders | readable.holders, unreadable, readable.silent | others.silent)
 
     def of(self, name: str) -> list[Member]:
         return self.holders.get(name, [])
 
     def locate(self, folder: Folder, index: int) -> Located:
-        name = folder.name(index)
-        return Located(name, folder.files[index].checksum, tuple(member.address for member in self.of(name)))
+        return self.source(folder.name(index), folder.files[index])
+
+    def source(self, name: str, file: Stored) -> Located:
+        last = tuple(member.address for member in self.of(name) if not self.is_usable(member))
+        return Located(name, file.checksum, tuple(member.address for member in self.of(name)), last)
 
     def adds_to(self, earlier: "Inventory") -> bool:
         return any(not set(holders) <= set(earlier.of(name)) for name, holders in self.holders.items())
@@ -91,52 +99,89 @@ async def repair(
     known: Sequence[Member],
     timeout_s: float,
 ) -> tuple[dict[str, Stored], bool]:
-    """Brings every file to its number of copies on usable machines.
+    """Returns the files with their holders as they now are, and whether no copy is wanting."""
+    inventory = await replace_copies(caller, files, alive, usable, known, timeout_s)
+    mended, wanting = tally(files, inventory, usable)
+    return mended, not wanting
 
-    Returns the files with their holders as they now are, and whether no copy is wanting.
+
+async def replace_copies(
+    caller: Caller,
+    files: Mapping[str, Stored],
+    alive: Sequence[Member],
+    usable: Sequence[Member],
+    known: Sequence[Member],
+    timeout_s: float,
+) -> Inventory:
+    """Brings every file to its number of copies on usable machines, and returns where they then are.
+
+    A copy may take any time, so the caller must stop this when a usable node is lost.
     """
-    if not usable:
-        return {}, False
     inventory = await Inventory.for_files(caller, alive, files, timeout_s)
+    inventory = dataclasses.replace(inventory, is_usable=set(usable).__contains__)
+    if not usable or not (
+        wanting := [name for name in _wanting(files, inventory, usable) if inventory.of(name)]
+    ):
+        return inventory
     keepers, copies = placement.keepers(usable, known), placement.copy_count(usable)
-    complete, copied = True, dict[str, int]()
 
-    async def mend(turn: int, name: str) -> Stored:
-        nonlocal complete
-        file, found = files[name], list(inventory.of(name))
-        kept = [member for member in found if member.id in keepers]
-        start = turn % len(usable)
+    async def mend(turn: int, name: str) -> None:
+        kept = list(filter(inventory.is_usable, inventory.of(name)))
+        start, source = turn % len(usable), inventory.source(name, files[name])
         nearby = keepers[kept[0].id] if kept else []
-        source = Located(name, file.checksum, tuple(member.address for member in found))
         for target in itertools.islice(itertools.chain(nearby, usable[start:], usable[:start]), 64):
             machines = {member.machine for member in kept}
-            if len(machines) >= copies or not found:
+            if len(machines) >= copies:
                 break
             if target.machine not in machines and await _copy(caller, target, source):
                 kept.append(target)
-                found.append(target)
-                copied[name] = len(found)
-        holders = [member.id for member in found]
-        if len({member.machine for member in kept}) < copies:
-            complete = False
-            holders += file.holders
-        return replace(file, holders=tuple(dict.fromkeys(holders)))
 
-    mended = await every(itertools.starmap(mend, enumerate(files)))
-    if copied and complete:  # Reading a file to copy it may have shown that a listed copy was damaged.
-        after = await Inventory.for_files(caller, alive, copied, timeout_s)
-        complete = all(len(after.of(name)) >= count for name, count in copied.items())
-    return dict(zip(files, mended, strict=True)), complete
+    await every(itertools.starmap(mend, enumerate(wanting)))
+    # A copy was lost, so the next loss may be near. Those that are left count only if they can still be read.
+    held = _by_holder({name: (files[name], [each.id for each in inventory.of(name)]) for name in wanting})
+    await _have_read(caller, held, usable)
+    return await Inventory.for_files(caller, alive, files, timeout_s)
+
+
+def tally(
+    files: Mapping[str, Stored], inventory: Inventory, usable: Sequence[Member]
+) -> tuple[dict[str, Stored], list[str]]:
+    """The files with their holders, and those with too few copies. These keep their absent holders too."""
+    wanting = _wanting(files, inventory, usable)
+    holders = {name: [member.id for member in inventory.of(name)] for name in files}
+    for name in wanting:
+        holders[name] += files[name].holders
+    mended = {
+        name: replace(file, holders=tuple(dict.fromkeys(holders[name]))) for name, file in files.items()
+    }
+    return mended, wanting
+
+
+def _wanting(names: Iterable[str], inventory: Inventory, usable: Sequence[Member]) -> list[str]:
+    copies, counted = placement.copy_count(usable), set(usable)
+    return [
+        name
+        for name in names
+        if len({member.machine for member in inventory.of(name) if member in counted}) < copies
+    ]
 
 
 async def scrub(caller: Caller, files: Mapping[str, Stored], alive: Sequence[Member]) -> None:
     """Has the holders read their copies, so that the next repair finds the damaged ones missing."""
+    await _have_read(caller, _by_holder({name: (file, file.holders) for name, file in files.items()}), alive)
+
+
+def _by_holder(files: Mapping[str, tuple[Stored, Iterable[str]]]) -> dict[str, dict[str, int]]:
     held: dict[str, dict[str, int]] = defaultdict(dict)
-    for name, file in files.items():
-        for holder in file.holders:
+    for name, (file, holders) in files.items():
+        for holder in holders:
             held[holder][name] = file.checksum
+    return held
+
+
+async def _have_read(caller: Caller, held: Mapping[str, dict[str, int]], alive: Sequence[Member]) -> None:
     await every(
-        ask(caller, node.address, Scrub(held[node.id]), COPY_TIMEOUT_S) for node in alive if node.id in held
+        ask(caller, node.address, Scrub(held[node.id]), SCRUB_TIMEOUT_S) for node in alive if node.id in held
     )
 
 
@@ -173,8 +218,7 @@ def with_holders(record: JobRecord, mended: Mapping[str, Stored]) -> JobRecord:
 
 async def _copy(caller: Caller, target: Member, file: Located) -> bool:
     try:
-        async with asyncio.timeout(COPY_TIMEOUT_S):
-            await caller.call(target.address, Copy(file))
-    except (Refused, Unreachable, TimeoutError):
+        await caller.call(target.address, Copy(file))
+    except (Refused, Unreachable):
         return False
     return True

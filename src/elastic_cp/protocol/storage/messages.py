@@ -12,6 +12,8 @@ class Located(msgspec.Struct, frozen=True, array_like=True):
     name: str
     checksum: int
     addresses: tuple[str, ...]
+    last: tuple[str, ...] = ()
+    """Those of them to ask last: given up, set aside or drained."""
 
 
 class Keeper(msgspec.Struct, frozen=True, array_like=True):
@@ -43,6 +45,8 @@ class Sweep(Request[dict[str, Retention]], frozen=True):
     jobs: tuple[str, ...]
     catalog: str
     to_leader: bool = False
+    fresh: bool = False
+    """No node on the way may answer from memory."""
 
 
 class Put(Request[None], frozen=True):

@@ -16,18 +16,22 @@ class Retentions:
         self._catalog = ""
         self._known: dict[str, Retention | None] = {}
         self._asking = asyncio.Lock()
+        self._vouched = False
+        """Whether the leader has answered since this node started. Its disk may have been restored with the
+        ledger, and what the nodes above remember would then delete the restored files."""
 
     async def of(self, request: Sweep) -> dict[str, Retention]:
         """As of the asker's catalog or a later one."""
         following = self._following
         async with asyncio.timeout(TIMEOUT_S), self._asking:
-            if self._catalog != request.catalog:
+            if self._catalog != request.catalog or request.fresh:
                 self._catalog, self._known = request.catalog, {}
             if unknown := tuple(job for job in request.jobs if job not in self._known):
                 if following.lease is None:
                     raise Unreachable("there is no leader")
                 above = following.above
-                asked = Sweep(unknown, request.catalog, to_leader=above is None)
+                asked = Sweep(unknown, request.catalog, above is None, request.fresh or not self._vouched)
                 found = await self._peers.call(above or following.lease.leader.address, asked)
                 self._known |= {job: found.get(job) for job in unknown}
+                self._vouched = True
             return {job: kept for job in request.jobs if (kept := self._known[job])}

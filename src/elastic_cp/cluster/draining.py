@@ -1,0 +1,42 @@
+"""Whether the ledger can do without its drained hosts. Only the hosts know which of them vote."""
+
+import asyncio
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.ledger.etcd_process import ledger_hosts_of
+from elastic_cp.cluster.ledger.operating import ask_reports
+from elastic_cp.cluster.network import addresses, sockets
+from elastic_cp.protocol.core.ports import Network
+from elastic_cp.protocol.jobs.messages import NodeStatus
+
+
+async def with_ledger(
+    config: ClusterConfig, network: Network, nodes: Sequence[NodeStatus]
+) -> list[NodeStatus]:
+    """The nodes, with the ledger in the way of drained hosts that it needs. All of them may be stopped."""
+    staying = {node.member.machine for node in nodes if not node.drained}
+    leaving = {
+        node.member.machine: sockets.split_address(node.member.address)[0]
+        for node in nodes
+        if node.member.on_ledger_host and node.alive and node.member.machine not in staying
+    }
+    if not leaving:
+        return list(nodes)
+    hosts = ledger_hosts_of(config)
+    reports = await ask_reports(network, hosts)
+    voters = {name for name, report in reports.items() if report.votes and not report.standing.is_learner}
+    others = [host.hostname for host in hosts if host.hostname not in voters]
+    idle = (await asyncio.to_thread(addresses.resolve_those_known, others)).values()
+    left = max(0, len(voters) - sum(address not in idle for address in leaving.values()))
+    if 2 * left > len(hosts):
+        return list(nodes)
+    reason = (
+        f"it keeps the ledger, which needs {len(hosts) // 2 + 1} of {len(hosts)} hosts and would have {left}"
+    )
+    return [
+        replace(node, in_the_way=(*node.in_the_way, reason)) if node.member.machine in leaving else node
+        for node in nodes
+    ]

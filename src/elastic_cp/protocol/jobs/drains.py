@@ -1,0 +1,155 @@
+"""What keeps a drained machine from being safe to stop. It is worked out whenever a client asks.
+
+A job is in the way while it can still write there, while it may need input that lies there, and while the
+machine may hold a file of it that has too few copies elsewhere. The last is judged by a count of the copies
+that began after the job could last write there, and only holders that are usable now are believed.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass
+
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.epochs.view import Cluster, some
+from elastic_cp.protocol.jobs.catalog import Catalog
+from elastic_cp.protocol.storage.inventory import Inventory
+
+LOOKING = "the leader is looking at the jobs"
+
+
+@dataclass(frozen=True)
+class Closed:
+    """The drained nodes to which a job can write no more."""
+
+    drain_serial: int
+    nodes: frozenset[str]
+
+
+class Drains:
+    def __init__(
+        self, cluster: Cluster, catalog: Catalog, nodes_of: Callable[[str], Collection[str]]
+    ) -> None:
+        """`nodes_of` gives the ids of the nodes that a job has been given."""
+        self._cluster, self._members, self._catalog, self._nodes_of = (
+            cluster,
+            cluster.members,
+            catalog,
+            nodes_of,
+        )
+        self._looked_at = -1
+        """The `drain_serial` before the ledger was last read."""
+        self._earlier: set[str] = set()
+        """The jobs that it then held. A later one puts no file on a drained node."""
+        self._inputs: dict[tuple[str, int], dict[frozenset[str], str]] = {}
+        """By job and run: each set of machines that alone has some input files, with one of those."""
+        self._counts: dict[str, tuple[Closed, dict[str, set[frozenset[Member]]]]] = {}
+        """By job, then by drained node: all the holders of each file that it may have."""
+        self._loans: dict[str, tuple[float, set[str]]] = {}
+        """By name: when each ends, and all the nodes that it has had."""
+
+    def note_loan(self, name: str, seconds: float, nodes: Iterable[Member]) -> None:
+        self._loans = {other: loan for other, loan in self._loans.items() if now() < loan[0]}
+        _, earlier = self._loans.get(name, (0.0, set()))
+        self._loans[name] = now() + seconds, earlier | {node.id for node in nodes}
+
+    async def look(self) -> None:
+        """Reads what the catalog does not hold."""
+        if not self._members.roster.drained:
+            self._counts.clear()
+            return
+        if (serial := self._members.drain_serial) != self._looked_at:
+            await self._catalog.scan()
+            self._earlier = set(self._catalog.records)
+            self._looked_at = serial
+        reading = {(r.id, r.run): r for r in self._catalog.records.values() if _may_read_input(r)}
+        self._inputs = {key: places for key, places in self._inputs.items() if key in reading}
+        for key, record in reading.items():
+            if key not in self._inputs and (inputs := await self._cluster.registry.inputs(record)):
+                self._inputs[key] = {frozenset(s.machines): s.name for s in inputs.sources if s.machines}
+
+    def closed_to(self, record: JobRecord) -> Closed:
+        serial = self._members.drain_serial
+        if not self._members.roster.drained or serial != self._looked_at or self._may_write_anywhere(record):
+            return Closed(serial, frozenset())
+        return Closed(serial, frozenset(node.id for node in self._drained()) - {*self._nodes_of(record.id)})
+
+    def note_copies(
+        self, job: str, closed: Closed, names: Iterable[str], found: Inventory, asked: list[Member]
+    ) -> None:
+        """`closed` is as it was before the job's files were named, and the nodes asked."""
+        if closed.nodes:
+            groups = {frozenset(found.of(name)) for name in names}
+            answered = {node.id for node in asked if node not in found.silent}
+            held = {node: set() if node in answered else groups for node in closed.nodes}
+            for group in groups:
+                for node in closed.nodes.intersection(member.id for member in group):
+                    held[node].add(group)
+            self._counts[job] = closed, held
+
+    def obstacles(self) -> dict[str, tuple[str, ...]]:
+        """By machine, for those with a drained node. It is stopped as a whole, so its nodes share them."""
+        if not (drained := self._drained()):
+            return {}
+        if self._looked_at != self._members.drain_serial or not self._members.settled():
+            return {node.machine: (LOOKING,) for node in drained}
+        usable = set(self._members.usable())
+        copies, others = placement.copy_count(list(usable)), {node.machine for node in usable}
+        jobs: dict[str, dict[str, list[str]]] = {node.machine: defaultdict(list) for node in drained}
+        for node in drained:
+            for name, (until, lent) in self._loans.items():
+                if node.id in lent and now() < until:
+                    jobs[node.machine]["is still using it"].append(name)
+            for record in self._catalog.records.values():
+                reason = self._use_by(record, node, others) or self._files_on(record, node, usable, copies)
+                if reason:
+                    jobs[node.machine][reason].append(record.id)
+        return {
+            machine: tuple(f"job {some(sorted({*ids}))} {reason}" for reason, ids in reasons.items())
+            for machine, reasons in jobs.items()
+        }
+
+    def _use_by(self, record: JobRecord, node: Member, others: set[str]) -> str | None:
+        if record.ended:
+            return None
+        if node.id in self._nodes_of(record.id):
+            return "is still using it"
+        if self._may_write_anywhere(record):
+            return "is being uploaded" if record.uploading else "is being taken over"
+        if not _may_read_input(record) or node.machine in others:
+            return None
+        if (places := self._inputs.get((record.id, record.run))) is None:
+            return "may have input on it" if record.id in self._earlier else None
+        needed = (
+            path for machines, path in places.items() if node.machine in machines and not machines & others
+        )
+        return next((f"has yet to load {path} from it" for path in needed), None)
+
+    def _files_on(self, record: JobRecord, node: Member, usable: set[Member], copies: int) -> str | None:
+        closed, held = self._counts.get(record.id, (None, {}))
+        if closed and closed.drain_serial == self._looked_at and node.id in held:
+            if all(len({each.machine for each in group & usable}) >= copies for group in held[node.id]):
+                return None
+            reason = f"has files on it that are not yet on {copies} other machines"
+        elif record.id in self._earlier:
+            reason = "may have files on it"
+        else:
+            return None
+        return None if record.deleted else reason
+
+    def _may_write_anywhere(self, record: JobRecord) -> bool:
+        """By a client that chose its nodes before the drain, or in an epoch of an earlier leader."""
+        if record.ended:
+            return False
+        return record.id in self._earlier if record.uploading else 0 < record.term < self._cluster.term
+
+    def _drained(self) -> list[Member]:
+        return list(filter(self._members.roster.is_drained, self._members.known()))
+
+
+def _may_read_input(record: JobRecord) -> bool:
+    return not (
+        record.ended or record.uploading or record.uploads or (record.layout and record.layout.loaded)
+    )

@@ -1,0 +1,85 @@
+"""Getting a stored file from one of its holders.
+
+A fetch has no time limit, since a large file on a slow link needs any time. Each way to stand still has its
+own end: the network notices a dead path, a holder gives up on its hung disk, and a paused holder answers no
+greeting. Holders are asked one by one. The next is asked beside one that is silent or very slow.
+"""
+
+import asyncio
+import contextlib
+import zlib
+from collections.abc import Awaitable, Callable
+
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.core.peers import GreetUrgently, Peers
+from elastic_cp.protocol.core.ports import Refused, Unreachable
+from elastic_cp.protocol.core.tasks import first, first_found
+from elastic_cp.protocol.storage.messages import Get, Located
+
+GREET_EVERY_S = 1.0
+"""While a holder's answer is awaited. One that takes as long again over a greeting counts as silent."""
+GIVE_UP_SILENCES = 2
+SLOW_S = 120.0
+
+
+class Fetch:
+    def __init__(
+        self, peers: Peers, me: str, file: Located, checksum: Callable[[Array], Awaitable[int]]
+    ) -> None:
+        self._peers, self._me, self._file, self._checksum = peers, me, file, checksum
+        self._failures: dict[str, str] = {}
+        self._cut_off: list[str] = []
+
+    async def run(self, *, insist: bool) -> Array:
+        file, me = self._file, self._me
+        # Many nodes may want one file at once, so each has its own order of the holders.
+        order = sorted(
+            file.addresses, key=lambda each: (each != me, each in file.last, zlib.crc32((each + me).encode()))
+        )
+        data = await self._in_turn(order) if order else None
+        if data is None and insist:
+            # On all at once, since the end that is cut off from more machines gets the blame.
+            pressed = [self._ask(each, self._peers.press, asyncio.Event()) for each in self._cut_off]
+            data = await first_found(pressed)
+        if data is None:
+            why = "; ".join(self._failures.values())
+            raise Refused("missing", f"no copy of {file.name} could be read ({why})")
+        return data
+
+    async def _in_turn(self, addresses: list[str]) -> Array | None:
+        doubted = asyncio.Event()
+
+        async def others() -> Array | None:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(doubted.wait(), SLOW_S)
+            return await self._in_turn(addresses[1:]) if addresses[1:] else None
+
+        return await first_found([self._ask(addresses[0], self._peers.call, doubted), others()])
+
+    async def _ask(
+        self, address: str, call: Callable[[str, Get], Awaitable[Array]], doubted: asyncio.Event
+    ) -> Array | None:
+        request = Get(self._file.name, self._file.checksum)
+        try:
+            data = await first(call(address, request), self._fail_at_silence(address, doubted))
+            if await self._checksum(data) == self._file.checksum:
+                return data
+            self._failures[address] = f"the copy from {address} was damaged on its way"
+        except (Refused, Unreachable, TimeoutError) as error:
+            self._failures[address] = str(error) or f"{address} did not answer"
+            if isinstance(error, Unreachable) and not error.gone:
+                self._cut_off.append(address)
+        doubted.set()
+        return None
+
+    async def _fail_at_silence(self, address: str, doubted: asyncio.Event) -> Array:
+        while True:
+            await asyncio.sleep(GREET_EVERY_S)
+            doubt = asyncio.get_running_loop().call_later(GREET_EVERY_S, doubted.set)
+            try:
+                async with asyncio.timeout(GIVE_UP_SILENCES * self._peers.silence_s):
+                    await self._peers.call(address, GreetUrgently())
+            except (Refused, Unreachable):  # The request itself fails if its path is broken too.
+                doubted.set()
+            finally:
+                doubt.cancel()

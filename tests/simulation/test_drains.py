@@ -1,0 +1,179 @@
+""" "Safe to stop" is true when it is said, and a drain stalls no job."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation import inputs, users
+from tests.simulation.checkers.records import is_sound, kept_files
+from tests.simulation.scenarios import (
+    finished,
+    followers,
+    holders,
+    play,
+    request,
+    scenario,
+    training,
+    written,
+)
+from tests.simulation.world import World
+
+
+async def reasons(world, machine):
+    return " ".join(next(n.in_the_way for n in await world.control.nodes() if n.member.machine == machine))
+
+
+async def stop_when_safe(world, machines, within_s=120):
+    """Destroys each machine as soon as it is called safe, and requires that no file then lacks a copy."""
+    deadline, waiting = world.now + within_s, set(machines)
+    while waiting:
+        assert world.now < deadline, f"{waiting} never became safe"
+        for machine in waiting & {
+            node.member.machine for node in await world.control.nodes() if node.released
+        }:
+            waiting.remove(machine)
+            held = {name for place in world.on(machine) for name in place.platter.files}
+            for record in world.records.values():
+                assert not record.uploading, "safe during an upload"
+                for name in held & (files := kept_files(record)).keys():
+                    sound = [p for p in world.places if is_sound(p.platter.files.get(name), files[name])]
+                    assert len({p.machine for p in sound} - {*machines}) >= 3, (
+                        f"safe, and {name} is on {sound}"
+                    )
+            for place in world.on(machine):
+                place.lose_power()
+                place.platter.become({})
+        await asyncio.sleep(0.1)
+
+
+async def drain_a_triple(world):
+    triple = ["m3", "m4", "m5"] if world.leader.machine < "m3" else ["m0", "m1", "m2"]
+    for machine in triple:
+        await world.control.drain(machine)
+    return triple
+
+
+def failures(record):
+    return [event.text for event in record.events if event.kind == "failure"]
+
+
+@scenario(machines=6)
+async def test_a_version_that_is_saved_after_the_drain_began_is_moved_too(world):
+    job = await training(world, exchanges=6, period_ms=5000, grid=(6, 1, 1))
+    await stop_when_safe(world, await drain_a_triple(world))
+    assert not failures(await finished(world, job, 120))
+
+
+@scenario(machines=6)
+async def test_labels_that_are_saved_after_the_drain_began_are_moved_too(world):
+    world.wires.delays.append(lambda flight: flight.kind == "CountLabels" and 6.0)
+    job = await users.submit(world, warm=True, exchanges=40, grid=(6, 1, 1))
+    await world.when(request("Shuffle"))
+    await stop_when_safe(world, await drain_a_triple(world))
+    assert not failures(await finished(world, job))
+
+
+@scenario(machines=6)
+async def test_an_upload_that_began_before_the_drain_is_waited_for(world):
+    world.wires.delays.append(
+        lambda flight: flight.kind == "Put" and flight.caller.place is world.client and 8
+    )
+    submitting = asyncio.ensure_future(users.submit(world, upload=True))
+    target = (await world.when(request("Put"))).place
+    await world.control.drain(target.machine)
+    await asyncio.sleep(5)
+    assert "is being uploaded" in await reasons(world, target.machine)
+    await stop_when_safe(world, [target.machine], 300)
+    await finished(world, await submitting)
+
+
+@pytest.mark.parametrize("moment", ["before the job", "ListInputs", "Shuffle", "SaveBlock"])
+def test_a_machine_that_alone_has_input_is_read_and_only_then_safe(moment):
+    async def story(world):
+        leaving = followers(world)[0].machine
+        world.input_holders = [[leaving], *[[world.leader.machine]] * (inputs.FILE_COUNT - 1)]
+        world.wires.delays.append(lambda flight: flight.kind == "SaveBlock" and 4.0)
+        if moment == "before the job":
+            await world.control.drain(leaving)
+            await asyncio.sleep(5)
+        reached = world.when(request("Shuffle" if moment == "before the job" else moment))
+        job = await users.submit(world, exchanges=60, grid=(4, 1, 1))
+        await reached
+        await world.control.drain(leaving)
+        await stop_when_safe(world, [leaving])
+        assert not failures(await finished(world, job))
+
+    play(story, World(0, machines=5))
+
+
+@scenario(machines=5)
+async def test_a_job_in_the_queue_keeps_the_machine_with_its_input(world):
+    leaving = followers(world)[0].machine
+    world.input_holders = [[leaving], *[[world.leader.machine]] * (inputs.FILE_COUNT - 1)]
+    await training(world, exchanges=100)
+    queued = await users.submit(world)
+    await asyncio.sleep(2)
+    await world.control.drain(leaving)
+    await asyncio.sleep(15)
+    assert f"job {queued} has yet to load" in await reasons(world, leaving)
+    await stop_when_safe(world, [leaving])
+    assert not failures(await finished(world, queued))
+
+
+@scenario(machines=4)
+async def test_a_file_that_is_lost_for_good_is_not_in_the_way(world):
+    record = await finished(world, await users.submit(world))
+    await asyncio.sleep(5)
+    for place in holders(world, name := record.latest.shards.name(0)):
+        del place.platter.files[name]
+    await world.control.drain(leaving := followers(world)[0].machine)
+    await stop_when_safe(world, [leaving], 20)
+
+
+@scenario(machines=4)
+async def test_a_damaged_copy_does_not_make_a_drain_safe(world):
+    record = await finished(world, await users.submit(world))
+    await asyncio.sleep(5)
+    name = record.latest.shards.name(0)
+    leaving, *others = sorted(holders(world, name), key=lambda place: place is world.leader)[:3]
+    for place in [*(place for place in world.places if place not in (leaving, *others))]:
+        place.platter.files.pop(name, None)
+    copying = world.when(lambda seen: seen.what == "write" and seen.name == name)
+    await world.control.drain(leaving.machine)
+    await copying
+    others[0].platter.files[name].damaged = True
+    await stop_when_safe(world, [leaving.machine])
+
+
+@scenario(machines=2)
+async def test_the_job_whose_files_have_nowhere_to_go_is_named(world):
+    job = (await finished(world, await users.submit(world))).id
+    await world.control.drain(leaving := followers(world)[0].machine)
+    await asyncio.sleep(10)
+    assert await reasons(world, leaving) == f"job {job} has files on it that are not yet on 2 other machines"
+    await world.control.drain(leaving, undo=True)
+
+
+@scenario(machines=5)
+async def test_a_machine_stays_safe_while_jobs_come_and_go(world):
+    await training(world, exchanges=60)
+    await world.control.drain(leaving := followers(world)[0].machine)
+    await asyncio.sleep(12)
+    submitting = asyncio.gather(users.submit(world, upload=True), users.submit(world, warm=True))
+    for _ in range(300):
+        assert not await reasons(world, leaving)
+        await asyncio.sleep(0.1)
+    await submitting
+
+
+@scenario(machines=4)
+async def test_a_drain_does_not_wait_for_the_save_that_its_machine_holds_up(world):
+    job = await training(world, exchanges=200, grid=(4, 1, 1))
+    await world.when(written(lambda record: record.layout.loaded and record.version > 3))
+    slow = followers(world)[0]
+    world.wires.delays.append(lambda f: f.kind in ("SaveShards", "Get") and f.callee is slow and 100.0)
+    await users.until(world, lambda: "taking too long" in (world.records[job].reason or ""), 60)
+    version = world.records[job].version
+    await world.control.drain(slow.machine)
+    await users.until(world, lambda: world.records[job].version > version, 10)
+    world.wires.delays.clear()

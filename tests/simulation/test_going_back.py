@@ -1,0 +1,80 @@
+"""A ledger that is restored, or resumed from a host that lagged, under a leader that keeps running."""
+
+import asyncio
+import copy
+
+import pytest
+
+from tests.simulation import users
+from tests.simulation.scenarios import finished, followers, play, written
+from tests.simulation.world import World
+
+
+class Backup:
+    """Of the ledger and the disks. The checkers go back with it."""
+
+    def __init__(self, world):
+        self._world, self._entries, self._records = world, dict(world.ledger.entries), dict(world.records)
+        self._files = {place: dict(place.platter.files) for place in world.places}
+        names = ("_records", "_last_exchanges", "_objectives", "_finals")
+        self._checked = {name: getattr(world.checker, name) for name in names}
+        self._checked = {
+            name: {key: copy.copy(each) for key, each in kept.items()} for name, kept in self._checked.items()
+        }
+
+    def restore_ledger(self, *, but=()):
+        world = self._world
+        world.ledger.entries = self._entries | {key: world.ledger.entries[key] for key in but}
+        world.records = dict(self._records)
+        for name, kept in self._checked.items():
+            getattr(world.checker, name).clear()
+            getattr(world.checker, name).update(kept)
+
+    def restore_disk(self, place):
+        place.kill()
+        place.platter.become(self._files[place])
+        place.start()
+
+
+async def outage(world, seconds):
+    world.ledger.stranded += world.places
+    await asyncio.sleep(seconds)
+    world.ledger.stranded.clear()
+
+
+@pytest.mark.parametrize("but", [(), ("seat",)], ids=["with the lease", "just after a renewal"])
+def test_a_job_that_went_back_runs_again(but):
+    async def story(world):
+        job = await users.submit(world, exchanges=3)
+        await world.when(written(lambda record: record.epoch))
+        backup = Backup(world)
+        await finished(world, job)
+        await outage(world, 2)
+        backup.restore_ledger(but=but)
+        assert not world.records[job].ended
+        await finished(world, job, 30)
+
+    play(story, World(0))
+
+
+@pytest.mark.parametrize("width", [None, 2])
+@pytest.mark.parametrize("but", [(), ("seat",)], ids=["with the lease", "just after a renewal"])
+def test_restored_files_are_not_deleted_on_the_word_of_a_node_that_kept_running(width, but):
+    async def story(world):
+        job = (await finished(world, await users.submit(world, grid=(6, 1, 1)))).id
+        await asyncio.sleep(10)
+        backup, leader = Backup(world), world.leader
+        await world.control.delete(job)
+        await asyncio.sleep(5)
+        world.ledger.stranded += world.places
+        await asyncio.sleep(2)
+        backup.restore_ledger(but=but)
+        for place in followers(world)[::-1]:  # They are back before the ledger serves.
+            backup.restore_disk(place)
+            await asyncio.sleep(1)
+        world.ledger.stranded.clear()
+        await asyncio.sleep(10)
+        backup.restore_disk(leader)
+        await users.export(world, job)
+
+    play(story, World(0, machines=6, width=width))
