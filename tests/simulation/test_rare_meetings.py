@@ -6,7 +6,6 @@ import asyncio
 import math
 
 import pytest
-from msgspec.structs import replace
 
 from elastic_cp.protocol.core import registry
 from elastic_cp.protocol.core.peers import Peers
@@ -280,7 +279,8 @@ async def test_a_link_that_only_the_tree_uses_is_not_waited_for_again_and_again(
 
 async def _answer_any_sweep(leader, request, handle=Leader.handle):
     if isinstance(request, Sweep):
-        request = replace(request, catalog=f"{leader._cluster.term}.")
+        known = leader._catalog._retentions
+        return {job: known[job] for job in request.jobs if job in known}
     return await handle(leader, request)
 
 

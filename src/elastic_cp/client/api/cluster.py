@@ -148,9 +148,6 @@ class Cluster:
         return self._run(every(status_of(self._control, record) for record in records))
 
     def nodes(self) -> list[Node]:
-        from elastic_cp.cluster.draining import with_ledger  # It imports the ledger's tools.
-
-        listed = self._run(with_ledger(self.config, self._control.network, self._run(self._control.nodes())))
         return [
             Node(
                 id=node.member.id,
@@ -163,9 +160,8 @@ class Cluster:
                 roles=node.roles,
                 drained=node.drained,
                 safe_to_stop=node.released,
-                in_the_way=node.in_the_way if node.drained else (),
             )
-            for node in listed
+            for node in self._run(self._control.nodes())
         ]
 
     def drain(self, name: str, *, undo: bool = False) -> None:

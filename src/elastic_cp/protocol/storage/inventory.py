@@ -135,11 +135,14 @@ async def replace_copies(
                 break
             if target.machine not in machines and await _copy(caller, target, source):
                 kept.append(target)
+        # The next loss may be near, so the older copies must prove sound, or be replaced.
+        older = filter(inventory.is_usable, inventory.of(name))
+        source = replace(
+            source, addresses=tuple(dict.fromkeys([*source.addresses, *(each.address for each in kept)]))
+        )
+        await every(_copy(caller, holder, source) for holder in older)
 
     await every(itertools.starmap(mend, enumerate(wanting)))
-    # A copy was lost, so the next loss may be near. Those that are left count only if they can still be read.
-    held = _by_holder({name: (files[name], [each.id for each in inventory.of(name)]) for name in wanting})
-    await _have_read(caller, held, usable)
     return await Inventory.for_files(caller, alive, files, timeout_s)
 
 
@@ -168,18 +171,10 @@ def _wanting(names: Iterable[str], inventory: Inventory, usable: Sequence[Member
 
 async def scrub(caller: Caller, files: Mapping[str, Stored], alive: Sequence[Member]) -> None:
     """Has the holders read their copies, so that the next repair finds the damaged ones missing."""
-    await _have_read(caller, _by_holder({name: (file, file.holders) for name, file in files.items()}), alive)
-
-
-def _by_holder(files: Mapping[str, tuple[Stored, Iterable[str]]]) -> dict[str, dict[str, int]]:
     held: dict[str, dict[str, int]] = defaultdict(dict)
-    for name, (file, holders) in files.items():
-        for holder in holders:
+    for name, file in files.items():
+        for holder in file.holders:
             held[holder][name] = file.checksum
-    return held
-
-
-async def _have_read(caller: Caller, held: Mapping[str, dict[str, int]], alive: Sequence[Member]) -> None:
     await every(
         ask(caller, node.address, Scrub(held[node.id]), SCRUB_TIMEOUT_S) for node in alive if node.id in held
     )

@@ -64,7 +64,7 @@ class Get(Request[np.ndarray], frozen=True):
 
 
 class Copy(Request[None], frozen=True):
-    """Asks a node to fetch a file and keep it."""
+    """Asks a node to fetch a file and keep it. One of its holders only does so if its copy is unsound."""
 
     file: Located
 
