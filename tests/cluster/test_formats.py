@@ -13,15 +13,15 @@ from elastic_cp.protocol.core.records import Hold, Roster
 def test_a_ledger_value_of_a_later_format_is_refused():
     value = registry.encode(Roster(drained=("a",)))
     assert registry.decode(Entry(value=value, revision=1), Roster).drained == ("a",)
-    with pytest.raises(ElasticError, match="holds format 2"):
-        registry.decode(Entry(value=b"\2" + value[1:], revision=1), Roster)
+    with pytest.raises(ElasticError, match="holds format 3"):
+        registry.decode(Entry(value=b"\3" + value[1:], revision=1), Roster)
 
 
 def test_a_stored_file_of_a_later_format_is_refused():
     data = packing.pack({0: np.arange(3)})
     assert packing.unpack(data, dict[int, np.ndarray])[0].tolist() == [0, 1, 2]
-    data[len(packing.MAGIC)] = 2
-    with pytest.raises(ElasticError, match="has format 2"):
+    data[len(packing.MAGIC)] = 3
+    with pytest.raises(ElasticError, match="has format 3"):
         packing.unpack(data, dict[int, np.ndarray])
 
 

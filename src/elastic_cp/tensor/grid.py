@@ -5,6 +5,7 @@ shards. Shards are ranges of the labels' hashes, so a layer's rows are in hash o
 """
 
 import math
+import sys
 from collections.abc import Iterator, Sequence
 from typing import Literal
 
@@ -133,12 +134,16 @@ class Sharding(msgspec.Struct, frozen=True):
         raise IndexError(f"there is no shard {shard}")
 
 
-def plan_shards(grid: Grid, layer_rows: Sequence[int], rank: int, owners: int) -> Sharding:
-    per_layer = []
+def plan_shards(
+    grid: Grid, layer_rows: Sequence[int], rank: int, owners: int, most: int = sys.maxsize
+) -> Sharding:
+    """The split modes get `most` shards in all, or else one for each layer."""
+    layers = sum(count for count in grid.counts if count > 1)
+    per_layer, most_a_layer = [], min(MAX_SHARDS_PER_LAYER, max(1, most // max(layers, 1)))
     for count, rows in zip(grid.counts, layer_rows, strict=True):
         sharers = grid.blocks // count
         by_size = max(1, math.ceil(4 * rank * rows * sharers / OWNER_INTAKE_BYTES))
-        per_layer.append(owners if count == 1 else min(by_size, sharers, MAX_SHARDS_PER_LAYER))
+        per_layer.append(owners if count == 1 else min(by_size, sharers, most_a_layer))
     return Sharding(grid.counts, tuple(per_layer))
 
 

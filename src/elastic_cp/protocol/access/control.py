@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from elastic_cp import objects
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access.uploading import Uploader
-from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Ledger, LedgerUnavailable, Member, Network, Request
 from elastic_cp.protocol.core.records import (
@@ -26,7 +26,7 @@ from elastic_cp.protocol.core.records import (
     Roster,
     Spec,
 )
-from elastic_cp.protocol.core.registry import Explain, Registry
+from elastic_cp.protocol.core.registry import Explain, Registry, encode
 from elastic_cp.protocol.core.tasks import every, first, first_found, now
 from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
 from elastic_cp.protocol.load.messages import ListInputs
@@ -50,6 +50,7 @@ FEW_PROBES, PROBES_AT_ONCE = 3, 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
 LISTING_TIMEOUT_S = 60.0
 LARGEST_UPLOAD_BYTES = 1 << 30
+UPLOAD_ENTRY_BYTES = 24
 
 
 class Control:
@@ -82,6 +83,12 @@ class Control:
                     f"{file.path}: its {file.size:,} bytes are over the 1 GiB that can be sent to the nodes; "
                     "split it, or let them read it from one of the cluster's data folders"
                 )
+        # Each upload also gets a checksum and its holders' names.
+        if len(encode((spec, uploads))) + UPLOAD_ENTRY_BYTES * len(uploads) > bounds.SUBMITTED_BYTES:
+            raise InputError(
+                f"the names of {max(len(uploads), len(spec.inputs)):,} files are more than the ledger holds "
+                "for a job; give fewer, larger files, or name a folder that the nodes can read"
+            )
         submitted_at = self.wall_clock()
         job = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(submitted_at))}-{secrets.token_hex(3)}"
         sending = bool(uploads or warm_start)

@@ -14,7 +14,8 @@ from elastic_cp.protocol.core.ports import Epoch
 
 T = TypeVar("T")
 
-FORMAT = 1
+FORMAT = 2
+"""Format 1 is read alike. Its blocks came in two layouts, of which the first releases knew only one."""
 MAGIC = b"ECPF"
 HEADER = struct.Struct("<4sIQ")
 """The magic, the format number, and the size before compression."""
@@ -35,7 +36,7 @@ def pack(value: object) -> Array:
 
 def unpack(data: Array, kind: type[T]) -> T:
     magic, number, size = HEADER.unpack_from(data.data)
-    if (magic, number) != (MAGIC, FORMAT):
+    if magic != MAGIC or not 1 <= number <= FORMAT:
         raise ElasticError(f"a stored file has format {number}; this release reads format {FORMAT}")
     plain = pa.Codec("zstd").decompress(data.data[HEADER.size :], size, asbytes=True)
     value: T = codec.loads(plain, kind)

@@ -1,4 +1,9 @@
-"""Typed reads and writes of the ledger's records."""
+"""Typed reads and writes of the ledger's records.
+
+Format 2 has more fields than format 1, which is read as it stands. An earlier release would drop them at its
+next write, so it must meet no value of format 1 in a cluster that this release leads. And while an earlier
+release leads, nothing but the lease is written in format 2, which would end that leader.
+"""
 
 import asyncio
 import contextlib
@@ -11,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.core import bounds
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.tasks import now
@@ -19,8 +25,7 @@ T = TypeVar("T")
 Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
 """Gives lines on why the ledger is unavailable."""
 
-FORMAT = 1
-LARGEST_VALUE_BYTES = 1_000_000
+FORMAT = 2
 REMEMBERED_WRITES = 64
 REMEMBERED_KEYS = 16
 RETRY_S = 0.2
@@ -28,23 +33,22 @@ SLOWNESS_REMEMBERED_S = 120.0
 
 
 def encode(value: object) -> bytes:
-    data = bytes([FORMAT]) + zlib.compress(msgspec.msgpack.encode(value), 1)
-    if len(data) > LARGEST_VALUE_BYTES:
-        raise InputError(
-            f"the job's description takes {len(data):,} bytes, and the ledger holds {LARGEST_VALUE_BYTES:,}; "
-            "give it fewer, larger files"
-        )
-    return data
+    return bytes([FORMAT]) + zlib.compress(msgspec.msgpack.encode(value), 1)
+
+
+def _bounded(value: object) -> bytes:
+    if len(data := encode(value)) <= bounds.VALUE_BYTES:
+        return data
+    size = f"takes {len(data):,} bytes, and the ledger holds {bounds.VALUE_BYTES:,} in one value"
+    if isinstance(value, Inputs):
+        raise InputError(f"the list of {len(value.sources):,} files {size}; give fewer, larger files")
+    raise ElasticError(f"{'the list of nodes' if isinstance(value, Roster) else 'the record'} {size}")
 
 
 def decode(entry: Entry, kind: type[T]) -> T:
-    if entry.value[0] != FORMAT:
+    if not 1 <= entry.value[0] <= FORMAT:
         raise ElasticError(f"the ledger holds format {entry.value[0]}; this release reads format {FORMAT}")
     return msgspec.msgpack.decode(zlib.decompress(entry.value[1:]), type=kind)
-
-
-def _lease(entry: Entry | None) -> tuple[Lease | None, int]:
-    return (decode(entry, Lease), entry.revision) if entry else (None, 0)
 
 
 class Registry:
@@ -59,6 +63,8 @@ class Registry:
         """By key, the revision and the value of the latest few writes. The next one then needs no read."""
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
+        self._may_write = False
+        """Whether the lease has been seen not to be an earlier release's."""
 
     @property
     def slowness_s(self) -> float:
@@ -107,6 +113,13 @@ class Registry:
                 erased = replace(found, sources=())
                 await self._swap(key, Inputs, lambda _, erased=erased: erased)  # type: ignore[misc]
 
+    async def migrate(self) -> None:
+        """For each new leader. Rewrites the jobs of earlier releases, whose clients are then refused."""
+        if await self._read("migrated", int) != FORMAT:
+            for record in await self.jobs():
+                await self._swap(f"jobs/{record.id}", JobRecord, lambda found: replace(found or record))  # noqa: B023
+            await self._swap("migrated", int, lambda _: FORMAT)
+
     async def roster(self) -> Roster:
         return await self._read("roster", Roster) or Roster()
 
@@ -116,11 +129,11 @@ class Registry:
 
     async def lease(self) -> tuple[Lease | None, int]:
         """The lease and its revision."""
-        return _lease(await self._retry(lambda: self._ledger.read("seat")))
+        return self._lease(await self._retry(lambda: self._ledger.read("seat")))
 
     async def peek_lease(self) -> tuple[Lease | None, int]:
         """The same in one cheap attempt."""
-        return _lease(await self._ledger.peek("seat"))
+        return self._lease(await self._ledger.peek("seat"))
 
     async def claim_lease(self, lease: Lease, revision: int) -> int | None:
         """One attempt. None if it lost or is undecided: read the lease to learn more."""
@@ -129,18 +142,31 @@ class Registry:
         except LedgerUnavailable:
             return None
 
+    def _lease(self, entry: Entry | None) -> tuple[Lease | None, int]:
+        self._may_write = entry is None or entry.value[0] == FORMAT
+        return (decode(entry, Lease), entry.revision) if entry else (None, 0)
+
+    async def _require_this_release(self) -> None:
+        if not self._may_write:
+            self._lease(await self._ledger.read("seat"))
+        if not self._may_write:
+            raise LedgerUnavailable(
+                "an earlier release led this cluster last; upgrade and start its machines"
+            )
+
     async def _read(self, key: str, kind: type[T]) -> T | None:
         entry = await self._retry(lambda: self._ledger.read(key))
         return decode(entry, kind) if entry else None
 
     async def _swap(self, key: str, kind: type[T], change: Callable[[T | None], T]) -> T:
         async def write(revision: int, new: T) -> T | None:
-            if not (written := await self._ledger.swap(key, revision, encode(new))):
+            if not (written := await self._ledger.swap(key, revision, _bounded(new))):
                 return None
             self._written = dict([*self._written.items(), (key, (written, new))][-REMEMBERED_KEYS:])
             return new
 
         async def attempt() -> T | None:
+            await self._require_this_release()
             if last := self._written.pop(key, None):
                 # Only a swap that succeeds shows that the value was current.
                 with contextlib.suppress(Exception):

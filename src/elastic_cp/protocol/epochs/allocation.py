@@ -14,7 +14,7 @@ from operator import attrgetter
 import msgspec
 
 from elastic_cp.model.search.tournament import ENOUGH, LEAST_COST, USUAL_RANK
-from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import JobRecord, Source
 from elastic_cp.protocol.core.tasks import Signal, first, now
@@ -211,7 +211,8 @@ class Allocation:
 def block_count(record: JobRecord, workers: int, rows: int) -> int:
     """One a node, unless the tensor is too small to give each something to do, and each rank has its team."""
     teams = min(len(record.ranks), workers // SMALLEST_TEAM)
-    return min(workers, max(teams * SMALLEST_TEAM if teams > 1 else 4, rows // ROWS_PER_SMALLEST_BLOCK))
+    wanted = max(teams * SMALLEST_TEAM if teams > 1 else 4, rows // ROWS_PER_SMALLEST_BLOCK)
+    return min(workers, wanted, bounds.most_blocks(len(record.ranks)))
 
 
 def _jobs_by_node(claims: Sequence[Claim]) -> Counter[str]:
