@@ -36,6 +36,7 @@ def with_ledger(config, work):
 
 def test_random_operations_match_a_dictionary(config, monkeypatch):
     monkeypatch.setattr(etcd_ledger, "PAGE_KEYS", 3)
+    monkeypatch.setattr(etcd_ledger, "PAGE_VALUES", 3)
     rng = random.Random(1)
     keys = ["m/", "m/a", "m/a/", "m/a/b", "m/A", "m/a%", "m/a_", "m/é", "m/\U0010ffff", "m0", "m/'"]
 
@@ -53,6 +54,9 @@ def test_random_operations_match_a_dictionary(config, monkeypatch):
                 model[key] = Entry(value, written)
             assert await ledger.read(key) == model.get(key)
             assert await ledger.scan(key) == {k: entry for k, entry in model.items() if k.startswith(key)}
+            assert await ledger.revisions(key) == {
+                k: e.revision for k, e in model.items() if k.startswith(key)
+            }
         assert model.items() <= (await ledger.scan("")).items()
 
     with_ledger(config, work)

@@ -160,6 +160,10 @@ class RecordedLedger(Wrapper):
         await self._pass_cut()
         return {key: self._seen(key, entry) for key, entry in (await self._inner.scan(prefix)).items()}
 
+    async def revisions(self, prefix):
+        await self._pass_cut()
+        return await self._inner.revisions(prefix)
+
     async def swap(self, key, revision, value):
         await self._pass_cut()
         commits = False

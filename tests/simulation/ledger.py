@@ -29,6 +29,9 @@ class Store:
     def scan(self, prefix):
         return {key: entry for key, entry in self.entries.items() if key.startswith(prefix)}
 
+    def revisions(self, prefix):
+        return {key: entry.revision for key, entry in self.entries.items() if key.startswith(prefix)}
+
     def swap(self, key, revision, value, place):
         found = self.entries.get(key)
         if revision != (found.revision if found else 0):
@@ -77,6 +80,9 @@ class Ledger:
 
     async def scan(self, prefix):
         return await self._request(self._store.scan, prefix)
+
+    async def revisions(self, prefix):
+        return await self._request(self._store.revisions, prefix)
 
     async def swap(self, key, revision, value):
         return await self._request(self._store.swap, key, revision, value, self._place)

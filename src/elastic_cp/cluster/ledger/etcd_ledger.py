@@ -22,6 +22,8 @@ ROUNDS = 3
 HEDGE_AFTER_S, LATEST_HEDGE_S = 0.4, 1.5
 """Between them it is twice what the last answer took, so that a slow ledger is not given more work."""
 PAGE_KEYS = 1024
+PAGE_VALUES = 16
+"""Every member builds each page in its memory, many times over, and a value may take megabytes."""
 PROBE_S = 6.0
 _FAILURES = (OSError, ValueError)
 
@@ -98,7 +100,6 @@ class EtcdLedger:
 
     def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext) -> None:
         self.gateway = Gateway(addresses, tls)
-        self._page_keys = PAGE_KEYS
 
     async def read(self, key: str) -> Entry | None:
         entries, _ = await self._range({"key": _stored(key)})
@@ -109,21 +110,11 @@ class EtcdLedger:
         return _entries(await self.gateway.post_patiently("kv/range", {"key": _stored(key)})).get(key)
 
     async def scan(self, prefix: str) -> dict[str, Entry]:
-        # No UTF-8 text contains the byte FF, so it sorts after every key with the prefix.
-        start, end = _stored(prefix), _stored(prefix) + b"\xff"
-        found: dict[str, Entry] = {}
-        while True:
-            try:
-                page, more = await self._range({"key": start, "range_end": end, "limit": self._page_keys})
-            except _AnswerTooLarge:
-                if self._page_keys == 1:
-                    raise
-                self._page_keys //= 2
-                continue
-            found |= page
-            if not more:
-                return found
-            start = _stored(max(page)) + b"\0"
+        return await self._pages(prefix, PAGE_VALUES, {})
+
+    async def revisions(self, prefix: str) -> dict[str, int]:
+        entries = await self._pages(prefix, PAGE_KEYS, {"keys_only": True})
+        return {key: entry.revision for key, entry in entries.items()}
 
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
         """Repeating a swap is safe, since at most one of the attempts can find the revision unchanged."""
@@ -138,6 +129,23 @@ class EtcdLedger:
 
     async def close(self) -> None:
         await self.gateway.close()
+
+    async def _pages(self, prefix: str, limit: int, options: dict[str, Any]) -> dict[str, Entry]:
+        # No UTF-8 text contains the byte FF, so it sorts after every key with the prefix.
+        start, end = _stored(prefix), _stored(prefix) + b"\xff"
+        found: dict[str, Entry] = {}
+        while True:
+            try:
+                page, more = await self._range({"key": start, "range_end": end, "limit": limit, **options})
+            except _AnswerTooLarge:
+                if limit == 1:
+                    raise
+                limit //= 2
+                continue
+            found |= page
+            if not more:
+                return found
+            start = _stored(max(page)) + b"\0"
 
     async def _range(self, keys: dict[str, Any]) -> tuple[dict[str, Entry], bool]:
         """The entries, and whether the limit left some out."""

@@ -24,6 +24,7 @@ BUSY_S = 10.0
 CHECKPOINT_PAGES = 1000
 KEPT_LOG_BYTES = 16 << 20
 """The log grows for as long as a reader is paused, and by default never shrinks again."""
+_HAS_PREFIX = "key >= ? AND substr(key, 1, length(?)) = ?"
 
 
 def create(path: Path) -> None:
@@ -52,14 +53,17 @@ class SqliteLedger:
         """Each key's latest revision that is known to be on the disk."""
 
     async def read(self, key: str) -> Entry | None:
-        return (await self._off_loop(lambda: self._select("key = ?", key))).get(key)
+        return (await self._off_loop(lambda: self._select("value", "key = ?", key))).get(key)
 
     async def peek(self, key: str) -> Entry | None:
         return await self.read(key)
 
     async def scan(self, prefix: str) -> dict[str, Entry]:
-        condition = "key >= ? AND substr(key, 1, length(?)) = ?"
-        return await self._off_loop(lambda: self._select(condition, prefix, prefix, prefix))
+        return await self._off_loop(lambda: self._select("value", _HAS_PREFIX, prefix, prefix, prefix))
+
+    async def revisions(self, prefix: str) -> dict[str, int]:
+        entries = await self._off_loop(lambda: self._select("x''", _HAS_PREFIX, prefix, prefix, prefix))
+        return {key: entry.revision for key, entry in entries.items()}
 
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
         return await self._off_loop(lambda: self._swap(key, revision, value))
@@ -75,8 +79,8 @@ class SqliteLedger:
         except (sqlite3.DatabaseError, OSError) as error:
             raise LedgerUnavailable(f"the ledger {self._path} is unavailable: {error}") from error
 
-    def _select(self, condition: str, *values: str) -> dict[str, Entry]:
-        statement = f"SELECT key, value, revision FROM entries WHERE {condition} ORDER BY key"
+    def _select(self, value: str, condition: str, *values: str) -> dict[str, Entry]:
+        statement = f"SELECT key, {value}, revision FROM entries WHERE {condition} ORDER BY key"
         rows = self._connect().execute(statement, values).fetchall()
         self._make_durable({key: revision for key, _, revision in rows})
         return {key: Entry(value, revision) for key, value, revision in rows}

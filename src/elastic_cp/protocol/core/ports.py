@@ -86,6 +86,9 @@ class Ledger(Protocol):
     async def scan(self, prefix: str) -> dict[str, Entry]:
         """Like a read of each key with the prefix. They need not be of one moment."""
 
+    async def revisions(self, prefix: str) -> dict[str, int]:
+        """A scan that leaves the values out."""
+
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
         """Writes if the key is at `revision` (0: absent). Returns the new revision, or None if it was not."""
 
