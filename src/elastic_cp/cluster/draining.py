@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger.etcd_process import ledger_hosts_of
-from elastic_cp.cluster.ledger.operating import ask_reports
+from elastic_cp.cluster.ledger.fellows import ask_reports
+from elastic_cp.cluster.ledger.lines import current
 from elastic_cp.cluster.network import addresses, sockets
 from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.jobs.messages import NodeStatus
@@ -27,7 +28,8 @@ async def with_ledger(
         return list(nodes)
     hosts = ledger_hosts_of(config)
     reports = await ask_reports(network, hosts)
-    voters = {name for name, report in reports.items() if report.votes and not report.standing.is_learner}
+    holding = current(reports, len(hosts)).items()
+    voters = {name for name, each in holding if each.votes and not each.flaw and not each.standing.is_learner}
     others = [host.hostname for host in hosts if host.hostname not in voters]
     idle = (await asyncio.to_thread(addresses.resolve_those_known, others)).values()
     left = max(0, len(voters) - sum(address not in idle for address in leaving.values()))
