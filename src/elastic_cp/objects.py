@@ -5,6 +5,10 @@ carries none of them, so a job cannot point a node at another server.
 
 A request is repeated while the server is busy or away, and then fails as Stalled. Any other failure is an
 OSError, as a disk's is.
+
+An attempt that got no answer may still be carried out, at any later time. So `put` and `delete` are only for
+keys that are written once. A key that is used again is written by an upload, which completes at most once
+(`protocol.access.drafts`), and removed by `delete_if`.
 """
 
 import contextlib
@@ -16,7 +20,7 @@ import os
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -31,15 +35,20 @@ REQUESTS_AT_ONCE = 16
 _SILENCE_S = 20.0
 """For a connection, or a transfer that has stopped."""
 _LONGEST_PAUSE_S = 4.0
-_BUSY = (408, 429, 500, 502, 503, 504, "RequestTimeout")
+_BUSY = (408, 429, 500, 502, 503, 504, "RequestTimeout", "ConditionalRequestConflict")
+_BAD_KEYS = (400, 401, 403)
+"""Amazon answers an expired token with 400, and a HEAD has no body that would say more."""
+_ERRORS = {404: errno.ENOENT, 412: errno.ESTALE, 501: errno.ENOSYS}
 
 usual_patience_s = STALL_TIMEOUT_S
 """A node's is endless: its job shows a read that takes long as a stall."""
 has_answered = False
 """Until then, a client takes a server that is away for a wrong setting."""
 _patience_s: ContextVar[float] = ContextVar("patience")
+_checks: ContextVar[tuple[Callable[[], object], ...]] = ContextVar("checks", default=())
 _heads: dict[str, Any] = {}
-_connecting = threading.Lock()
+_connecting: dict[int, threading.Lock] = {}
+"""By process, since a fork may copy a lock that is held."""
 
 
 @contextlib.contextmanager
@@ -49,6 +58,16 @@ def patience(seconds: float) -> Iterator[None]:
         yield
     finally:
         _patience_s.reset(token)
+
+
+@contextlib.contextmanager
+def repeating_while(check: Callable[[], object]) -> Iterator[None]:
+    """Meanwhile `check` runs before each repetition, and raises if the request is no longer wanted."""
+    token = _checks.set((*_checks.get(), check))
+    try:
+        yield
+    finally:
+        _checks.reset(token)
 
 
 def is_url(path: str | os.PathLike[str]) -> bool:
@@ -167,6 +186,18 @@ def delete(url: str) -> None:
         ask("delete_object", url)
 
 
+def delete_if(url: str, content: bytes) -> None:
+    """If it holds this content, which no later object of that name may have."""
+    try:
+        if (found := ask("get_object", url))["Body"] == content:
+            ask("delete_object", url, IfMatch=found["ETag"])
+    except OSError as error:
+        if error.errno == errno.ENOSYS:  # The server knows no conditions.
+            delete(url)
+        elif error.errno not in (errno.ENOENT, errno.ESTALE):
+            raise
+
+
 def ask(operation: str, url: str, **parameters: Any) -> Any:
     """One of S3's operations, by botocore's name. The answer's body has been read."""
     global has_answered
@@ -174,6 +205,7 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
 
     (bucket, key), until = _split(url), time.monotonic() + _patience_s.get(usual_patience_s)
     parameters |= {"Bucket": bucket} if "Prefix" in parameters else {"Bucket": bucket, "Key": key}
+    has_new_keys = False
     for attempt in itertools.count():
         try:
             answer, has_answered = getattr(_client(), operation)(**parameters), True
@@ -181,10 +213,12 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
         except exceptions.ClientError as error:
             status, trouble = error.response["ResponseMetadata"]["HTTPStatusCode"], str(error)
             has_answered = True
-            if status == 403:
-                _connect.cache_clear()  # There may be keys by now, or newer ones.
             if status not in _BUSY and error.response["Error"].get("Code") not in _BUSY:
-                raise OSError(errno.ENOENT if status == 404 else errno.EIO, trouble, url) from None
+                if status not in _BAD_KEYS or has_new_keys:
+                    raise OSError(_ERRORS.get(status, errno.EIO), trouble, url) from None
+                _connect.cache_clear()  # There may be keys by now, or newer ones.
+                has_new_keys = True
+                continue
         except (
             exceptions.ConnectionError,
             exceptions.HTTPClientError,
@@ -198,6 +232,13 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
         if attempt and time.monotonic() > until:
             raise Stalled(f"{url}: the server is busy or away ({trouble})")
         time.sleep(random.uniform(0.5, 1) * min(_LONGEST_PAUSE_S, 0.1 * 2 ** min(attempt, 8)))
+        for number, check in enumerate(checks := _checks.get()):
+            token = _checks.set(checks[:number])  # A check may make requests too.
+            try:
+                with patience(until - time.monotonic()):
+                    check()
+            finally:
+                _checks.reset(token)
 
 
 def _below(prefix: str) -> Iterator[Any]:
@@ -226,7 +267,7 @@ def _is_plain(url: str) -> bool:
 def _client() -> Any:
     """A forked process must not share its parent's connections."""
     settings = tuple((name, os.environ[name]) for name in os.environ if name.startswith("AWS_"))
-    with _connecting:
+    with _connecting.setdefault(os.getpid(), threading.Lock()):
         return _connect(os.getpid(), settings)
 
 

@@ -23,6 +23,7 @@ from elastic_cp import Cluster, ElasticError, InputError, Result, Stalled, fit, 
 from elastic_cp.client import scratch
 from elastic_cp.client.api import exporting
 from elastic_cp.client.results import remote
+from elastic_cp.client.results.mirror import Mirror
 from elastic_cp.cluster.setup import init
 from elastic_cp.protocol.access import drafts
 from elastic_cp.tensor.input.files import list_files, whole_content
@@ -145,7 +146,7 @@ def published(bucket, prefix):
     """The job whose result a reader gets, which must be whole, or None."""
     with tempfile.TemporaryDirectory() as folder:
         try:
-            remote.Mirror(f"s3://lake/{prefix}", Path(folder)).fetch("factors/a")
+            Mirror(f"s3://lake/{prefix}", Path(folder)).fetch("factors/a")
         except InputError:
             return None
         summary = json.loads(Path(folder, "result.json").read_text())
@@ -159,11 +160,19 @@ def published(bucket, prefix):
     return summary["job"]
 
 
-def publish_until_the_server_goes(url, job, parts, writes):
-    ask, left = objects.ask, iter(range(writes))
+def is_visible(operation, key):
+    """Whether the request may change what readers find."""
+    return ".partial/" not in key and operation.startswith(("put", "delete", "complete"))
+
+
+def publish_until_the_server_goes(url, job, parts, writes, counts=lambda operation, key: True):
+    ask, left, gone = objects.ask, iter(range(writes)), []
 
     def fallible(operation, url, **parameters):
-        if not operation.startswith(READS) and next(left, None) is None:
+        if not operation.startswith(READS) and (
+            gone or (counts(operation, url) and next(left, None) is None)
+        ):
+            gone.append(True)
             raise OSError("the server is gone")
         return ask(operation, url, **parameters)
 
@@ -190,7 +199,7 @@ def test_a_result_is_whole_wherever_its_export_fails(bucket):
 def test_a_result_is_whole_after_any_run_of_failed_exports(bucket):
     draw, latest = random.Random(0), None
     for job in map(str, range(12)):
-        has_succeeded = publish_until_the_server_goes("s3://lake/run", job, 1, draw.randrange(7, 17))
+        has_succeeded = publish_until_the_server_goes("s3://lake/run", job, 1, draw.randrange(10), is_visible)
         earlier, latest = latest, published(bucket, "run")
         assert latest == job or (latest == earlier and not has_succeeded)
     publish("s3://lake/run", "last", 1)
@@ -352,7 +361,7 @@ def test_a_key_with_two_slashes_is_named(bucket):
 
 def test_a_reader_notices_a_replacement(bucket, tmp_path):
     publish("s3://lake/read", "old", 1)
-    mirror = remote.Mirror("s3://lake/read", tmp_path)
+    mirror = Mirror("s3://lake/read", tmp_path)
     publish("s3://lake/read", "new", 1)
     with pytest.raises(InputError, match="overwritten after it was opened"):
         mirror.fetch("factors/a")

@@ -18,6 +18,7 @@ from elastic_cp.client.scratch import scratch, set_aside
 
 with scratch(parent := pathlib.Path(sys.argv[1])) as folder:
     (folder / "cards").write_text("personal")
+    (folder / "result").mkdir()
     set_aside(parent / "earlier", folder)
     print(flush=True)
     input()

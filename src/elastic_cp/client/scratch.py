@@ -2,9 +2,11 @@
 
 A small process waits beside each one, and removes it if its owner is killed. If that is killed too, as in
 a power cut, the folder's lock shows that it is abandoned, and whoever next works in that place removes it.
+A forked child owns none of its parent's folders.
 """
 
 import contextlib
+import hashlib
 import os
 import re
 import secrets
@@ -17,6 +19,7 @@ import weakref
 import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Self
 
 from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
@@ -27,6 +30,8 @@ _NAME = re.compile(r"\.elastic-cp-(?P<host>[0-9a-f]{8})-[0-9a-f]{16}\.partial")
 _BOOT = Path("/proc/sys/kernel/random/boot_id")
 _LOCK = "lock"
 _ASIDE = "aside"
+DRAFT = "result"
+"""Within a folder, what is to take another's place."""
 _inherited: list[object] = []
 
 
@@ -38,9 +43,9 @@ def scratch(parent: Path, mode: int = 0o700) -> Iterator[Path]:
     with contextlib.ExitStack() as cleanup:
         while True:
             folder = parent / _new_name()
-            cleanup.enter_context(removed_at_death(str(folder), by=__name__))
+            janitor = cleanup.enter_context(Janitor(str(folder), by=__name__))
+            cleanup.callback(_remove_own, folder, janitor)
             folder.mkdir(mode)
-            cleanup.callback(_remove, folder)
             with contextlib.suppress(FileNotFoundError):
                 lock = files.open_lock(folder / _LOCK)
                 cleanup.callback(os.close, lock)
@@ -84,23 +89,46 @@ def has_ended(where: bytes) -> bool:
 
 
 def set_aside(path: Path, folder: Path) -> None:
-    """Moves `path` into the scratch `folder` beside it. At the end it returns, unless its place is taken."""
+    """Moves `path` into the scratch `folder` beside it, to make room for the folder's draft.
+
+    At the end it returns, unless the draft has left the folder or its place is taken.
+    """
     (folder / _ASIDE).mkdir()
     path.rename(folder / _ASIDE / path.name)
 
 
-@contextlib.contextmanager
-def removed_at_death(place: str, by: str) -> Iterator[None]:
-    """A shell, which costs a millisecond, runs the module `by` if its input ends without a line."""
-    command = ["/bin/sh", "-c", 'read _ || exec "$@"', "sh", sys.executable, "-P", "-m", by, place]
-    nowhere = subprocess.DEVNULL
-    janitor = subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=nowhere, stderr=nowhere, start_new_session=True
-    )
-    try:
-        yield
-    finally:
-        janitor.communicate(b"\n")
+class Janitor:
+    """A shell, which costs a millisecond, runs the module `by` unless it is dismissed before the end."""
+
+    def __init__(self, place: str, by: str) -> None:
+        script = 'read word; [ "$word" = dismissed ] || { "$@" & }'
+        command = ["/bin/sh", "-c", script, "sh", sys.executable, "-P", "-m", by, place]
+        nowhere, self._owner = subprocess.DEVNULL, os.getpid()
+        self._shell = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=nowhere, stderr=nowhere, start_new_session=True
+        )
+        self._word = b"go\n"
+
+    @property
+    def is_ours(self) -> bool:
+        return os.getpid() == self._owner
+
+    def dismiss(self) -> None:
+        self._word = b"dismissed\n"
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self.is_ours:
+            # With a word either way, since a forked child may hold the pipe open.
+            self._shell.communicate(self._word)
+
+
+def _remove_own(folder: Path, janitor: Janitor) -> None:
+    if janitor.is_ours:
+        _remove(folder)
+        janitor.dismiss()
 
 
 def _sweep(parent: Path) -> None:
@@ -133,16 +161,21 @@ def _take(lock: int) -> bool | None:
 
 
 def _remove(folder: Path) -> None:
+    """May be interrupted, and run again."""
+    doomed = folder.with_name(_new_name(hashlib.sha256(folder.name.encode()).hexdigest()[:16]))
     with contextlib.suppress(OSError):
-        for aside in folder.glob(f"{_ASIDE}/*"):
-            if not os.path.lexists(place := folder.with_name(aside.name)):
+        for aside in list(folder.glob(f"{_ASIDE}/*")):
+            if (folder / DRAFT).exists() and not os.path.lexists(place := folder.with_name(aside.name)):
                 aside.rename(place)
+        with contextlib.suppress(FileNotFoundError):
+            (folder / _ASIDE).rename(folder / "replaced")  # Half of it must never return.
         # Under another name first, so that nobody can still write to it, or publish what is left of it.
-        shutil.rmtree(folder.rename(folder.with_name(_new_name())), ignore_errors=True)
+        folder.rename(doomed)
+    shutil.rmtree(doomed, ignore_errors=True)
 
 
-def _new_name() -> str:
-    return f".elastic-cp-{_host()}-{secrets.token_hex(8)}.partial"
+def _new_name(digits: str = "") -> str:
+    return f".elastic-cp-{_host()}-{digits or secrets.token_hex(8)}.partial"
 
 
 def _host() -> str:

@@ -1,5 +1,6 @@
 """Which components each card, or label of another mode, follows."""
 
+import contextlib
 import os
 from pathlib import Path
 from typing import Any
@@ -14,9 +15,10 @@ from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location
 from elastic_cp.client.results.assignment import write_assignment
 from elastic_cp.client.results.staging import staged
-from elastic_cp.client.status import OnStatus
-from elastic_cp.errors import STALL_TIMEOUT_S, InputError
+from elastic_cp.client.status import OnStatus, Status
+from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
 from elastic_cp.model.losses import loss_named
+from elastic_cp.protocol.core.records import SUCCEEDED
 
 
 def assign(
@@ -38,7 +40,10 @@ def assign(
     result's other modes, which do not move. `data` is read with the result's options, and the remaining
     arguments are those of `fit`.
     """
-    fixed = FixedResult(result.location if isinstance(result, Result) else result, mode)
+    with objects.patience(stall_timeout):
+        fixed = FixedResult(result.location if isinstance(result, Result) else result, mode)
+    if isinstance(result, Result) and fixed.summary.identity != result.summary.identity:
+        raise InputError(f"{result.location} was overwritten after it was opened; open it again")
     loss, folder = loss_named(fixed.summary.loss_name), os.fspath(out) if objects.is_url(out) else Path(out)
     if not loss.nonnegative:
         raise InputError(
@@ -46,28 +51,51 @@ def assign(
         )
     if isinstance(folder, Path) and folder.is_dir() and any(folder.iterdir()):
         raise InputError(f"{folder} is not empty; choose a new or empty folder")
-    with staged(folder, overwrite=False) as staging:
+    latest: Status | None = None
+
+    def watch(status: Status) -> None:
+        nonlocal latest
+        latest = status
+        if on_status:
+            on_status(status)
+
+    with (
+        objects.patience(stall_timeout),
+        contextlib.ExitStack() as at_last,
+        staged(folder, overwrite=False) as staging,
+    ):
         if data is None:
             write_assignment(
                 fixed, fixed.assigned, staging / "result", 1 / float(loss.model_for(np.ones(())))
             )
             return folder
-        fitted = fit(
-            data,
-            fixed.rank,
-            staging / "fitted",
-            cluster=cluster,
-            nodes=nodes,
-            warm_start=fixed,
-            loss="poisson",
-            upload=upload,
-            stall_timeout=stall_timeout,
-            on_status=on_status,
-        )
+        try:
+            fitted = fit(
+                data,
+                fixed.rank,
+                staging / "fitted",
+                cluster=cluster,
+                nodes=nodes,
+                warm_start=fixed,
+                loss="poisson",
+                upload=upload,
+                stall_timeout=stall_timeout,
+                on_status=watch,
+            )
+        except ElasticError:
+            if latest and latest.ended and latest.state not in SUCCEEDED:
+                with contextlib.suppress(InputError):  # Someone has deleted it already.
+                    _delete(cluster, latest.job)
+            raise
+        at_last.callback(_delete, cluster, fitted.summary.job)
         write_assignment(fitted, fixed.assigned, staging / "result")
+    return folder
+
+
+def _delete(cluster: Cluster | Location | None, job: str) -> None:
+    """The job holds people's rows, and is of no further use."""
     if isinstance(cluster, Cluster):
-        cluster.job(fitted.summary.job).delete()
+        cluster.job(job).delete()
     elif cluster is not None:
         with Cluster(cluster) as connected:
-            connected.job(fitted.summary.job).delete()
-    return folder
+            connected.job(job).delete()

@@ -12,9 +12,10 @@ from pathlib import Path
 import msgspec
 
 from elastic_cp.client.api import warm_start
+from elastic_cp.client.api.previous import keep_previous
 from elastic_cp.client.results.comparison import with_similarities
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.layout import FACTORS
+from elastic_cp.client.results.layout import FACTORS, WANTED
 from elastic_cp.client.results.summary import (
     FORMAT,
     LEAST_PREDICTIVE_FIT,
@@ -54,6 +55,7 @@ async def export_into(
     export_began = time.monotonic()
     folder = staging / rendering.RESULT
     summary: Summary | None = None
+    by_nodes: list[str] = []
 
     def prepare(folders: list[str]) -> None:
         for name in (FACTORS, *folders):
@@ -74,12 +76,12 @@ async def export_into(
         if record.warm_start:
             names = [mode.name for mode in layout.schema.modes]
             kept = [name for name in names if name not in omit and name != names[layout.grid.slice_mode]]
-            await warm_start.keep_previous(control, record.warm_start, kept, folder)
+            await keep_previous(control, record, kept, folder, stall_timeout_s)
             summary.write(folder)
             summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))
 
     try:
-        destination = Destination(write, prepare, for_nodes, omit, progress, describe)
+        destination = Destination(write, prepare, for_nodes, omit, progress, describe, by_nodes.append)
         record = (await export(control, job, version, destination, stall_timeout_s)).record
     except ExportStalled as error:
         raise Stalled(str(error)) from None
@@ -97,6 +99,7 @@ async def export_into(
         total_s = time.monotonic() - began
     seconds |= {"wait": max(0.0, total_s - worked_s), "total": total_s}
     assert summary is not None
+    (staging / WANTED).write_bytes(msgspec.json.encode(by_nodes))
     msgspec.structs.replace(summary, seconds=seconds).write(folder)
 
 

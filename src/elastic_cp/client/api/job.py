@@ -3,18 +3,20 @@
 import asyncio
 import time
 from collections.abc import Collection
+from functools import partial
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from elastic_cp import objects
-from elastic_cp.client.api.bridge import Bridge
+from elastic_cp.client.api.bridge import Bridge, Errands
 from elastic_cp.client.api.exporting import events_of, export_into, history_of
-from elastic_cp.client.api.result import Result
+from elastic_cp.client.api.result import Result, just_written
 from elastic_cp.client.options import Location, several
-from elastic_cp.client.results.staging import check_destination, for_nodes, staged
-from elastic_cp.client.results.summary import Event, SavedVersion
+from elastic_cp.client.results.staging import check_destination, for_nodes, staged, write_whole
+from elastic_cp.client.results.summary import Event, SavedVersion, Summary
+from elastic_cp.client.scratch import DRAFT
 from elastic_cp.client.status import JobFailed, OnStatus, Status
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
@@ -62,7 +64,10 @@ class Job:
     def trace(self, out: Location) -> list[str]:
         """Writes the job's timeline as JSON that Perfetto opens. Returns the nodes that did not answer."""
         trace = self._run(tracing.trace(self._control, self.id))
-        Path(out).write_bytes(msgspec.json.encode(trace))
+        if (path := Path(out)).is_char_device() or path.is_fifo():
+            path.write_bytes(msgspec.json.encode(trace))
+        else:
+            write_whole(path, msgspec.json.encode(trace), _is_trace, "trace")
         return list(trace["metadata"]["missing_nodes"])
 
     def wait(self, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None) -> Status:
@@ -100,7 +105,8 @@ class Job:
         on_status: OnStatus | None = None,
     ) -> Result:
         """`wait`, then `export`. On a large cluster this is sooner, since it connects while it waits."""
-        check_destination(out, overwrite)
+        with objects.patience(stall_timeout):
+            check_destination(out, overwrite)
         with self._bridge.meanwhile(keep_connected(self._control)):
             self.wait(stall_timeout=stall_timeout, on_status=on_status)
         self.has_succeeded = True
@@ -122,21 +128,26 @@ class Job:
         """Writes the latest saved version, or the given one, without the modes in `omit`.
 
         With `began`, a reading of `time.monotonic`, the result's total time counts from then. `on_status`
-        is called, from another thread, as each shard is written.
+        is called as each shard is written.
         """
         omit = several(omit)
-        status = self.status() if on_status else None
+        status, errands = self.status() if on_status else None, Errands()
 
         def progress(done: int, total: int) -> None:
             if on_status and status:
-                on_status(replace(status, phase="export", phase_done=done / total))
+                errands.put(partial(on_status, replace(status, phase="export", phase_done=done / total)))
 
-        with objects.patience(stall_timeout), staged(out, overwrite) as staging:
-            places = staging, for_nodes(out, staging)
-            self._run(
-                export_into(self._control, self.id, version, omit, places, stall_timeout, began, progress)
-            )
-        return Result(out)
+        with objects.patience(stall_timeout):
+            with staged(out, overwrite) as staging:
+                places = staging, for_nodes(out, staging)
+                self._run(
+                    export_into(
+                        self._control, self.id, version, omit, places, stall_timeout, began, progress
+                    ),
+                    errands,
+                )
+                summary = Summary.read(staging / DRAFT)
+            return just_written(out, summary)
 
     def cancel(self) -> Status:
         """Ends the job and keeps its saved versions. A job that has ended stays as it is."""
@@ -155,6 +166,17 @@ class Job:
 
     def _status(self, record: JobRecord) -> Status:
         return self._run(status_of(self._control, record))
+
+
+def _is_trace(path: Path) -> bool:
+    with path.open("rb") as file:
+        if file.read(1) != b"{":
+            return False
+    try:
+        trace = msgspec.json.decode(path.read_bytes(), type=dict[str, msgspec.Raw])
+        return "traceEvents" in trace and "missing_nodes" in msgspec.json.decode(trace["metadata"], type=dict)
+    except (msgspec.DecodeError, UnicodeDecodeError, KeyError):
+        return False
 
 
 def _outcome(status: Status) -> Status:

@@ -10,6 +10,8 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import REPORT, is_report
 from elastic_cp.client.results.privacy import hidden_modes
 from elastic_cp.client.results.staging import write_whole
+from elastic_cp.client.results.summary import Summary
+from elastic_cp.errors import ElasticError, InputError
 
 
 class Result(ResultFolder):
@@ -28,12 +30,24 @@ class Result(ResultFolder):
         page = report_page(self, self.hidden_modes(show, hide))
         target = f"{self.location}/{REPORT}" if path is None else path
         if objects.is_url(target):
-            remote.put_report(url := objects.absolute(target), page)
+            is_inside = (url := objects.absolute(target)).rpartition("/")[0] == self.location
+            remote.put_report(url, page, self._mirror.check_unchanged if self._mirror and is_inside else None)
             return url
-        write_whole(Path(target), page, is_report, "report")
+        write_whole(Path(target), page, is_report, "report", self.check_unchanged)
         return Path(target)
 
     def strip(self, out: Location, *, omit: Sequence[str] = (), overwrite: bool = False) -> "Result":
         """Copies the result without the modes in `omit`: by default, those that a report would hide."""
-        stripping.strip(self, out, several(omit), overwrite)
-        return Result(out)
+        return just_written(out, stripping.strip(self, out, several(omit), overwrite))
+
+
+def just_written(out: Location, summary: Summary) -> Result:
+    """Opens what this process has put there, and never what another has put there since."""
+    overtaken = f"{out}: the result of job {summary.job} was written, but is no longer there"
+    try:
+        result = Result(out)
+    except InputError as error:
+        raise ElasticError(f"{overtaken} ({error})") from None
+    if result.summary != summary:
+        raise ElasticError(f"{overtaken}: another export has replaced it")
+    return result

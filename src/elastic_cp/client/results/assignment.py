@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 from elastic_cp import resources
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.spread import memberships
+from elastic_cp.client.results.synced import written
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.factor_files import LABEL
@@ -21,13 +22,14 @@ def write_assignment(result: ResultFolder, mode: str, folder: Path, unit: float 
 
     def write(number: int) -> None:
         batches = [_batch(result, labels, rows.T * weights) for labels, rows in groups[number]]
-        pq.write_table(
-            pa.Table.from_batches(batches),
-            folder / f"part-{number:06d}.parquet",
-            compression="zstd",
-            use_dictionary=["component"],
-            write_statistics=False,
-        )
+        with written(folder / f"part-{number:06d}.parquet") as file:
+            pq.write_table(
+                pa.Table.from_batches(batches),
+                file,
+                compression="zstd",
+                use_dictionary=["component"],
+                write_statistics=False,
+            )
 
     with resources.thread_pool() as pool:
         list(pool.map(write, range(len(groups))))

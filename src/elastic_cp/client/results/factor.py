@@ -1,6 +1,7 @@
 """One mode's factor in a result folder, read from its Parquet files a row group at a time."""
 
 import contextlib
+import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -27,32 +28,35 @@ _TILE_NUMBERS = 1 << 17
 @dataclass(frozen=True)
 class _Group:
     path: Path
+    file: tuple[int, ...]
+    """The `_identity` of the file that had the footer."""
     footer: pq.FileMetaData
     number: int
     first_row: int
 
 
 class Factor:
-    """Opening it reads only the files' footers."""
+    """Opening it reads only the files' footers. It never reads a file of a replacement."""
 
     def __init__(
         self, result: Path, summary: Summary, mode: str, files: list[Path], components: Sequence[str]
     ) -> None:
         self._result, self._summary = result, summary
-        self.check_unchanged()
         size = summary.shape[summary.modes.index(mode)]
         self._size, self._components = size, list(components)
         self._groups: list[_Group] = []
         rows = 0
         for path in files:
-            with damage_named(path):
-                footer = pq.read_metadata(path)
+            with self._opened(path) as source:
+                identity, footer = _identity(source), pq.read_metadata(source)
             if missing := {LABEL, *components}.difference(footer.schema.names):
+                self.check_unchanged()
                 raise InputError(f"{path} is damaged: it has no column {min(missing)}")
             for number in range(footer.num_row_groups):
                 if count := footer.row_group(number).num_rows:
-                    self._groups.append(_Group(path, footer, number, rows))
+                    self._groups.append(_Group(path, identity, footer, number, rows))
                     rows += count
+        self.check_unchanged()
         if rows != size or not rows:
             raise InputError(f"{result} is damaged: the mode {mode!r} has {rows:,} rows, not {size:,}")
 
@@ -121,8 +125,27 @@ class Factor:
         self, group: _Group, columns: list[str], use_threads: bool = False
     ) -> Iterator[pa.RecordBatch]:
         batch_rows = PART_NUMBERS // len(self._components)
-        with damage_named(group.path), pq.ParquetFile(group.path, metadata=group.footer) as file:
+        with self._opened(group.path) as source:
+            if _identity(source) != group.file:
+                self.check_unchanged()  # The same version may have been exported again.
+                if not pq.read_metadata(source).equals(group.footer):
+                    raise InputError(f"{group.path} was overwritten after it was opened; open it again")
+            file = pq.ParquetFile(source, metadata=group.footer)
             yield from file.iter_batches(batch_rows, [group.number], columns, use_threads=use_threads)
+
+    @contextlib.contextmanager
+    def _opened(self, path: Path) -> Iterator[pa.NativeFile]:
+        try:
+            with damage_named(path), pa.OSFile(os.fspath(path)) as source:
+                yield source
+        except InputError:
+            self.check_unchanged()
+            raise
+
+
+def _identity(source: pa.NativeFile) -> tuple[int, ...]:
+    found = os.fstat(source.fileno())
+    return found.st_ino, found.st_size, found.st_mtime_ns
 
 
 def _in_parallel(work: Callable[[_Group], T], groups: Sequence[_Group]) -> list[T]:

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import weakref
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -15,10 +14,10 @@ import pyarrow.parquet as pq
 from elastic_cp import objects
 from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.layout import PARTS, PREVIOUS
+from elastic_cp.client.results.mirror import Mirror
 from elastic_cp.client.results.prediction import RowsByLabel, predict, predict_smoothed
-from elastic_cp.client.results.remote import Mirror
 from elastic_cp.client.results.summary import Summary
-from elastic_cp.client.scratch import working_folder
+from elastic_cp.client.scratch import finalize, working_folder
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
@@ -45,7 +44,7 @@ class ResultFolder:
         self._mirror = None
         if objects.is_url(path):
             cleanup = contextlib.ExitStack()
-            weakref.finalize(self, cleanup.close)
+            finalize(self, cleanup.close)
             self._mirror = Mirror(self.location, cleanup.enter_context(working_folder(work_folder())))
         self.path = self._mirror.folder if self._mirror else Path(path).absolute()
         """A folder of this machine. If `location` is a URL, it is a copy that is filled as needed."""
@@ -74,9 +73,16 @@ class ResultFolder:
     def previous_factor(self, mode: str) -> pa.Table | None:
         """The factor that the job was warm-started from. A result keeps all but the long mode's."""
         path = previous_file(self.path, mode)
-        with damage_named(path):
-            # `read_table` would import Arrow's datasets, and pandas with them: a quarter of a second.
-            return pq.ParquetFile(path).read() if path.exists() else None
+        try:
+            with damage_named(path):
+                # `read_table` would import Arrow's datasets, and pandas with them: a quarter of a second.
+                return pq.ParquetFile(path).read() if path.exists() else None
+        finally:
+            self.check_unchanged()
+
+    def check_unchanged(self) -> None:
+        """Raises InputError if `path` holds another result by now. Readers call it after they have read."""
+        self.summary.check_unchanged(self.path)
 
     def mode_index(self, mode: str) -> int:
         if mode not in self.modes:
@@ -90,7 +96,9 @@ class ResultFolder:
             raise InputError(f"{self.location} was exported without the mode {mode!r}")
         if self._mirror:
             self._mirror.fetch(mode_folder(mode))
-        return sorted((self.path / mode_folder(mode)).glob(PARTS))
+        files = sorted((self.path / mode_folder(mode)).glob(PARTS))
+        self.check_unchanged()
+        return files
 
     def factor(self, mode: str) -> pa.Table:
         """The columns `label` and `c0`, `c1`, ... Use `.to_pandas()` or `polars.from_arrow` to convert it."""
@@ -108,7 +116,7 @@ class ResultFolder:
 
     def parts(self, mode: str) -> Iterator[tuple[pa.Array, Array]]:
         """The labels and rows of a factor, a few tens of megabytes at a time."""
-        return self._open(mode).parts()
+        return self._kept_for(self._open(mode).parts())
 
     def map_parts(self, mode: str, work: Callable[[Array], T]) -> list[T]:
         """`work` of the rows of each part, on all cores."""
@@ -116,7 +124,7 @@ class ResultFolder:
 
     def groups(self, mode: str) -> list[Iterator[tuple[pa.Array, Array]]]:
         """The same parts by row group, for threads to read side by side."""
-        return self._open(mode).groups()
+        return [self._kept_for(group) for group in self._open(mode).groups()]
 
     def predict(self, cells: Any) -> Array:
         """The model's value at each cell, or NaN where the result does not know a label.
@@ -163,6 +171,10 @@ class ResultFolder:
     def _sorted_matrices(self) -> list[Array]:
         orders = {mode: as_numpy(pc.sort_indices(self.labels(mode))) for mode in self.modes}
         return [np.asfortranarray(self.matrix(mode)[order], np.float64) for mode, order in orders.items()]
+
+    def _kept_for(self, parts: Iterator[T]) -> Iterator[T]:
+        """The files may last only as long as this object."""
+        yield from parts
 
     def _open(self, mode: str) -> Factor:
         return Factor(self.path, self.summary, mode, self.files(mode), self.components)

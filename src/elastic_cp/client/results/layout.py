@@ -7,35 +7,64 @@ from urllib.parse import unquote
 
 import msgspec
 
+from elastic_cp.client.scratch import is_scratch
+from elastic_cp.cluster.storage import json_files
+from elastic_cp.protocol.access.drafts import PART
+
 SUMMARY = "result.json"
 FACTORS = "factors"
 PREVIOUS = "previous"
 REPORT = "report.html"
 PARTS = "part-*.parquet"
+WANTED = "wanted"
+"""Beside a draft, the JSON list of the files that nodes say they wrote. It is not published without them."""
 
-_PART = re.compile(r"part-\d{6}\.parquet")
 _REPORT_ENDING = re.compile(rb"Made by elastic-cp [^<]*</p>\s*</main></body>\s*</html>\s*")
 
 
-class _Stamp(msgspec.Struct):
+class Stamp(msgspec.Struct):
+    """The fields of `result.json` that say which files its export wrote."""
+
     software_version: str
     job: str
     modes: list[str]
+    omitted_modes: list[str] = []
+    slice_mode: int | None = None
+    warm_start: object = msgspec.UNSET
+    series: str | None = None
+    """In object storage, what ends the names of its parts."""
+
+    def has_factor(self, mode: str) -> bool:
+        return mode in self.modes and mode not in self.omitted_modes
+
+    def has_previous(self, mode: str) -> bool:
+        is_warm = self.warm_start is not None
+        return is_warm and self.has_factor(mode) and self.modes.index(mode) != self.slice_mode
 
 
-def modes_in(folder: Path) -> list[str] | None:
+def stamp_in(folder: Path) -> Stamp | None:
     """None unless the folder is a result."""
     try:
-        return modes_of((folder / SUMMARY).read_bytes())
+        return stamp_of((folder / SUMMARY).read_bytes())
     except OSError:
         return None
 
 
-def modes_of(summary: bytes) -> list[str] | None:
+def stamp_of(summary: bytes) -> Stamp | None:
     try:
-        return msgspec.json.decode(summary, type=_Stamp).modes
+        return msgspec.json.decode(summary, type=Stamp)
     except (msgspec.DecodeError, UnicodeDecodeError):
         return None
+
+
+def with_series(summary: bytes, series: str) -> bytes:
+    fields = msgspec.json.decode(summary, type=dict[str, msgspec.Raw])
+    return json_files.encode({**fields, "series": series})
+
+
+def wanted_in(staging: Path) -> list[str]:
+    path = staging / WANTED
+    return msgspec.json.decode(path.read_bytes(), type=list[str]) if path.exists() else []
 
 
 def is_report(path: Path) -> bool:
@@ -48,27 +77,32 @@ def ends_as_report(content: bytes) -> bool:
     return _REPORT_ENDING.search(content) is not None
 
 
-def strangers(result: Path, modes: list[str], within: Path | None = None) -> Iterator[Path]:
+def strangers(result: Path, stamp: Stamp, within: Path | None = None) -> Iterator[Path]:
     """Whatever the folder holds, at any depth, that neither an export nor `report` put there."""
     for path in sorted((within or result).iterdir()):
-        if path.is_symlink() or not _is_own(path, path.relative_to(result).parts, modes):
+        if is_scratch(path.name):  # The draft of a report.
+            continue
+        if path.is_symlink() or not _is_own(path, path.relative_to(result).parts, stamp):
             yield path
         elif path.is_dir():
-            yield from strangers(result, modes, path)
+            yield from strangers(result, stamp, path)
 
 
-def _is_own(path: Path, names: tuple[str, ...], modes: list[str]) -> bool:
+def _is_own(path: Path, names: tuple[str, ...], stamp: Stamp) -> bool:
     if path.is_dir():
         top, *inner = names
-        return names in ((FACTORS,), (PREVIOUS,)) or (top == FACTORS and unquote("/".join(inner)) in modes)
-    return (path.is_file() and is_report(path)) if names == (REPORT,) else is_own_file(names, modes)
+        is_factor = top == FACTORS and unquote("/".join(inner)) in stamp.modes
+        return is_factor or names in ((FACTORS,), (PREVIOUS,))
+    return (path.is_file() and is_report(path)) if names == (REPORT,) else is_own_file(names, stamp)
 
 
-def is_own_file(names: tuple[str, ...], modes: list[str]) -> bool:
-    """Whether an export of these modes writes a file at this path within the result."""
+def is_own_file(names: tuple[str, ...], stamp: Stamp) -> bool:
+    """Whether such an export writes a file at this path within the result."""
     top, *inner = names
     if top == PREVIOUS and len(inner) == 1:
-        return inner[0].endswith(".parquet") and unquote(inner[0].removesuffix(".parquet")) in modes
+        return inner[0].endswith(".parquet") and stamp.has_previous(
+            unquote(inner[0].removesuffix(".parquet"))
+        )
     if top == FACTORS and len(inner) == 2:
-        return unquote(inner[0]) in modes and _PART.fullmatch(inner[1]) is not None
+        return stamp.has_factor(unquote(inner[0])) and PART.fullmatch(inner[1]) is not None
     return names == (SUMMARY,)

@@ -44,7 +44,6 @@ class RowsByLabel:
             respelled = as_read(plain_text(labels.take(as_arrow(unknown))))
             rows[unknown] = self._lookup.rows(_comparable(respelled))
         if groups := self._factor.groups_of(rows[rows != ABSENT]) - self._filled_groups:
-            self._factor.check_unchanged()
             self._factor.fill(self.matrix, groups)
             self._filled_groups |= groups
         return rows

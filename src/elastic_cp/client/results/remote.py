@@ -1,66 +1,64 @@
-"""Results in object storage, which has no rename.
+"""Writes results to object storage, which has no rename, and may carry out a request long after it was sent.
 
-Parts are written as drafts, which nobody sees. The client then takes any earlier `result.json` away,
-completes the drafts beside the earlier parts, deletes those, and writes the new `result.json` last. While
-there is none, a *mark* says which objects make a whole result: first the earlier one, and then the new one.
+Everything is first written as a draft, which nobody sees. The client then marks the earlier result, takes its
+`result.json` away, completes the new parts beside the earlier ones, marks the new result, deletes the earlier
+parts, and completes `result.json` last.
+
+No step does harm if it lands late, or comes from an export that was paused while another went by:
+- An export stops all others, and aborts their drafts, before it looks at the prefix.
+- It prepares all of its own drafts before it completes any, and a draft completes at most once.
+- It deletes only keys that are never used again, and contents that are never written again.
+
 journal/object-storage.md has the alternatives.
 """
 
 import contextlib
-import contextvars
 import re
-import shutil
-import string
+import secrets
 import sys
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Collection, Iterator
+from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
 from elastic_cp import objects
 from elastic_cp.client import scratch
 from elastic_cp.client.results import layout
+from elastic_cp.client.results.contents import (
+    MARK,
+    TOMBSTONE,
+    Contents,
+    content,
+    each,
+    explained,
+    is_report,
+    look,
+    names_under,
+)
 from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.access import drafts
 from elastic_cp.resources import work_folder
 
-T = TypeVar("T")
-U = TypeVar("U")
-
 _CLAIM = "publishing"
-_MARK = ".elastic-cp-placing"
 _CLAIM_LASTS_S = 1800.0
-"""Publishing takes seconds. Only a client that died with its whole machine leaves a claim behind."""
-_CLEANUP_S = 10.0
-_PART = re.compile(rf"{layout.FACTORS}/[^/]+/part-\d{{6}}\.parquet|{layout.PREVIOUS}/[^/]+\.parquet")
+"""A claim only spares an export from being stopped halfway. No result depends on it."""
+_CLEANUP_S = 3.0
+"""Then the janitor goes on with it."""
+_SUCCESS = "_SUCCESS"
+"""Hadoop's mark, with which a plain table such as an assignment ends."""
+_PART = re.compile(rf"({layout.FACTORS}/[^/]+/{drafts.PART.pattern}|{layout.PREVIOUS}/[^/]+\.parquet)$")
 
 
-class _Contents(msgspec.Struct, frozen=True):
-    """What a prefix holds. The mark is one of these."""
-
-    files: dict[str, str] = {}
-    """Those of its whole result, if it has one, each with the object that holds it."""
-    held: dict[str, bytes] = {}
-    """The summary, and other files of that result whose names are not yet free."""
-    own: list[str] = []
-    """Every object that an export may delete."""
-
-    @property
-    def series(self) -> set[str]:
-        return {digit for name in self.files for digit in drafts.SERIES.findall(name)}
-
-
-def check_destination(url: str, overwrite: bool) -> _Contents:
+def check_destination(url: str, overwrite: bool) -> Contents:
     """An earlier result may be replaced. Anything else there is an InputError."""
-    with _explained(url, "cannot write the result", InputError):
+    with explained(url, "cannot write the result", InputError):
         if "/" not in url.removeprefix(objects.SCHEME):
             raise InputError(f"{url} is a whole bucket; name a new prefix inside it")
         if objects.is_object(url):
             raise InputError(f"{url} is an object; choose another place for the result")
-        names, found = _look(url)
-        for name in sorted(set(names).difference(found.own, [_MARK])):
+        names, found = look(url)
+        for name in sorted(set(names).difference(found.own, [MARK])):
             if not scratch.is_scratch(name.partition("/")[0]):
                 raise InputError(f"{url} holds {name}, which is no part of a result; choose another prefix")
     if found.held and not overwrite:
@@ -69,7 +67,7 @@ def check_destination(url: str, overwrite: bool) -> _Contents:
 
 
 def check_writable(url: str) -> None:
-    with _explained(url, "cannot write the result", InputError), _opened(url, "0"):
+    with explained(url, "cannot write the result", InputError), _opened(url, ""):
         pass
 
 
@@ -78,15 +76,18 @@ def _opened(url: str, series: str) -> Iterator[tuple[Path, str]]:
     """A hidden folder of this machine, and a hidden prefix of the same name under the result's."""
     with (
         scratch.working_folder(work_folder()) as folder,
-        scratch.removed_at_death(hidden := hidden_prefix(url, folder), by=__name__),
+        scratch.Janitor(hidden := hidden_prefix(url, folder), by=__name__) as janitor,
     ):
-        opening = drafts.Opening(series, scratch.whereabouts(folder))
-        objects.put(f"{hidden}/{drafts.OPEN}", msgspec.json.encode(opening))
         try:
+            opening = drafts.Opening(series, scratch.whereabouts(folder))
+            objects.put(f"{hidden}/{drafts.OPEN}", msgspec.json.encode(opening))
             yield folder, hidden
         finally:
-            with contextlib.suppress(OSError, Stalled), objects.patience(_CLEANUP_S):
-                discard(hidden)  # A later export sweeps what is left.
+            if janitor.is_ours:
+                with contextlib.suppress(Stalled), objects.patience(_CLEANUP_S):
+                    with contextlib.suppress(OSError):  # A later export sweeps what is left.
+                        discard(hidden)
+                    janitor.dismiss()
 
 
 def hidden_prefix(url: str, folder: Path) -> str:
@@ -94,205 +95,183 @@ def hidden_prefix(url: str, folder: Path) -> str:
 
 
 def discard(hidden: str) -> None:
-    """Ends an export, and deletes the drafts that it has not completed."""
+    """Stops an export, and deletes its hidden prefix."""
+    each(lambda name: objects.delete(f"{hidden}/{name}"), _stop(hidden))
 
-    def delete(name: str) -> None:
-        if name.startswith(f"{drafts.NOTES}/"):
-            with contextlib.suppress(FileNotFoundError):
-                drafts.read(f"{hidden}/{name}").abort(hidden.rpartition("/")[0])
-        objects.delete(f"{hidden}/{name}")
+
+def _stop(hidden: str) -> list[str]:
+    """Afterwards the export completes no draft. Returns the names in its hidden prefix."""
+
+    def abort(name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            drafts.read(f"{hidden}/{name}").abort(hidden.rpartition("/")[0])
 
     objects.delete(f"{hidden}/{drafts.OPEN}")
-    _each(delete, _names_under(hidden))
+    names = names_under(hidden)
+    each(abort, [n for n in names if n.startswith(f"{drafts.NOTES}/") and not n.endswith(drafts.WHOLE)])
+    return names
+
+
+@contextlib.contextmanager
+def _unless_stopped(hidden: str, complaint: str) -> Iterator[None]:
+    try:
+        with objects.repeating_while(partial(drafts.opening, hidden)):
+            yield
+    except OSError:
+        if content(f"{hidden}/{drafts.OPEN}") is None:
+            raise ElasticError(f"{hidden.rpartition('/')[0]}: {complaint}") from None
+        raise
 
 
 @contextlib.contextmanager
 def staged(url: str, overwrite: bool) -> Iterator[Path]:
     """As for a folder. What is under `result`, and the nodes' drafts, become the result."""
-    series = min(set(string.digits) - check_destination(url, overwrite).series, default="0")
-    with _explained(url, "cannot write the result", ElasticError), _opened(url, series) as (folder, hidden):
-        (root := folder / "result").mkdir()
+    at_first, series = check_destination(url, overwrite), secrets.token_hex(8)
+    with explained(url, "cannot write the result", ElasticError), _opened(url, series) as (folder, hidden):
+        (root := folder / scratch.DRAFT).mkdir()
         yield folder
         paths = {str(path.relative_to(root)): path for path in root.rglob("*") if path.is_file()}
-        parts = [name for name in paths if name.split("/")[0] not in (layout.SUMMARY, layout.PREVIOUS)]
-        _each(lambda name: drafts.write(hidden, name, paths.pop(name).read_bytes()), parts)
-        abandoned = _claim(url, hidden)
-        if series in (earlier := check_destination(url, overwrite)).series:
-            raise ElasticError(f"{url}: another export has just written there")
-        _publish(url, hidden, earlier, {name: path.read_bytes() for name, path in paths.items()})
-        with contextlib.suppress(OSError, Stalled):
-            objects.delete(f"{url}/{_MARK}")
-            _each(discard, abandoned)
+        fixed = {name: paths.pop(name).read_bytes() for name in list(paths) if _has_fixed_name(name)}
+        if layout.SUMMARY in fixed:
+            fixed[layout.SUMMARY] = layout.with_series(fixed[layout.SUMMARY], series)
+        complaint = "another export has gone first, or something has deleted the parts that were written"
+        with _unless_stopped(hidden, complaint):
+            each(lambda name: drafts.write(hidden, name, paths[name].read_bytes()), paths)
+            parts = _parts(hidden, series, [*paths, *layout.wanted_in(folder)])
+            stopped = _claim(url, hidden)
+            earlier = check_destination(url, overwrite)
+            if earlier.held.get(layout.SUMMARY) != at_first.held.get(layout.SUMMARY):
+                raise ElasticError(f"{url}: another export has just written there")
+            mark = _Publication(hidden, series).run(earlier, parts, fixed)
+        with contextlib.suppress(OSError, Stalled), objects.patience(_CLEANUP_S):
+            objects.delete_if(f"{url}/{MARK}", mark)
+            for other in stopped:
+                discard(other)
+
+
+def _has_fixed_name(name: str) -> bool:
+    return name.partition("/")[0] in (layout.SUMMARY, layout.PREVIOUS, layout.REPORT)
+
+
+def _parts(hidden: str, series: str, wanted: Collection[str]) -> list[drafts.Draft]:
+    """One draft for each name, also where a second node was asked for it."""
+    notes = [note for note in objects.sizes_under(f"{hidden}/{drafts.NOTES}") if note.endswith(drafts.WHOLE)]
+    parts = {draft.name: draft for draft in each(drafts.read, notes)}
+    drafts.opening(hidden)
+    for name in wanted:
+        if drafts.in_series(name, series) not in parts:
+            raise OSError(f"{name} was written, and is not there")
+    return list(parts.values())
 
 
 def _claim(url: str, hidden: str) -> list[str]:
-    """Each claims before it looks, so of two racing exports at most one goes on. Returns the dead ones."""
+    """Each claims before it looks, so of two racing exports at most one goes on. Returns those it stops."""
     objects.put(f"{hidden}/{_CLAIM}", b"")
-    now, abandoned = objects.written_at(f"{hidden}/{_CLAIM}") or 0.0, []
-    tops = {name.partition("/")[0] for name in _names_under(url)}
-    for other in {f"{url}/{top}" for top in tops if scratch.is_scratch(top)} - {hidden}:
-        claimed, opened = objects.written_at(claim := f"{other}/{_CLAIM}"), f"{other}/{drafts.OPEN}"
-        try:
-            has_ended = scratch.has_ended(
-                msgspec.json.decode(objects.get(opened), type=drafts.Opening).folder
-            )
-        except (FileNotFoundError, msgspec.DecodeError) as error:
-            has_ended = isinstance(error, FileNotFoundError)
-        if claimed and now - claimed < _CLAIM_LASTS_S and not has_ended:
+    others = _others(url, hidden, _CLAIM)
+    drafts.opening(hidden)
+    for other in others:
+        _stop(other)
+    return others
+
+
+def _others(url: str, hidden: str, latest: str) -> list[str]:
+    """The other hidden prefixes, if none of them is publishing. Our `latest` object tells the time."""
+    now = objects.written_at(f"{hidden}/{latest}") or 0.0
+    tops = {name.partition("/")[0] for name in names_under(url)}
+    others = sorted({f"{url}/{top}" for top in tops if scratch.is_scratch(top)} - {hidden})
+    for other in others:
+        claimed = objects.written_at(claim := f"{other}/{_CLAIM}")
+        if claimed and now - claimed < _CLAIM_LASTS_S and not _has_ended(other):
             raise ElasticError(f"{url}: another export is writing there. If it has died, delete {claim}")
-        if has_ended or now - (objects.written_at(opened) or 0.0) > scratch.FOREIGN_AGE_S:
-            abandoned.append(other)
-    return abandoned
+    return others
 
 
-def _publish(url: str, hidden: str, earlier: _Contents, others: dict[str, bytes]) -> None:
-    """`others` are the files whose names are the same in every result."""
-
-    def mark(files: dict[str, str], held: dict[str, bytes]) -> None:
-        objects.put(f"{url}/{_MARK}", msgspec.msgpack.encode(_Contents(files, held, own)))
-
-    def put(name: str) -> None:
-        objects.put(f"{url}/{name}", others[name])
-
-    def delete(names: set[str]) -> None:
-        _each(lambda name: objects.delete(f"{url}/{name}"), names)
-
-    notes = _each(drafts.read, objects.sizes_under(f"{hidden}/{drafts.NOTES}"))
-    parts, kept = {each.name: each for each in notes if each.tags}, set(earlier.files.values())
-    if not objects.is_object(f"{hidden}/{drafts.OPEN}"):
-        raise ElasticError(f"{url}: something has deleted the parts that were written; export again")
-    own = sorted({*earlier.own, *parts, *others})
-    mark(earlier.files, earlier.held)
-    objects.delete(f"{url}/{layout.SUMMARY}")
-    delete(set(earlier.own) - kept)
-    _each(lambda part: part.complete(url), parts.values())
-    if layout.SUMMARY not in others:  # A plain table, such as an assignment, ends with Hadoop's mark.
-        objects.put(f"{url}/_SUCCESS", b"")
-        return
-    held = {name: data for name, data in others.items() if name in kept or name == layout.SUMMARY}
-    _each(put, others.keys() - held)
-    mark({name: name for name in (*parts, *others) if name not in held}, held)
-    delete(kept)
-    _each(put, held.keys() - {layout.SUMMARY})
-    put(layout.SUMMARY)
+def _has_ended(hidden: str) -> bool:
+    try:
+        return scratch.has_ended(drafts.opening(hidden).folder)
+    except (FileNotFoundError, msgspec.DecodeError) as error:
+        return isinstance(error, FileNotFoundError)
 
 
-def put_report(url: str, page: str) -> None:
-    with _explained(url, "cannot write", InputError):
-        if objects.is_object(url) and not layout.ends_as_report(objects.get(url)):
-            raise InputError(f"{url} exists and is not an earlier report; name a new object for the report")
-        if _PART.search(url) or url.endswith(f"/{layout.SUMMARY}"):
-            raise InputError(f"{url} is named like a part of a result; name another place for the report")
-        objects.put(url, page.encode())
+class _Publication:
+    def __init__(self, hidden: str, series: str) -> None:
+        self._url, self._hidden, self._series = hidden.rpartition("/")[0], hidden, series
 
-
-class Mirror:
-    """A result's objects as files of this machine. A factor is fetched when it is first needed."""
-
-    def __init__(self, url: str, folder: Path) -> None:
-        self._url, self.folder = url, folder
-        self._fetched: set[str] = set()
-        self._found = self._whole()
-        (folder / layout.SUMMARY).write_bytes(self._found.held[layout.SUMMARY])
-        self.fetch(layout.PREVIOUS)
-
-    def fetch(self, within: str) -> None:
-        """What was fetched between two like looks is of one result."""
-
-        def fetch_one(name: str) -> None:
-            (target := self.folder / name).parent.mkdir(parents=True, exist_ok=True)
-            target.write_bytes(before.held.get(name) or objects.get(f"{self._url}/{before.files[name]}"))
-
-        while within not in self._fetched:
-            before = self._found
-            names = [n for n in (*before.files, *before.held) if n.startswith(f"{within}/")]
-            if not names and within == layout.PREVIOUS:
-                return
-            shutil.rmtree(self.folder / within, ignore_errors=True)
-            with _explained(self._url, "cannot be read", InputError):
-                try:
-                    _each(fetch_one, [n for n in names if _PART.fullmatch(n) and ".." not in n.split("/")])
-                except FileNotFoundError:
-                    if self._is_still(before):
-                        raise
-                else:
-                    self._fetched |= {within} if self._is_still(before) else set()
-
-    def _is_still(self, before: _Contents) -> bool:
-        if (found := self._whole()).held[layout.SUMMARY] != before.held[layout.SUMMARY]:
-            raise InputError(f"{self._url} was overwritten after it was opened; open it again")
-        self._found = found
-        return (found.files, found.held) == (before.files, before.held)
-
-    def _whole(self) -> _Contents:
-        with _explained(self._url, "cannot be read", InputError):
-            if not (found := _look(self._url)[1]).held:
-                raise InputError(f"{self._url} is not a result: it has no {layout.SUMMARY}")
-        return found
-
-
-def _look(url: str) -> tuple[list[str], _Contents]:
-    """Every object, and what they make. Parts change only while there is a mark and no summary."""
-    while True:
-        summary, names = _content(f"{url}/{layout.SUMMARY}"), _names_under(url)
-        if summary is not None:
-            modes = layout.modes_of(summary)
-            own = [name for name in names if modes is not None and _is_own(url, name, modes)]
-            files = {name: name for name in own if _PART.fullmatch(name)}
-            found = _Contents(files, {layout.SUMMARY: summary}, own)
-        elif mark := _content(f"{url}/{_MARK}"):
-            found = msgspec.msgpack.decode(mark, type=_Contents)
+    def run(self, earlier: Contents, parts: list[drafts.Draft], fixed: dict[str, bytes]) -> bytes:
+        """`fixed` has the files whose names are the same in every result. Returns the last mark."""
+        kept, names = set(earlier.files.values()), [part.name for part in parts]
+        own = sorted({*earlier.own, *names, *fixed})
+        held = {name: data for name, data in fixed.items() if name in kept or name == layout.SUMMARY}
+        files = {name: name for name in (*names, *fixed) if name not in held}
+        mark = msgspec.msgpack.encode(Contents(earlier.files, earlier.held, own, self._series))
+        steps = [self._writing({MARK: mark})]
+        if summary := earlier.held.get(layout.SUMMARY):
+            steps += [[partial(objects.delete_if, f"{self._url}/{layout.SUMMARY}", summary)]]
+        steps += [
+            self._deleting(set(earlier.own) - kept - {*fixed, *names, layout.SUMMARY}),
+            [partial(part.complete, self._url) for part in parts],
+        ]
+        if layout.SUMMARY in fixed:
+            mark = msgspec.msgpack.encode(Contents(files, held, own, self._series))
+            steps += [
+                self._writing({name: fixed[name] for name in fixed.keys() - held}),
+                self._writing({MARK: mark}),
+                self._deleting(kept - {*fixed}),
+                self._writing({name: held[name] for name in held.keys() - {layout.SUMMARY}}),
+                self._writing({layout.SUMMARY: held[layout.SUMMARY]}),
+            ]
         else:
-            found = _left_in_a_hidden_prefix(url, names)
-        if _content(f"{url}/{layout.SUMMARY}") == summary:
-            return names, found
+            steps += [self._writing({_SUCCESS: b""})]
+        for requests in steps:
+            each(lambda request: request(), requests)
+        return mark
+
+    def _writing(self, files: dict[str, bytes]) -> list[Callable[[], None]]:
+        prepared = each(lambda name: drafts.prepare(self._hidden, name, files[name]), files)
+        return [partial(draft.complete, self._url, files[draft.name]) for draft in prepared]
+
+    def _deleting(self, names: set[str]) -> list[Callable[[], None]]:
+        """A later result may have the same bytes under a fixed name, so they are first made unlike any."""
+        tombstone = TOMBSTONE + self._series.encode()
+
+        def delete(name: str) -> None:
+            if name in burials:
+                burials[name]()
+                objects.delete_if(f"{self._url}/{name}", tombstone)
+            else:
+                objects.delete(f"{self._url}/{name}")
+
+        fixed = dict.fromkeys(filter(_has_fixed_name, names), tombstone)
+        burials = dict(zip(fixed, self._writing(fixed), strict=True))
+        return [partial(delete, name) for name in names]
 
 
-def _left_in_a_hidden_prefix(url: str, names: list[str]) -> _Contents:
-    """Earlier releases copied a result from there, and left it whole if they failed meanwhile."""
-    tops = [top for name in names if scratch.is_scratch(top := name.removesuffix("/placing"))]
-    if not tops:
-        return _Contents()
-    own = [
-        n for top in tops for n in msgspec.json.decode(objects.get(f"{url}/{top}/placing"), type=list[str])
-    ]
-    home = max(tops, key=lambda top: objects.written_at(f"{url}/{top}/placing") or 0.0) + "/result/"
-    files = {name.removeprefix(home): name for name in names if name.startswith(home)}
-    return _Contents(files, {layout.SUMMARY: objects.get(f"{url}/{home}{layout.SUMMARY}")}, own)
+def put_report(url: str, page: str, check_unchanged: Callable[[], object] | None = None) -> None:
+    """With `check_unchanged` it goes into the result that it describes, and never into a replacement."""
+    (parent, _, name), data = url.rpartition("/"), page.encode()
+    with explained(url, "cannot write", InputError):
+        if objects.is_object(url) and not is_report(content(url)):
+            raise InputError(f"{url} exists and is not an earlier report; name a new object for the report")
+        if _PART.search(url) or name == layout.SUMMARY:
+            raise InputError(f"{url} is named like a part of a result; name another place for the report")
+        if check_unchanged is None:
+            _put_once(parent, name, data)
+            return
+        with _opened(parent, "") as (_, hidden), _unless_stopped(hidden, "an export is replacing it"):
+            draft = drafts.prepare(hidden, name, data)
+            _others(parent, hidden, drafts.OPEN)  # An export that claims after this aborts the draft.
+            check_unchanged()
+            draft.complete(parent, data)
 
 
-def _content(url: str) -> bytes | None:
+def _put_once(parent: str, name: str, data: bytes) -> None:
+    draft = drafts.begin(parent, name)
     try:
-        return objects.get(url)
-    except FileNotFoundError:
-        return None
-
-
-def _is_own(url: str, name: str, modes: list[str]) -> bool:
-    if name == layout.REPORT:
-        return layout.ends_as_report(_content(f"{url}/{name}") or b"")
-    return layout.is_own_file(tuple(name.split("/")), modes)
-
-
-def _names_under(prefix: str) -> list[str]:
-    return sorted(url[len(prefix) + 1 :] for url in objects.sizes_under(prefix))
-
-
-def _each(request: Callable[[T], U], items: Iterable[T]) -> list[U]:
-    with ThreadPoolExecutor(objects.REQUESTS_AT_ONCE) as pool:
-        try:
-            asked = [pool.submit(contextvars.copy_context().run, request, item) for item in items]
-            return [each.result() for each in asked]
-        finally:
-            pool.shutdown(cancel_futures=True)
-
-
-@contextlib.contextmanager
-def _explained(url: str, what: str, kind: type[ElasticError]) -> Iterator[None]:
-    try:
-        yield
-    except (OSError, msgspec.DecodeError) as error:
-        raise kind(f"{url}: {what}: {getattr(error, 'strerror', None) or error}") from None
+        draft.filled(parent, data).complete(parent, data)
+    except BaseException:
+        with contextlib.suppress(OSError, Stalled), objects.patience(_CLEANUP_S):
+            draft.abort(parent)
+        raise
 
 
 if __name__ == "__main__":

@@ -2,14 +2,17 @@
 
 import errno
 import os
+import shutil
+import stat
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from elastic_cp import objects
 from elastic_cp.client.results import layout, remote
-from elastic_cp.client.scratch import scratch, set_aside
+from elastic_cp.client.results.synced import write_synced
+from elastic_cp.client.scratch import DRAFT, scratch, set_aside
 from elastic_cp.cluster.storage import files
 from elastic_cp.errors import ElasticError, InputError, require_local, require_utf8
 
@@ -48,11 +51,11 @@ def _check_replaceable(folder: Path, overwrite: bool) -> None:
         raise InputError(f"{folder} cannot be replaced as a whole; name a new folder inside it")
     if not any(folder.iterdir()):
         return
-    if (modes := layout.modes_in(folder)) is None:
+    if (stamp := layout.stamp_in(folder)) is None:
         raise InputError(f"{folder} is not empty and is not a result; choose a new or empty folder")
     if not overwrite:
         raise InputError(f"{folder} already holds a result; choose another folder, or pass --overwrite")
-    if stranger := next(layout.strangers(folder, modes), None):
+    if stranger := next(layout.strangers(folder, stamp), None):
         name = stranger.relative_to(folder)
         raise InputError(f"{folder} also holds {name}, which overwriting would delete; move it first")
 
@@ -80,9 +83,14 @@ def _staged(folder: Path, overwrite: bool) -> Iterator[Path]:
     try:
         folder.parent.mkdir(parents=True, exist_ok=True)
         with scratch(folder.parent, mode=0o777) as staging:  # Nodes that see it may be of another user.
-            draft = staging / "result"
+            draft = staging / DRAFT
             draft.mkdir()
+            for new in (staging, draft):
+                _keep_access(folder, new)
             yield staging
+            for name in layout.wanted_in(staging):
+                if not (draft / name).exists():
+                    raise OSError(f"{name} was written, and is not there")
             with ThreadPoolExecutor(_SYNC_THREADS) as pool:
                 list(pool.map(_sync, [*draft.rglob("*"), draft, *(new.parent for new in new_folders)]))
             check_destination(folder, overwrite)
@@ -94,16 +102,40 @@ def _staged(folder: Path, overwrite: bool) -> Iterator[Path]:
         raise ElasticError(f"{folder}: cannot write the result: {error.strerror or error}") from error
 
 
-def write_whole(path: Path, content: str | bytes, replaces: Callable[[Path], bool], kind: str) -> None:
-    """Writes one file in a single step. One that is there already must be empty, or of the same `kind`."""
+def _keep_access(old: Path, new: Path) -> None:
+    """What replaces a file or a folder is open to the same group, with the same mode and access lists."""
+    with suppress(FileNotFoundError):
+        before = old.stat()
+        mode = stat.S_IMODE(before.st_mode) | (stat.S_IRWXU if new.is_dir() else 0)
+        with suppress(OSError):  # Some drives have neither groups nor modes.
+            os.chown(new, -1, before.st_gid)
+        with suppress(OSError):
+            shutil.copystat(old, new)
+            os.utime(new)
+        with suppress(OSError):
+            new.chmod(mode if new.stat().st_gid == before.st_gid else mode & ~stat.S_IRWXG)
+
+
+def write_whole(
+    path: Path,
+    content: str | bytes,
+    replaces: Callable[[Path], bool],
+    kind: str,
+    check: Callable[[], object] = lambda: None,
+) -> None:
+    """Writes one file in a single step. One that is there already must be empty, or of the same `kind`.
+
+    If the file's folder is replaced after `check`, the draft goes with it, and nothing is written.
+    """
     check_file(path, replaces, kind)
     target = Path(os.path.realpath(path))
     try:
         with scratch(target.parent) as folder:
-            draft = folder / "draft"
-            draft.write_bytes(content.encode() if isinstance(content, str) else content)
-            _sync(draft)
+            write_synced(draft := folder / "draft", content.encode() if isinstance(content, str) else content)
+            _keep_access(target, draft)
+            check()
             draft.replace(target)
+        _sync(target.parent)
     except OSError as error:
         raise InputError(f"{path}: cannot write: {error.strerror}") from error
 
@@ -115,7 +147,7 @@ def check_file(path: Path, replaces: Callable[[Path], bool], kind: str) -> None:
     if path.exists() and path.stat().st_size and not replaces(path):
         raise InputError(f"{path} exists and is not an earlier {kind}; name a new file for the {kind}")
     for folder in Path(os.path.realpath(path)).parents:
-        if folder.name in (layout.FACTORS, layout.PREVIOUS) and layout.modes_in(folder.parent) is not None:
+        if folder.name in (layout.FACTORS, layout.PREVIOUS) and layout.stamp_in(folder.parent) is not None:
             raise InputError(f"{path} is among a result's factors; name another place for the {kind}")
 
 

@@ -10,10 +10,12 @@ from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.privacy import why_hidden
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
+from elastic_cp.client.results.summary import Summary
+from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError
 
 
-def strip(result: ResultFolder, out: str | os.PathLike[str], omit: list[str], overwrite: bool) -> None:
+def strip(result: ResultFolder, out: str | os.PathLike[str], omit: list[str], overwrite: bool) -> Summary:
     """Only what is known to be harmless is copied: not a report, which may show any mode."""
     for mode in omit:
         result.mode_index(mode)
@@ -30,7 +32,9 @@ def strip(result: ResultFolder, out: str | os.PathLike[str], omit: list[str], ov
             for path in filter(Path.exists, [*result.files(mode), previous_file(result.path, mode)]):
                 copy = staging / "result" / path.relative_to(result.path)
                 copy.parent.mkdir(parents=True, exist_ok=True)
-                shutil.copyfile(path, copy)
+                with path.open("rb") as original, written(copy) as file:
+                    shutil.copyfileobj(original, file)
         result.summary.check_unchanged(result.path)
         omitted = [mode for mode in result.modes if mode not in kept]
         replace(result.summary, spread=spread).without(omitted).write(staging / "result")
+        return Summary.read(staging / "result")

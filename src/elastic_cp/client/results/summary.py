@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.results.layout import SUMMARY
+from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON
@@ -171,13 +172,15 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         """For a result that is to be shared, and lacks these modes."""
         # A list of cards that were left out can be guessed from its hashes.
         withheld = [(mode, "") for mode, _ in self.options.get("leave_out", ())]
+        origin, hides_dates = self.warm_start, "date" in omit
         return replace(
             self,
             options=self.options | {"leave_out": withheld},
             omitted_modes=[mode for mode in self.modes if mode in omit],
             events=self.events_without_paths(),
             inputs=[],
-            warm_start=self.warm_start and replace(self.warm_start, path=""),
+            dates=[] if hides_dates else self.dates,
+            warm_start=origin and replace(origin, path="", dates=[] if hides_dates else origin.dates),
         )
 
     def check_unchanged(self, folder: Path) -> None:
@@ -185,7 +188,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             raise InputError(f"{folder} was overwritten after it was opened; open it again")
 
     def write(self, folder: Path) -> None:
-        (folder / SUMMARY).write_bytes(json_files.encode(self))
+        write_synced(folder / SUMMARY, json_files.encode(self))
 
     @staticmethod
     def read(folder: Path) -> "Summary":

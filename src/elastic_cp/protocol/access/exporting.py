@@ -64,6 +64,8 @@ class Destination:
     progress: Callable[[int, int], None] = lambda done, total: None
     describe: Callable[[Exported], Awaitable[None]] = lambda exported: asyncio.sleep(0)
     """Runs once the short modes are written, while the long one's rows still arrive."""
+    written: Callable[[str], None] = lambda path: None
+    """Is told each file that a node wrote itself."""
 
 
 async def export(
@@ -192,7 +194,10 @@ class _Rendering:
                     if (files := await parts.fetch(shard, holder, inventory, roll_call)) is None:
                         continue
                     for path, data in files.items():
-                        await destination.write(path, data.data)
+                        if data is None:
+                            destination.written(path)
+                        else:
+                            await destination.write(path, data.data)
                 self._left.discard(shard)
                 self._written.notify()
                 destination.progress(self._total - len(self._left), self._total)

@@ -16,8 +16,8 @@ from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor.factor_files import mode_folder
 
-Files = dict[str, Array]
-"""By their paths within the result."""
+Files = dict[str, Array | None]
+"""By their paths within the result. None for one that the holder wrote itself."""
 
 
 class Parts:
@@ -57,7 +57,7 @@ class Parts:
         )
 
     async def fetch(self, shard: int, holder: Member, inventory: Inventory, calls: RollCall) -> Files | None:
-        """Those that the holder did not write itself. None if another holder must be tried."""
+        """None if another holder must be tried."""
         layout = self._layout
         modes = {
             mode: Column(
@@ -84,8 +84,10 @@ class Parts:
             if refusal.code == "internal":
                 raise ElasticError(f"{holder.id} could not export shard {shard}: {refusal}") from None
             return None
-        asked = {column.path for column in modes.values()}
-        return None if files is None else {path: files[path] for path in asked & files.keys()}
+        if files is None:
+            return None
+        found = {column.path: files.get(column.path) for column in modes.values()}
+        return {path: data for path, data in found.items() if data is None or len(data)}
 
 
 def _normalise(layout: Layout, sums: Sequence[Norms]) -> tuple[Array, Array, tuple[int, ...]]:

@@ -41,7 +41,10 @@ class Column(msgspec.Struct, frozen=True):
 
 
 class Render(Request[dict[str, np.ndarray]], frozen=True):
-    """Asks for a shard's Parquet files by path. Those that the node wrote under `staging` are left out."""
+    """Asks for a shard's Parquet files by path. Those that the node wrote under `staging` are left out.
+
+    A mode of which the shard has no rows has no file, which the answer says by an empty one.
+    """
 
     rows: Located
     dictionary: Located
@@ -63,6 +66,7 @@ class Renderer:
         for mode, column in request.modes.items():
             labels, rows = dictionary.labels[mode], shard.rows[mode]
             if not len(labels):
+                unwritten[column.path] = np.empty(0, np.uint8)
                 continue
             data = await self._host.threads.compute(
                 partial(

@@ -1,0 +1,144 @@
+"""An export says what its own version says, and a client's callbacks and children do it no harm."""
+
+import itertools
+import json
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from elastic_cp import ElasticError, InputError, Stalled, assign
+from elastic_cp.client.api import job as job_module
+from elastic_cp.protocol.core.ports import Unreachable
+from elastic_cp.protocol.storage.messages import Get
+from tests.cli.running import TAP_MODES, taps
+
+
+@pytest.fixture(scope="module")
+def cold(cluster, taps_csv, tmp_path_factory):
+    job = cluster.submit(taps_csv, 3, modes=TAP_MODES)
+    return job, job.finish(tmp_path_factory.mktemp("cold") / "out")
+
+
+@pytest.fixture(scope="module")
+def warm(cluster, cold):
+    (job := cluster.submit(taps(1), warm_start=cold[1])).wait()
+    return job
+
+
+def cut_off_warm_rows(cluster, monkeypatch, refusals):
+    call = cluster._control.network.call
+
+    async def unless_warm(address, request):
+        if isinstance(request, Get) and "/warm/" in request.name and next(refusals, False):
+            raise Unreachable(address)
+        return await call(address, request)
+
+    monkeypatch.setattr(cluster._control.network, "call", unless_warm)
+
+
+def test_a_warm_export_waits_for_the_rows_that_it_started_from(cluster, warm, tmp_path, monkeypatch):
+    first = warm.export(tmp_path / "first")
+    cut_off_warm_rows(cluster, monkeypatch, iter([True] * 8))
+    second = warm.export(tmp_path / "second")
+    assert second.summary.similarities == first.summary.similarities != []
+    assert second.previous_factor("station") == first.previous_factor("station")
+
+
+def test_a_warm_export_without_those_rows_stalls_and_writes_nothing(cluster, warm, tmp_path, monkeypatch):
+    cut_off_warm_rows(cluster, monkeypatch, itertools.repeat(True))
+    with pytest.raises(Stalled, match="warm-started"):
+        warm.export(tmp_path / "out", stall_timeout=0)
+    assert not list(tmp_path.iterdir())
+
+
+def test_labels_that_are_left_out_are_not_kept_from_the_earlier_result(cluster, cold, tmp_path):
+    (listed := tmp_path / "list.txt").write_text("Zoo\n")
+    job = cluster.submit(taps(1), warm_start=cold[1], leave_out={"station": listed})
+    stations = job.finish(tmp_path / "out").previous_factor("station")["label"].to_pylist()
+    assert len(stations) == 5 and "Zoo" not in stations
+
+
+def test_an_export_that_is_overtaken_does_not_answer_with_the_other_job(cold, warm, tmp_path, monkeypatch):
+    staged = job_module.staged
+
+    class Overtaken:
+        def __init__(self, *given):
+            self._inner = staged(*given)
+
+        def __enter__(self):
+            return self._inner.__enter__()
+
+        def __exit__(self, *error):
+            self._inner.__exit__(*error)
+            monkeypatch.undo()
+            warm.export(tmp_path / "out", overwrite=True)
+
+    monkeypatch.setattr(job_module, "staged", Overtaken)
+    with pytest.raises(ElasticError, match="another export has replaced it"):
+        cold[0].export(tmp_path / "out")
+
+
+def test_a_file_that_a_node_wrote_is_missed_if_it_goes(cold, tmp_path):
+    def lose_parts(status):
+        for path in tmp_path.glob(".*/result/factors/card/*") if status.phase_done == 1 else ():
+            path.unlink()
+
+    with pytest.raises(ElasticError, match="was written, and is not there"):
+        cold[0].export(tmp_path / "out", on_status=lose_parts)
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_callback_may_ask_the_cluster(cold, tmp_path):
+    job, versions = cold[0], []
+
+    def ask(_):
+        assert threading.current_thread() is threading.main_thread()  # On the loop's, it would hang.
+        versions.append(job.versions())
+
+    job.export(tmp_path / "out", on_status=ask)
+    assert versions and versions[-1] == job.versions()
+
+
+def test_a_trace_replaces_only_a_trace(cold, tmp_path):
+    job, result = cold
+    for _ in range(2):
+        job.trace(tmp_path / "trace.json")
+    assert json.loads((tmp_path / "trace.json").read_text())["traceEvents"]
+    (tmp_path / "taps.csv").write_text("mine")
+    for mine in (tmp_path / "taps.csv", result.path / "result.json"):
+        before = mine.read_bytes()
+        with pytest.raises(InputError, match="is not an earlier trace"):
+            job.trace(mine)
+        assert mine.read_bytes() == before
+
+
+def test_a_failed_assignment_leaves_no_job(cluster, cold, taps_csv, tmp_path):
+    before = {each.job for each in cluster.jobs()}
+    (bad := tmp_path / "bad.csv").write_text(taps_csv.read_text() + "C1,,2025-03-03 08:00:00,pass\n")
+    with pytest.raises(InputError):
+        assign(cold[1], bad, out=tmp_path / "out", cluster=cluster)
+    assert {each.job for each in cluster.jobs()} == before
+
+
+FORK = """
+import elastic_cp, os, signal, sys
+
+cluster = elastic_cp.Cluster(sys.argv[1])
+result = elastic_cp.fit({"a": [1, 2, 2], "b": [1, 1, 2]}, 1, modes=["a", "b"], cluster=cluster)
+if not (child := os.fork()):
+    signal.alarm(120)
+    try:
+        cluster.jobs()
+    except elastic_cp.ElasticError:
+        cluster = elastic_cp.Cluster(sys.argv[1])
+        sys.exit(not cluster.jobs())
+    sys.exit(1)
+assert os.waitpid(child, 0)[1] == 0
+assert len(result.matrix("a")) == 2 and cluster.jobs()
+"""
+
+
+def test_a_forked_child_leaves_its_parents_fit_and_cluster_alone(cluster):
+    subprocess.run([sys.executable, "-c", FORK, cluster.config.path], check=True)
