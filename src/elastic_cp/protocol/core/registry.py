@@ -20,6 +20,7 @@ from elastic_cp.protocol.core import bounds
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Roster
 from elastic_cp.protocol.core.tasks import now
+from elastic_cp.tensor.source import Schema
 
 T = TypeVar("T")
 Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
@@ -108,10 +109,12 @@ class Registry:
         return await self._swap(f"inputs/{record.id}/{record.run}", Inputs, lambda found: found or inputs)
 
     async def erase_inputs(self, record: JobRecord) -> None:
+        """Of a deleted job. Also where there is no list yet, so that a listing that ends later fixes none."""
+        erased = Inputs((), Schema(modes=(), value=None))
         for run in range(record.run + 1):
-            if found := await self._read(key := f"inputs/{record.id}/{run}", Inputs):
-                erased = replace(found, sources=())
-                await self._swap(key, Inputs, lambda _, erased=erased: erased)  # type: ignore[misc]
+            await self._swap(
+                f"inputs/{record.id}/{run}", Inputs, lambda found: found if found == erased else erased
+            )
 
     async def migrate(self) -> None:
         """For each new leader. Rewrites the jobs of earlier releases, whose clients are then refused."""
