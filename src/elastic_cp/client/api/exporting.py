@@ -112,7 +112,7 @@ def write_part(path: Path, data: memoryview) -> None:
 
 
 def history_of(record: JobRecord) -> list[SavedVersion]:
-    lines = [msgspec.structs.replace(line, rank=line.rank or record.rank) for line in record.history]
+    lines = [msgspec.structs.replace(line, rank=line.rank or record.rank) for line in record.versions]
     return msgspec.convert(lines, list[SavedVersion], from_attributes=True)
 
 

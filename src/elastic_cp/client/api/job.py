@@ -203,14 +203,14 @@ async def status_of(
 ) -> Status:
     """`patient` waits for silent nodes, to learn whether any is left to start a queued job."""
     assert record.spec is not None
-    saved = record.history[-1] if record.history else None
+    saved = versions[-1] if (versions := record.versions) else None
     status = Status(
         job=record.id,
         state=record.state,
         ended=record.ended,
         reason=record.reason,
         bad_input=record.bad_input,
-        version=record.version,
+        version=saved.version if saved else None,
         loss=saved.loss if saved else None,
         fit=saved.fit if saved else None,
         epoch=record.epoch,

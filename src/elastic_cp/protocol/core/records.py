@@ -294,6 +294,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     unsearched: int = 0
     """Versions up to this one are from a release without a search. No epoch starts from them."""
     history: tuple[Version, ...] = ()
+    restarted_after: int = 0
+    """Versions up to this one were given up by a restart. They stay in the history only for the numbering."""
     holds: dict[str, Hold] = {}
     events: tuple[Event, ...] = ()
     seconds: dict[str, float] = {}
@@ -320,6 +322,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def version(self) -> int | None:
         return self.history[-1].version if self.history else None
+
+    @property
+    def versions(self) -> tuple[Version, ...]:
+        """Those of this run."""
+        return tuple(line for line in self.history if line.version > self.restarted_after)
 
     @property
     def ranks(self) -> tuple[int, ...]:

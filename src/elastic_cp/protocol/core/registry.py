@@ -106,7 +106,10 @@ class Registry:
 
     async def fix_inputs(self, record: JobRecord, inputs: Inputs) -> Inputs:
         """The first list to be written stands."""
-        return await self._swap(f"inputs/{record.id}/{record.run}", Inputs, lambda found: found or inputs)
+        fixed = await self._swap(f"inputs/{record.id}/{record.run}", Inputs, lambda found: found or inputs)
+        if inputs.sources and not fixed.sources:
+            raise InputError(f"job {record.id} was deleted")
+        return fixed
 
     async def erase_inputs(self, record: JobRecord) -> None:
         """Of a deleted job. Also where there is no list yet, so that a listing that ends later fixes none."""
