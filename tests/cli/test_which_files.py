@@ -10,8 +10,6 @@ from elastic_cp.errors import ElasticError, InputError
 from tests.cli.own_disks import MODES, OWN, ROWS, Site, write_part
 from tests.cluster.waiting import eventually
 
-open_bug = pytest.mark.xfail(strict=True, reason="files are left out")
-
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
@@ -56,7 +54,6 @@ def test_machines_with_one_host_name_say_loaded_only_with_copies(site):
     assert said in ([], ["loaded: every block is on 3 machines"])
 
 
-@open_bug
 def test_copies_with_equal_times_are_not_taken_for_a_shared_folder(site, tmp_path):
     write_part(site.disks[0] / "copied" / "monday.parquet", 0)
     for disk in site.disks[1:]:
@@ -80,7 +77,6 @@ def test_a_shared_folder_and_an_upload_do_without_a_machine(site, tmp_path):
         assert rows_fitted(both, tmp_path / "both") == 3 * ROWS
 
 
-@open_bug
 def test_a_file_of_the_client_does_not_push_out_those_of_other_machines(site, tmp_path):
     week = spread(site, "week")
     write_part(late := tmp_path / "late.parquet", 9)
@@ -91,7 +87,6 @@ def test_a_file_of_the_client_does_not_push_out_those_of_other_machines(site, tm
         assert rows_fitted(submit(site, week, moved), tmp_path / "out") == 4 * ROWS
 
 
-@open_bug
 def test_files_that_the_machines_copies_lack_are_sent(site, tmp_path):
     for number in range(3):
         write_part(tmp_path / "behind" / f"{number}.parquet", number)
@@ -107,7 +102,6 @@ def test_files_that_the_machines_copies_lack_are_sent(site, tmp_path):
             submit(site, OWN / "behind")
 
 
-@open_bug
 def test_a_file_that_differs_between_the_client_and_the_machines_is_refused(site, tmp_path):
     write_part(tmp_path / "stale" / "day.parquet", 0)
     write_part(site.disks[1] / "stale" / "day.parquet", 1)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import functools
 import os
 import random
@@ -17,7 +18,7 @@ import xxhash
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input import files, reading
+from elastic_cp.tensor.input import access, files, reading, whereabouts
 from elastic_cp.tensor.source import Batch
 
 MODES = ("rider", "station", "fare")
@@ -93,11 +94,13 @@ def all_files():
 
 
 @contextlib.contextmanager
-def seen_through(mtime_shift, hangs):
+def seen_through(mtime_shift, hangs, own_disk, fails):
     """Gives each machine its own view of the folder.
 
     `mtime_shift(index)` says how much newer the running machine's copy of a file is, or None if it has none.
     `hangs(index)` is told of each read, and says whether the work that is running will hang there.
+    `own_disk()` names the running machine's disk, if the folder is on it.
+    `fails(index, is_listing)` says whether a read meets an error of the disk.
     """
     indices = {file.path: index for index, file in enumerate(all_files())}
 
@@ -105,10 +108,16 @@ def seen_through(mtime_shift, hangs):
         shift = mtime_shift(indices[file.path]) if file.path in indices else 0
         return None if shift is None else replace(file, mtime_ns=file.mtime_ns + shift)
 
+    def check_disk(file, is_listing):
+        if file.path in indices and fails(indices[file.path], is_listing):
+            with access.readable(file.path):
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+
     def original(file):
         if file.path not in indices:
             return file
         hangs(indices[file.path])
+        check_disk(file, False)
         if as_seen(real := all_files()[indices[file.path]]) != file:
             raise InputError(f"{file.path}: the file has vanished or changed")
         return real
@@ -117,12 +126,14 @@ def seen_through(mtime_shift, hangs):
         seen = list(filter(None, map(as_seen, _listed(tuple(patterns)))))
         for file in seen[share]:
             on_step(file.path)
+            check_disk(file, True)
             if file.path in indices and hangs(indices[file.path]):
                 break
         return hash(tuple((indices.get(file.path, -1), file.mtime_ns) for file in seen)), seen[share]
 
     with (
         mock.patch.object(files, "list_share", list_share),
+        mock.patch.object(whereabouts, "of", lambda *_: whereabouts.Whereabouts(disk=own_disk())),
         mock.patch.object(reading, "read_schema", lambda file, options: _schema(original(file), options)),
         mock.patch.object(reading, "read_piece", lambda file, *rest: _cut(_batches(original(file), *rest))),
     ):

@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.access import exporting, rendering
+from elastic_cp.protocol.access import exporting, finding, rendering
 from elastic_cp.protocol.core.watchdog import Overdue, Watchdog
 from elastic_cp.protocol.load import reader
+from elastic_cp.protocol.load.messages import ListInputs
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, play, request, role, scenario, stalled, training
 from tests.simulation.world import World, narrow_tree
@@ -105,10 +106,11 @@ async def test_the_files_of_one_machine_do_not_pass_for_all_while_the_others_lis
 async def test_a_client_does_not_take_a_listing_that_hangs_for_an_empty_one(world):
     world.input_holders = [["m1"]] * inputs.FILE_COUNT
     mend = world.mounts.hang(["m1"])
-    assert await world.control.sees([inputs.folder()]) is None
+    nodes, listing = await world.control.nodes(), ListInputs((inputs.folder(),))
+    assert (await finding.take_census(world.control, nodes, listing)).unknown == ["m1"]
     mend()
     await asyncio.sleep(1)
-    assert await world.control.sees([inputs.folder()]) is True
+    assert len((await finding.take_census(world.control, nodes, listing)).whole()) == inputs.FILE_COUNT
 
 
 @scenario(one_host=True)

@@ -344,11 +344,14 @@ async def test_a_full_disk_beside_one_with_room_refuses_no_job(world):
 @scenario()
 async def test_a_job_that_no_disk_has_room_for_is_refused_with_the_estimate(world):
     for place in world.places:
-        place.platter.free_bytes = lambda: 1
+        place.disk_bytes, place.platter.free_bytes = 1, lambda: 1
+        place.kill()
+        place.start()
+    await asyncio.sleep(5)
     job = await users.submit(world)
     await asyncio.sleep(10)
     record = world.records[job]
-    assert record.state == "failed" and "GB of disk" in record.reason and not record.layout
+    assert record.state == "failed" and "MB of disk" in record.reason and not record.layout
     await world.control.delete(job)
 
 

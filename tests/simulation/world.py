@@ -60,6 +60,7 @@ class Place:
         self.process = self.node = self.member = self.threads = None
         self.platter = Platter(world, self)
         self.on_ledger_host = False
+        self.disk_bytes = 10**12
         self._world = world
         self._starts = 0
 
@@ -98,7 +99,16 @@ class Place:
         self.threads = Threads(self, self.process, draw)
         network, ledger = world.ports(self)
         disk = Disk(self.platter, self.process)
-        host = Host(self.member, network, ledger, disk, self.threads, None, self.wall_clock)
+        host = Host(
+            self.member,
+            network,
+            ledger,
+            disk,
+            self.threads,
+            None,
+            self.wall_clock,
+            disk_bytes=self.disk_bytes,
+        )
         self.node = Node(host, counting.numerics(world.center, self.threads.spend))
         world.wires.by_address[self.member.address] = self
         world.note(f"{self} starts")
@@ -291,7 +301,7 @@ class World:
 
         handler.emit = emit
         with (
-            inputs.seen_through(self._mtime_shift, self.mounts.read),
+            inputs.seen_through(self._mtime_shift, self.mounts.read, self.mounts.own_disk, self.mounts.fails),
             mock.patch.object(secrets, "token_hex", lambda size: draw.randbytes(size).hex()),
             mock.patch.object(logging.getLogger("elastic_cp"), "handlers", [handler]),
             mock.patch.object(allocation, "ROWS_A_NODE", self.rows_a_node),

@@ -4,7 +4,6 @@ import contextlib
 import functools
 import getpass
 import os
-from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Self, Unpack
@@ -16,6 +15,7 @@ from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.fixed_result import FixedResult
 from elastic_cp.client.api.job import Job, status_of
+from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, paths_in
 from elastic_cp.client.status import Node, Status
@@ -148,6 +148,9 @@ class Cluster:
         return self._run(every(status_of(self._control, record) for record in records))
 
     def nodes(self) -> list[Node]:
+        from elastic_cp.cluster.draining import with_ledger  # It imports the ledger's tools.
+
+        listed = self._run(with_ledger(self.config, self._control.network, self._run(self._control.nodes())))
         return [
             Node(
                 id=node.member.id,
@@ -160,8 +163,9 @@ class Cluster:
                 roles=node.roles,
                 drained=node.drained,
                 safe_to_stop=node.released,
+                in_the_way=node.in_the_way if node.drained else (),
             )
-            for node in self._run(self._control.nodes())
+            for node in listed
         ]
 
     def drain(self, name: str, *, undo: bool = False) -> None:
@@ -178,6 +182,8 @@ class Cluster:
         """For `anomalies`: has the nodes sum the input of these `modes` over all but those in `by`."""
         from elastic_cp.protocol.access.summing import sum_on_nodes  # A fit's client need not import a node.
 
+        if not self.config.is_local:
+            self._compared(paths).require_seen()
         return self._run(sum_on_nodes(self._control, paths, options, modes, by))
 
     def _job(self, id: str) -> Job:
@@ -189,24 +195,7 @@ class Cluster:
         if self.config.is_local:
             check_present(paths)  # The nodes see what the client does, so a typo can be refused now.
             return []
+        return self._compared(paths).files_to_send(self.config.data_folders or ())
 
-        # Files of one folder are seen or unseen together, which keeps the questions few.
-        by_folder = defaultdict(list)
-        for path in paths:
-            by_folder[os.path.dirname(path) if os.path.isfile(path) else path].append(path)
-        for unseen in by_folder.values():
-            if not (seen := self._run(self._control.sees(unseen))):
-                break
-        else:
-            return []
-        try:
-            return local_files(paths)
-        except InputError as error:
-            nodes = self.nodes()
-            if seen is None or not nodes or not all(node.alive for node in nodes):
-                return []  # A silent machine may hold the files, and the job will wait for it.
-            folders = ", ".join(self.config.data_folders or ()) or "none"
-            raise InputError(
-                f"the nodes cannot read {unseen[0]} (their data folders: {folders}), and the input cannot "
-                f"be sent from this machine: {error}"
-            ) from None
+    def _compared(self, paths: list[str]) -> Comparison:
+        return Comparison(self._control, self._run, paths)

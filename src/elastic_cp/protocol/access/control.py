@@ -3,14 +3,12 @@
 import asyncio
 import contextlib
 import secrets
-import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from msgspec.structs import replace
 
-from elastic_cp import objects
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import bounds, placement
@@ -29,8 +27,6 @@ from elastic_cp.protocol.core.records import (
 from elastic_cp.protocol.core.registry import Explain, Registry, encode
 from elastic_cp.protocol.core.tasks import every, first, first_found, now
 from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
-from elastic_cp.protocol.load.messages import ListInputs
-from elastic_cp.protocol.load.object_listing import ListShare
 from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
@@ -48,7 +44,6 @@ LEASE_KEPT_S = 0.5
 """Each reading of the ledger is a commit, on machines that may be training."""
 FEW_PROBES, PROBES_AT_ONCE = 3, 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
-LISTING_TIMEOUT_S = 60.0
 LARGEST_UPLOAD_BYTES = 1 << 30
 UPLOAD_ENTRY_BYTES = 24
 
@@ -214,24 +209,6 @@ class Control:
                 raise ElasticError(f"only {heard} of {count} nodes joined within {timeout_s:.0f} s")
             await asyncio.sleep(0.01 + count / 4000)
 
-    async def sees(self, patterns: Sequence[str]) -> bool | None:
-        """Whether any node may read, and finds, a file for these patterns. None if a silent one might."""
-        whole, first_object = ListInputs(tuple(patterns)), ListShare(tuple(patterns), 0, sys.maxsize)
-        request: Request[Any] = first_object if all(map(objects.is_url, patterns)) else whole
-
-        async def finds(member: Member) -> bool | None:
-            try:
-                listing = await ask(self.network, member.address, request, LISTING_TIMEOUT_S)
-            except InputError:
-                return False
-            return None if listing is None else bool(listing if request is whole else listing[1])
-
-        one_a_machine = [nodes[0] for nodes in placement.by_machine(await self.alive())]
-        answers = await every(map(finds, one_a_machine[:1]))
-        if not any(answers):
-            answers += await every(map(finds, one_a_machine[1:]))
-        return any(answers) or (None if None in answers else False)
-
     async def drain(self, name: str, *, undo: bool = False) -> None:
         """Moves work and copies off a node or a machine, or lets it have them again."""
 
@@ -263,8 +240,7 @@ class Control:
         files: Sequence[InputFile],
         warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
     ) -> None:
-        members = [node.member for node in await self.nodes() if node.alive and not node.drained]
-        uploader = Uploader(job, self.network, members, self.alive)
+        uploader = Uploader(job, self.network, self.nodes)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
         await self.update(job, lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm))

@@ -15,15 +15,16 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.epochs.allocation import Borrow
-from elastic_cp.protocol.load import listing
+from elastic_cp.protocol.jobs.messages import NodeStatus
+from elastic_cp.protocol.load import census, listing
 from elastic_cp.protocol.load.messages import Describe, HashInput, ListInputs
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
@@ -60,6 +61,7 @@ async def sum_on_nodes(
 ) -> Margin:
     """`modes` are all of the result's, whose `options` these are."""
     name, asked_at = f"sum-{secrets.token_hex(3)}", control.wall_clock()
+    faulty: set[str] = set()
 
     async def until_one_is_lost(used: Collection[str], borrow: Borrow | None = None) -> Any:
         while {node.address for node in await control.alive() if node in alive}.issuperset(used):
@@ -69,7 +71,7 @@ async def sum_on_nodes(
         raise Unreachable("a node was lost")
 
     async def attempt() -> Margin:
-        listed = _sources(control, patterns, alive, known)
+        listed = _sources(control, patterns, nodes, faulty)
         sources = await first(listed, until_one_is_lost([node.address for node in alive]))
         borrow = Borrow(name, asked_at, sources)
         try:
@@ -77,7 +79,7 @@ async def sum_on_nodes(
                 await asyncio.sleep(ASK_AGAIN_S)
             if loan is None:
                 raise Unreachable("no answer from the coordinator")
-            shares = _shares(sources, loan.workers or (), alive)
+            shares = _shares(sources, loan.workers or (), alive, faulty)
             return await first(
                 add_up(sources, shares), until_one_is_lost([s.address for s in shares], borrow)
             )
@@ -102,38 +104,42 @@ async def sum_on_nodes(
 
     for _ in range(TRIES):
         nodes = await control.nodes()
-        alive, known = [node.member for node in nodes if node.alive], [node.member for node in nodes]
+        alive = [node.member for node in nodes if node.alive]
         try:
             return await attempt()
         except (Refused, Unreachable) as error:
             if isinstance(error, Refused) and error.code == "input":
                 raise InputError(str(error)) from None
+            if isinstance(error, Refused) and (machine := census.machine_at_fault(error)):
+                faulty.add(machine)
             failure = error
         await asyncio.sleep(PAUSE_S)
     raise ElasticError(f"the nodes could not read the input: {failure}")
 
 
 async def _sources(
-    control: Control, patterns: Sequence[str], alive: list[Member], known: list[Member]
+    control: Control, patterns: Sequence[str], nodes: Sequence[NodeStatus], faulty: set[str]
 ) -> list[Source]:
-    if not alive:
+    """Adds to `faulty` the machines that the input can do without, and that cannot read it."""
+    if not any(node.alive for node in nodes):
         raise Unreachable("no node of the cluster is running")
-    asked = [nodes[0] for nodes in placement.by_machine(alive)]
-    lists = await every(control.network.call(node.address, ListInputs(tuple(patterns))) for node in asked)
-    sources, unmatched, absent = listing.compare(patterns, dict(zip(asked, lists, strict=True)), known)
-    if absent and not placement.share_a_host(known):  # Their files would pass for an outage.
-        raise Unreachable(f"{absent[0]} is down, and may hold input files")
-    if unmatched:
-        raise InputError(f"{unmatched[0]}: no table file is there, on any machine of the cluster")
+    found = await finding.take_census(control, nodes, ListInputs(tuple(patterns)))
+    if (sources := found.whole()) is None:  # Their files would pass for an outage.
+        state = "cannot tell which files it has" if found.unknown[0] in found.troubles else "is down"
+        raise Unreachable(f"{found.unknown[0]} {state}, and may hold input files{found.why()}")
+    faulty.update(found.troubles)
     return sources
 
 
-def _shares(sources: Sequence[Source], lent: Sequence[Member], alive: Sequence[Member]) -> tuple[Share, ...]:
+def _shares(
+    sources: Sequence[Source], lent: Sequence[Member], alive: Sequence[Member], faulty: Collection[str]
+) -> tuple[Share, ...]:
     """A file that no lent node has is read where it is."""
     pieces: dict[str, list[tuple[Source, int]]] = defaultdict(list)
     borrowed = set(lent)
     for source in sources:
         able = [node for node in alive if not source.machines or node.machine in source.machines]
+        able = [node for node in able if node.machine not in faulty] or able
         able = [node for node in able if node in borrowed] or able
         for piece in range(source.file.pieces):
             pieces[min(able, key=lambda node: len(pieces.get(node.address, ()))).address].append(

@@ -1,6 +1,7 @@
 """A client's side of an upload: input that the nodes cannot see, and a warm start's rows."""
 
 import asyncio
+import math
 import zlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
@@ -8,10 +9,11 @@ from pathlib import Path
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import packing, placement
-from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Network, Refused
+from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Network, Refused, Unreachable
 from elastic_cp.protocol.core.records import Folder, Stored, Upload, WarmStart
-from elastic_cp.protocol.core.tasks import Scope, first
-from elastic_cp.protocol.nodes.roll_call import RollCall
+from elastic_cp.protocol.core.tasks import Scope, first, now
+from elastic_cp.protocol.jobs.messages import NodeStatus
+from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S, RollCall
 from elastic_cp.protocol.storage.messages import Keeper, Put
 from elastic_cp.protocol.storage.store import SAVED_AT_COPIES, replicate
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -19,26 +21,22 @@ from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile
 
 PUT_TIMEOUT_S = 600.0
+ABSENCE_S = 300.0
+"""How long a file waits for two machines that can keep it."""
 BYTES_A_TURN = 4 << 20
 """Small files stay together, since a job depends on every node that reads for it."""
 
 
 class Uploader:
-    """Puts each file on two machines, taking the nodes in turn."""
+    """Puts each file on two machines, taking the nodes in turn. It outlasts their restarts."""
 
-    def __init__(
-        self,
-        job: str,
-        network: Network,
-        members: Sequence[Member],
-        alive: Callable[[], Awaitable[list[Member]]],
-    ) -> None:
-        if not members:
-            raise ElasticError("no node of the cluster is running")
-        self._network = network
-        self._members, self._alive = list(members), alive
-        self._keepers = placement.keepers(members)
-        self._rota, self._sent_bytes = placement.spread(members), 0
+    def __init__(self, job: str, network: Network, nodes: Callable[[], Awaitable[list[NodeStatus]]]) -> None:
+        self._network, self._ask_for_nodes = network, nodes
+        self._nodes: list[NodeStatus] = []
+        self._asked_at = -math.inf
+        self._keepers: dict[str, list[Member]] = {}
+        self._rota: list[Member] = []
+        self._sent_bytes, self._sent_any = 0, False
         self._start = zlib.crc32(job.encode())  # Or the first node would read every job's input.
 
     async def send_input(self, job: str, index: int, file: InputFile) -> Upload:
@@ -53,31 +51,64 @@ class Uploader:
         return WarmStart(tuple(modes), Folder(path, (stored,)))
 
     async def _send(self, name: str, data: Array) -> Stored:
-        member = self._rota[(self._start + self._sent_bytes // BYTES_A_TURN) % len(self._rota)]
+        turn, give_up_at = self._start + self._sent_bytes // BYTES_A_TURN, math.inf
         self._sent_bytes += min(len(data), BYTES_A_TURN)
-        checksum, scope = packing.checksum(data), Scope()
-        roll_call = RollCall(self._presumed_alive)
+        checksum = packing.checksum(data)
+        if not await self._presumed_alive() and not self._sent_any:
+            raise ElasticError("no node of the cluster is running")
+        while True:
+            no_room: set[str] = set()
+            try:
+                holders = await self._put(name, checksum, data, turn, no_room)
+            except Refused as refusal:
+                give_up_at, turn = min(give_up_at, now() + ABSENCE_S), turn + 1
+                others = {node.member.machine for node in self._nodes if not node.drained} - no_room
+                if len(others) < SAVED_AT_COPIES or now() > give_up_at:
+                    raise ElasticError(
+                        f"the cluster could not keep a file on two machines ({refusal})"
+                    ) from None
+            else:
+                self._sent_any = True
+                return Stored(checksum, len(data), holders)
+            await asyncio.sleep(CHECK_NODES_S)
+            await self._presumed_alive()
+
+    async def _put(
+        self, name: str, checksum: int, data: Array, turn: int, no_room: set[str]
+    ) -> tuple[str, ...]:
+        """One try, with the nodes that run now. Notes the machines whose disks refuse."""
+        roll_call, scope = RollCall(self._presumed_alive), Scope()
+        chosen = [self._rota[turn % len(self._rota)]] if self._rota else []
+        chosen += [keeper for member in chosen for keeper in self._keepers[member.id]]
+        machines = {member.id: member.machine for member in chosen}
 
         async def give_up_on(keeper: Keeper) -> None:
             await first(roll_call.until_lost(keeper.incarnation), asyncio.sleep(PUT_TIMEOUT_S))
-            raise Refused("disk", "no answer")
+            raise Unreachable("no answer")
 
         async def put(keeper: Keeper) -> None:
             request = Put(keeper.incarnation, name, checksum, data)
-            await first(self._network.call(keeper.address, request), give_up_on(keeper))
+            try:
+                await first(self._network.call(keeper.address, request), give_up_on(keeper))
+            except Refused as refusal:
+                if refusal.code == "disk":
+                    no_room.add(machines[keeper.id])
+                raise
 
-        keepers = list(map(Keeper.of, [member, *self._keepers[member.id]]))
         try:
-            holders = await replicate(put, keepers, SAVED_AT_COPIES, scope)
-        except Refused as refusal:
-            raise ElasticError(f"the cluster could not keep a file on two machines ({refusal})") from None
+            return await replicate(put, list(map(Keeper.of, chosen)), SAVED_AT_COPIES, scope)
         finally:
             scope.close()
-        return Stored(checksum, len(data), holders)
 
     async def _presumed_alive(self) -> list[Member]:
         """An upload can outlast an outage of the ledger."""
-        try:
-            return await self._alive()
-        except LedgerUnavailable:
-            return self._members
+        if now() - self._asked_at >= CHECK_NODES_S / 2:
+            try:
+                self._nodes = await self._ask_for_nodes()
+            except LedgerUnavailable:
+                if not self._nodes:
+                    raise
+            usable = [node.member for node in self._nodes if node.alive and not node.drained]
+            self._keepers, self._rota = placement.keepers(usable), placement.spread(usable)
+            self._asked_at = now()
+        return [node.member for node in self._nodes if node.alive]

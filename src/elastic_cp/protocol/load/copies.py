@@ -8,15 +8,16 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import UNSAVED, Folder, JobRecord, Layout, Stored
 from elastic_cp.protocol.core.tasks import Signal, every, first
-from elastic_cp.protocol.epochs.view import Stall, View, by_node
+from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node, some
 from elastic_cp.protocol.load import loading, room, shuffling
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.load.listing import fixed_inputs, is_at_hand
+from elastic_cp.protocol.load.listing import fixed_inputs, is_at_hand, note_blind
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.messages import AwaitCopies, Located
 
@@ -71,7 +72,28 @@ async def bring_back(view: View, layout: Layout) -> None:
         await asyncio.Event().wait()
 
     # The survivors have time for it, and another failure then need not cost another reading.
-    await first(loading.rebuild(view, await fixed_inputs(view), layout, lost), store_the_others())
+    await first(_rebuild(view, layout, lost), store_the_others())
+
+
+async def _rebuild(view: View, layout: Layout, lost: list[int]) -> None:
+    """Input that is gone or changed fails no job whose blocks are stored: their holders may only be late."""
+    inputs = await fixed_inputs(view)
+    try:
+        try:
+            await loading.rebuild(view, inputs, layout, lost)
+        except Refused as refusal:
+            if refusal.code == "unseen":
+                await note_blind(view, inputs.sources, refusal)
+                raise Recover(str(refusal)) from None
+            raise InputError(str(refusal)) if refusal.code == "input" else refusal from None
+    except InputError as error:
+        files = [layout.blocks.files[block] if layout.blocks else UNSAVED for block in lost]
+        if UNSAVED in files:
+            raise
+        raise Stall(
+            f"no live node has a copy of block {lost[0]}, which was on {some(files[0].holders)}, "
+            f"and the input cannot take its place ({error})"
+        ) from None
 
 
 async def copy_blocks(view: View, layout: Layout) -> None:
@@ -124,11 +146,11 @@ async def _store(view: View, blocks: Iterable[int]) -> None:
     async def enter(count: int) -> None:
         while count:
             await arrived.until(lambda: made)
-            some = {block: made.pop(block) for block in list(made)}
-            await view.writer.write(functools.partial(_with_copies, folder, some))
-            for block, file in some.items():
+            new = {block: made.pop(block) for block in list(made)}
+            await view.writer.write(functools.partial(_with_copies, folder, new))
+            for block, file in new.items():
                 view.inventory.holders[folder.name(block)] = [view.by_id[holder] for holder in file.holders]
-            if count := count - len(some):
+            if count := count - len(new):
                 await asyncio.sleep(len(view.members) * ENTER_EVERY_S_A_NODE)
 
     await every([*itertools.starmap(save, by_node(view.blocks, waiting).items()), enter(len(waiting))])
@@ -159,14 +181,17 @@ async def _say_loaded(view: View) -> None:
     await every(ask(peers, node.address, waiting, SPARE_COPIES_S) for node in view.members)
     warm = view.writer.record.warm_start
     files = layout.dictionaries.saved() | layout.blocks.saved() | (warm.rows.saved() if warm else {})
+    keepers, holders = view.share.keepers, {holder for file in files.values() for holder in file.holders}
     while True:
+        # A warm start was sent before the job had its nodes, so its copies may lie on others.
+        others = [node for node in members.alive() if node.id in holders and node.id not in view.by_id]
         mended, complete = await inventory.repair(
-            peers, files, view.members, view.members, members.known(), members.patience_s
+            peers, files, [*view.members, *others], keepers, members.known(), members.patience_s
         )
         if complete:
             break
         await asyncio.sleep(COPY_AGAIN_S)
-    text = f"loaded: every block is on {placement.copy_count(view.members)} machines"
+    text = f"loaded: every block is on {placement.copy_count(keepers)} machines"
     await view.writer.write(
         lambda record: view.writer.noted(
             _with_layout(inventory.with_holders(record, mended), loaded=True), text

@@ -15,7 +15,6 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, View, some
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.tensor.input import search
-from elastic_cp.tensor.source import InputFile
 
 MOST_TRIED_FILES = 8
 
@@ -43,7 +42,7 @@ def able_despite(view: View, able: Sequence[Member], source: Source) -> list[Mem
     raise Hindrance(f"no usable node can read {source.file.path}: reads hang on {machines}")
 
 
-async def list_on(view: View, node: Member, patterns: Sequence[str]) -> list[InputFile]:
+async def list_on(view: View, node: Member, patterns: Sequence[str]) -> m.Listing:
     """A listing, whose refusal is noted if it hangs."""
     try:
         return await view.call(node, m.ListInputs(tuple(patterns)))

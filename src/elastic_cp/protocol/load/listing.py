@@ -3,8 +3,6 @@
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 
-from msgspec.structs import replace
-
 from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
@@ -13,10 +11,10 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, Stall, Superseded, View, some
-from elastic_cp.protocol.load import hung_reads
+from elastic_cp.protocol.load import census, hung_reads
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.object_listing import list_in_shares
-from elastic_cp.tensor.input import files, reading, search
+from elastic_cp.tensor.input import files, reading
 from elastic_cp.tensor.source import InputFile, Schema
 
 OUTSIDER_TIMEOUT_S = 30.0
@@ -69,9 +67,14 @@ def readers(view: View, source: Source) -> Sequence[Member]:
         able = [node for node in view.members if node.machine in source.machines]
     if blind := view.blind.machines.get(source.file.path):
         able = [node for node in able if node.machine not in blind]
+    faults = view.blind.faults
+    if faults and not source.upload:
+        able = [node for node in able if node.machine not in faults] or (able if source.machines else [])
     if able:
         return hung_reads.able_despite(view, able, source) if view.hung else able
     trouble = f"no usable node can read {source.file.path}"
+    if said := [text for name, text in faults.items() if name in (source.machines or faults)]:
+        raise Hindrance(f"{trouble}: {said[-1]}")
     if blind:
         raise Hindrance(f"{trouble}, which is missing on {some(sorted(blind))}")
     places = source.upload.stored.holders if source.upload else tuple(source.machines or ())
@@ -92,35 +95,50 @@ async def check_readers(view: View, sources: Sequence[Source]) -> None:
 
 
 async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) -> None:
-    """A node did not find a file. Learns which machines lack which files, as when a mount is lost.
+    """A node could not read a file. Learns which machines lack which files, as when a mount is lost.
 
     Raises InputError if the input itself is at fault: a file has changed, or is gone from wherever it was.
     """
 
-    async def look(node: Member) -> dict[str, InputFile]:
+    async def look(node: Member) -> m.Listing:
         try:
-            return {file.path: file for file in await view.call(node, m.ListInputs(view.spec.inputs))}
+            return await view.call(node, m.ListInputs(view.spec.inputs))
         except Refused as refusal:
             if refusal.code != "input":
                 raise
-            return {}
+            return m.Listing()
 
     asked = [node for node, *_ in placement.by_machine(view.members) if node.machine not in view.hung]
-    seen = dict(zip((node.machine for node in asked), await every(map(look, asked)), strict=True))
+    answers = dict(zip((node.machine for node in asked), await every(map(look, asked)), strict=True))
+    seen = {machine: {file.path: file for file in answer.files} for machine, answer in answers.items()}
     blind, learned = view.blind, False
+    for machine, answer in answers.items():
+        if answer.trouble and answer.trouble.is_fault:
+            blind.faults[machine] = answer.trouble.text
+    if faulty := census.machine_at_fault(
+        refusal
+    ):  # A listing reads too little of a file to meet every error.
+        blind.faults[faulty] = str(refusal)
     for source in sources:
         path, expected = source.file.path, set(source.machines or [*seen, *view.hung])
         found = {machine: seen[machine].get(path) for machine in expected & seen.keys()}
         without = {machine for machine, file in found.items() if file is None}
-        changed = any(file not in (None, source.seen_from(machine)) for machine, file in found.items())
-        if changed or without == expected:
-            raise InputError(str(refusal))
+        if any(file and _stamp(file) != _stamp(source.seen_from(machine)) for machine, file in found.items()):
+            raise InputError(f"{path}: the file changed after the job listed it" if faulty else str(refusal))
+        if without == expected and without.isdisjoint(blind.faults):
+            raise InputError(f"{path}: the file has vanished" if faulty else str(refusal))
+        if faulty and str(refusal).startswith(f"{path}: "):
+            without.add(faulty)
         if new := without - blind.machines.get(path, set()):
             blind.machines.setdefault(path, set()).update(new)
             learned = True
     blind.false_alarms += not learned
     if blind.false_alarms >= MOST_FALSE_ALARMS:
-        raise InputError(str(refusal))
+        raise (Hindrance if faulty else InputError)(str(refusal))
+
+
+def _stamp(file: InputFile) -> tuple[int, int, str]:
+    return file.size, file.mtime_ns, file.fingerprint
 
 
 async def _describe(view: View, sources: list[Source]) -> Schema:
@@ -147,42 +165,23 @@ async def _list(view: View) -> list[Source]:
     one_disk = placement.share_a_host(known) and len(view.workers) == len(known) and not view.hung
     if (one_disk or all(map(objects.is_url, view.spec.inputs))) and (found := await list_in_shares(view)):
         return list(map(Source, found))
-    listings, hangs = await _ask_each_machine(view)
-    sources, unmatched, absent = compare(view.spec.inputs, listings, known)
-    if absent and (hangs or not placement.share_a_host(known)):
-        why = f": {some(sorted(hangs), 1)}" if hangs else ""
-        raise Hindrance(f"waiting for {some(absent)}, which may hold input files{why}")
-    if unmatched:
-        raise InputError(f"{unmatched[0]}: no table file is there, on any machine")
+    found_by = census.take(view.spec.inputs, await _ask_each_machine(view), known)
+    if (sources := found_by.whole()) is None:
+        raise Hindrance(f"waiting for {some(found_by.unknown)}, which may hold input files{found_by.why()}")
+    if passed_over := {name: each for name, each in found_by.troubles.items() if name not in view.hung}:
+        for source in sources:
+            view.blind.machines.setdefault(source.file.path, set()).update(passed_over)
+        view.blind.faults |= {name: each.text for name, each in passed_over.items() if each.is_fault}
+        said = some(sorted({each.text for each in passed_over.values()}), 1)
+        text = f"{said}; other machines read instead of {some(sorted(passed_over))}"
+        await view.writer.write(lambda record: view.writer.noted(record, text, failure=True))
     return sources
 
 
-def compare(
-    patterns: Sequence[str], listings: dict[Member, list[InputFile]], known: Sequence[Member]
-) -> tuple[list[Source], list[str], list[str]]:
-    """The files, the patterns that match none, and the machines without a listing that may hold more."""
-    copies: dict[str, dict[str, InputFile]] = defaultdict(dict)
-    for node, listing in listings.items():
-        for file in listing:
-            copies[file.path][node.machine] = file
-    sources = [_source(copies[path], len(listings)) for path in sorted(copies)]
+async def _ask_each_machine(view: View) -> dict[str, m.Listing]:
+    patterns = view.spec.inputs
 
-    unmatched = [
-        pattern
-        for pattern in patterns
-        if pattern not in copies and not any(search.matches(pattern, path) for path in copies)
-    ]
-    # Where several machines answer and all see the very same files, they lie on a shared path.
-    shared = len(listings) > 1 and not unmatched and all(source.machines is None for source in sources)
-    absent = {node.machine for node in known} - {node.machine for node in listings}
-    return sources, unmatched, [] if shared else sorted(absent)
-
-
-async def _ask_each_machine(view: View) -> tuple[dict[Member, list[InputFile]], list[str]]:
-    """The listings of those that answer, and the complaints of those whose listings hang."""
-    patterns, hangs = view.spec.inputs, []
-
-    async def listing(node: Member) -> list[InputFile] | None:
+    async def listing(node: Member) -> m.Listing | None:
         if node.id not in view.by_id:
             # Its loss does not end the epoch, so it cannot be waited for without end.
             return await ask(view.cluster.peers, node.address, m.ListInputs(patterns), OUTSIDER_TIMEOUT_S)
@@ -191,30 +190,15 @@ async def _ask_each_machine(view: View) -> tuple[dict[Member, list[InputFile]], 
         except Refused as refusal:
             if refusal.code != "hung":
                 raise
-            hangs.append(str(refusal))
-            return None
+            return m.Listing(trouble=m.Trouble(str(refusal)))
 
     machines = placement.by_machine(view.cluster.members.alive())
     asked = [max(nodes, key=lambda node: node.id in view.by_id) for nodes in machines]
-    if all(
-        map(objects.is_url, patterns)
-    ):  # No machine has objects of its own, and each listing costs requests.
+    # No machine has objects of its own, and each listing costs requests.
+    if all(map(objects.is_url, patterns)):
         asked = sorted(asked, key=lambda node: node.id not in view.by_id)[:2]
     replies = await every(map(listing, asked))
-    return {node: reply for node, reply in zip(asked, replies, strict=True) if reply is not None}, hangs
-
-
-def _source(copies: dict[str, InputFile], machines: int) -> Source:
-    (machine, file), *others = copies.items()
-    for other_machine, other in others:
-        if replace(other, mtime_ns=file.mtime_ns) != file:
-            raise InputError(
-                f"{file.path} differs between {machine} and {other_machine}. If it is being written, wait; "
-                "if they are different parts of the input, give them different names"
-            )
-    if len(copies) == machines and all(other == file for _, other in others):
-        return Source(file)
-    return Source(file, {machine: copy.mtime_ns for machine, copy in copies.items()})
+    return {node.machine: reply for node, reply in zip(asked, replies, strict=True) if reply is not None}
 
 
 async def refuse_twins(sources: Sequence[Source], hash_of: Callable[[Source], Awaitable[str]]) -> None:

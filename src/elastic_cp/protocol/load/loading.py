@@ -11,7 +11,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search.samples import are_alike
-from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core import bounds, packing, placement
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout, Source
 from elastic_cp.protocol.core.tasks import both, every
@@ -19,7 +19,7 @@ from elastic_cp.protocol.epochs.allocation import block_count
 from elastic_cp.protocol.epochs.view import View, by_node, some
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import room, shuffling
-from elastic_cp.protocol.load.admission import admitted
+from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.listing import check_readers, readers
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards, threads_for
@@ -73,6 +73,7 @@ async def load(view: View, inputs: Inputs) -> None:
         raise _no_entries(inputs)
     if not writer.record.warm_start:
         spec.options.require_lists_used(built[0].seen)
+    await refuse_two_spellings(view, inputs.schema, built[0].seen, dictionaries)
     problem = await admitted(view, problem, inputs.schema, dictionaries)
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape)
@@ -209,7 +210,7 @@ async def _plan_shards(view: View, grid: Grid) -> Sharding:
         4 * rank * sum(rows for rows, parts in zip(layer_rows, grid.counts, strict=True) if parts == 1)
     )
     owners = view.spec.owners or placement.owner_count(view.workers, grid.blocks, shared_bytes, view.mesh)
-    sharding = plan_shards(grid, layer_rows, rank, owners)
+    sharding = plan_shards(grid, layer_rows, rank, owners, bounds.most_blocks(len(view.writer.record.ranks)))
     view.place_shards(sharding)
     return sharding
 
@@ -250,4 +251,4 @@ def _resolve_label_types(schema: Schema, saved: dict[int, m.SavedDictionary]) ->
         else mode
         for index, mode in enumerate(schema.modes)
     )
-    return replace(schema, modes=tuple(modes))
+    return replace(schema, modes=tuple(modes), landmarks=())

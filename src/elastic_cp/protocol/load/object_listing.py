@@ -26,5 +26,5 @@ async def list_in_shares(view: View) -> list[InputFile]:
             raise
         return []
     found = {file.path: file for _, share in replies for file in share}
-    is_whole = all(each in found or any(search.matches(each, path) for path in found) for each in patterns)
+    is_whole = not search.unmatched(patterns, found)
     return [found[path] for path in sorted(found)] if is_whole and len(dict(replies)) == 1 else []

@@ -1,6 +1,7 @@
 """A node's access to input files: those under its data folders, and those that a client uploaded."""
 
 import contextlib
+import os
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
@@ -15,11 +16,12 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Host, Refused
 from elastic_cp.protocol.core.records import Source, Stored
 from elastic_cp.protocol.core.watchdog import OnStep, Overdue, Watchdog
+from elastic_cp.protocol.load import census
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.object_listing import ListShare
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.tensor.input import files, reading, search, small_files
+from elastic_cp.tensor.input import access, files, reading, search, small_files, whereabouts
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
 
 T = TypeVar("T")
@@ -61,9 +63,41 @@ class Reader:
         except Overdue as overdue:
             raise self._hangs(str(overdue)) from None
 
-    async def list_inputs(self, request: m.ListInputs) -> list[InputFile]:
-        patterns, allowed = request.patterns, self._host.data_folders
-        return await self._listed(patterns, lambda on_step: files.list_files(patterns, allowed, on_step))
+    async def list_inputs(self, request: m.ListInputs) -> m.Listing:
+        return await self._listed(request.patterns, partial(self._listing, request))
+
+    def _listing(self, request: m.ListInputs, on_step: OnStep) -> m.Listing:
+        allowed, latest = self._host.data_folders, ""
+
+        def step(path: str) -> None:
+            nonlocal latest
+            on_step(latest := path)
+
+        roots = {}
+        for pattern in request.patterns:
+            step(pattern)
+            root = search.fixed_part(pattern)
+            if not request.only_allowed or access.is_allowed(root, allowed):
+                roots[pattern] = root
+        outside = tuple(pattern for pattern in request.patterns if pattern not in roots)
+        try:
+            found = files.list_files(tuple(roots), allowed, step)
+            paths = [file.path for file in found]
+            folders = [root for root in roots.values() if os.path.isdir(root)]
+            return m.Listing(tuple(found), whereabouts.of(paths, folders, step), outside=outside)
+        except InputError as error:
+            if not (cause := access.unreadable_behind(error, latest)):
+                raise
+            return m.Listing(trouble=self._trouble(cause), outside=outside)
+
+    def _trouble(self, cause: access.Unreadable) -> m.Trouble:
+        def plain(text: str) -> str:
+            return text.encode(errors="backslashreplace").decode()  # A file's name need not be valid UTF-8.
+
+        if cause.is_fault:
+            return m.Trouble(plain(census.fault_text(cause, self._host.me.machine)), plain(cause.path))
+        near = whereabouts.nearest(cause.path)
+        return m.Trouble(plain(str(cause)), plain(cause.path), False, (plain(near), whereabouts.of([near])))
 
     async def list_share(self, request: ListShare) -> tuple[int, list[InputFile]]:
         listing = partial(files.list_share, request.patterns, self._host.data_folders)
@@ -141,9 +175,11 @@ class Reader:
         """The source as a file of this machine. Errors name it as the user knows it."""
         if source.upload is None:
             try:
-                search.check_allowed(source.file.path, self._host.data_folders)
+                access.check_allowed(source.file.path, self._host.data_folders)
                 yield source.seen_from(self._host.me.machine)
             except InputError as error:
+                if (cause := access.unreadable_behind(error, source.file.path)) and cause.is_fault:
+                    raise Refused("unseen", census.fault_text(cause, self._host.me.machine)) from None
                 if not self._is_there(source.file.path):  # The fault may be this machine's alone.
                     raise Refused("unseen", str(error)) from None
                 raise

@@ -4,6 +4,9 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
+from functools import cache
+
+import msgspec
 
 from elastic_cp.errors import InputError
 
@@ -16,6 +19,7 @@ _MARKS = {
     "_spark_metadata": "Spark streaming",
 }
 _DUCKLAKE = re.compile(r"(.*)/(ducklake-[^/]*\.parquet)")
+_WRITE = re.compile(r"\btid-(\d+)-")
 _HIVE = re.compile(r"(.*?)/((?:base|(?:delete_)?delta_\d{7,})_\d{7,}(?:_v?\d+)*)/")
 
 
@@ -40,6 +44,49 @@ def refuse_by_names(paths: Iterable[str]) -> None:
             bases[found[1]].add(found[2])
             if "delta" in found[2] or len(bases[found[1]]) > 1:
                 raise _refusal(found[1], "Hive transactional", found[2])
+
+
+class Commits:
+    """Databricks writes plain folders, but keeps the parts of failed and replaced writes in them for days.
+
+    A part's name has its write's number. Files beside it say that the write began, and what it committed.
+    """
+
+    def __init__(self, names_in: Callable[[str], Collection[str]], content: Callable[[str], bytes]) -> None:
+        self._names_in, self._content = names_in, content
+        self._marks = cache(self._read_marks)
+
+    def check(self, path: str) -> None:
+        """Raises InputError for a part that does not count."""
+        folder, name = os.path.split(path)
+        if write := _WRITE.search(name):
+            started, added, removed = self._marks(folder)
+            is_committed = name in added[write[1]] if write[1] in added else write[1] not in started
+            if name in removed or not is_committed:
+                raise InputError(
+                    f"{path}: this part is of a write that failed, is under way or was replaced, since the "
+                    "folder's _committed_ files do not keep it. Run Databricks' VACUUM on the folder, or "
+                    "name only the parts that count"
+                )
+
+    def _read_marks(self, folder: str) -> tuple[set[str], dict[str, set[str]], set[str]]:
+        started, added, removed = set(), {}, set()
+        for name in self._names_in(folder):
+            if name.startswith("_started_"):
+                started.add(name.removeprefix("_started_"))
+            elif name.startswith("_committed_") and "." not in name:
+                try:
+                    commit = msgspec.json.decode(self._content(f"{folder}/{name}"), type=_Commit)
+                except msgspec.DecodeError as error:
+                    raise InputError(f"{folder}/{name}: does not say which parts count ({error})") from None
+                added[name.removeprefix("_committed_")] = commit.added
+                removed |= commit.removed
+        return started, added, removed
+
+
+class _Commit(msgspec.Struct):
+    added: set[str] = set()
+    removed: set[str] = set()
 
 
 def _refusal(folder: str, kind: str, mark: str) -> InputError:

@@ -4,14 +4,19 @@ import glob
 import os
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import suppress
 from fnmatch import fnmatchcase
+from functools import cache
 from itertools import takewhile
+from pathlib import Path
 
 from elastic_cp import objects
-from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import lakes
+from elastic_cp.tensor.input.access import check_allowed as check_allowed
+from elastic_cp.tensor.input.access import entries, exists, is_folder
+from elastic_cp.tensor.input.access import is_allowed as is_allowed
+from elastic_cp.tensor.input.access import readable as readable
 from elastic_cp.tensor.input.formats import PLAIN_TEXT, TABLE_SUFFIXES, suffix_of
 
 _NOT_DATA = re.compile(
@@ -32,21 +37,26 @@ class Search:
     def __init__(self, allowed: Sequence[str] | None, *, by_suffix: bool = False) -> None:
         self._allowed, self._by_suffix = allowed, by_suffix
         self._plain_folders: set[str] = set()
+        self._real = cache(os.path.realpath)
+        self._commits = lakes.Commits(_names_in, _content)
 
     def expand(self, pattern: str) -> Iterator[str]:
         if objects.is_url(pattern):
             yield from self.objects_of(pattern)
             return
+        linked = []
         for path in self._expand(pattern):
             if not self._by_suffix:
-                self._refuse_lakes(os.path.dirname(path))
+                if (real := self._refuse_superseded(path)) != path:
+                    linked.append(real)
                 yield path
             elif (suffix := suffix_of(path)) in TABLE_SUFFIXES or suffix == suffix_of(pattern) in PLAIN_TEXT:
                 yield path
+        lakes.refuse_by_names(linked)
 
     def objects_of(self, pattern: str) -> dict[str, int]:
         """With their sizes. One listing serves for the glob, the folders and the marks of a lake's table."""
-        check_allowed(root := _fixed_part(pattern), self._allowed)
+        check_allowed(root := fixed_part(pattern), self._allowed)
         with readable(pattern):
             listed = objects.sizes_under(root)
             if not listed and root == pattern and objects.is_object(root):
@@ -66,37 +76,81 @@ class Search:
                         lakes.refuse_lake(folder, objects.is_prefix, _objects_in)
                 self._plain_folders.add(folder)
                 folder = os.path.dirname(folder)
+
+        def beside(folder: str) -> Collection[str]:
+            if folder not in names:
+                with suppress(OSError):
+                    return _objects_in(folder)
+            return names[folder]
+
+        commits = lakes.Commits(beside, _content)
+        for url in found:
+            commits.check(url)
         return found
 
     def _expand(self, pattern: str) -> Iterator[str]:
-        literal = os.path.lexists(pattern)
-        if literal and not os.path.isdir(pattern):
+        root = fixed_part(pattern)
+        if not exists(root):
+            return
+        if root == pattern and not is_folder(root):
             yield pattern
             return
         # Checked before searching, so that an error never reveals a name from outside the allowed folders.
-        root = pattern if literal else _fixed_part(pattern)
-        if os.path.lexists(root):
-            check_allowed(root, self._allowed)
-        for found in [pattern] if literal else glob.iglob(pattern, recursive=True):
-            if not os.path.isdir(found):
+        check_allowed(root, self._allowed)
+        for found in self._glob(root, [part for part in pattern[len(root) :].split(os.sep) if part], ()):
+            if not is_folder(found):
                 yield from [found] if matches(pattern, found) else []
-            elif _is_reached(pattern, found := found.rstrip(os.sep) or os.sep):
+            elif _is_reached(pattern, found):
                 yield from (path for path in self._walk(found, ()) if _is_data(path, pattern))
+
+    def _glob(self, path: str, parts: list[str], above: tuple[str, ...]) -> Iterator[str]:
+        """The `glob` module would pass over whatever it cannot read."""
+        if not parts or (parts == ["**"] and is_folder(path)):
+            yield path
+            return
+        part, *rest = parts
+        if not is_folder(path):
+            if os.path.islink(path) and _is_data(path, ""):  # It may lead to a disk that is not mounted.
+                with readable(path):
+                    os.stat(path)
+            return
+        if not glob.has_magic(part):
+            if exists(inner := os.path.join(path, part)):
+                yield from self._glob(inner, rest, above)
+            return
+        if part == "**":
+            if (real := os.path.realpath(path)) in above:
+                return
+            yield from self._glob(path, rest, above)
+            rest, above = parts, (*above, real)
+        for entry, is_a_folder in entries(path):
+            if (not rest or is_a_folder or entry.is_symlink()) and _names(part, entry.name):
+                yield from self._glob(entry.path, rest, above)
 
     def _walk(self, folder: str, above: tuple[str, ...]) -> Iterator[str]:
         real = os.path.realpath(folder)
         if real in above:
             return
         check_allowed(folder, self._allowed)
-        with readable(folder):
-            entries = [entry for entry in os.scandir(folder) if not _is_hidden(entry.name)]
-        for entry in entries:
-            yield from self._walk(entry.path, (*above, real)) if entry.is_dir() else [entry.path]
+        for entry, is_a_folder in entries(folder):
+            if not _is_hidden(entry.name):
+                yield from self._walk(entry.path, (*above, real)) if is_a_folder else [entry.path]
+
+    def _refuse_superseded(self, path: str) -> str:
+        """By where the file is named, and by where it lies, which is returned."""
+        folder, name = os.path.split(path)
+        real = os.path.realpath(path) if os.path.islink(path) else os.path.join(self._real(folder), name)
+        if os.path.dirname(real) not in self._plain_folders:
+            check_allowed(path, self._allowed)
+        self._refuse_lakes(folder)
+        self._refuse_lakes(os.path.dirname(real))
+        self._commits.check(real)
+        return real
 
     def _refuse_lakes(self, folder: str) -> None:
         """Also above what was named, since a glob or one partition has superseded files too."""
-        while folder not in self._plain_folders and is_allowed(folder, self._allowed):
-            lakes.refuse_lake(folder, os.path.isdir, _names_in)
+        while folder not in self._plain_folders:
+            lakes.refuse_lake(folder, _is_mark, _names_in)
             self._plain_folders.add(folder)
             if not os.path.ismount(folder):
                 folder = os.path.dirname(folder)
@@ -104,7 +158,7 @@ class Search:
 
 def common_root(patterns: Sequence[str]) -> str:
     """The deepest folder that holds all that the patterns name. Folders below it may be partitions."""
-    roots = {pattern if os.path.lexists(pattern) else _fixed_part(pattern) for pattern in patterns}
+    roots = set(map(fixed_part, patterns))
     levels = zip(*(root.split(os.sep) for root in roots), strict=False)
     return os.sep.join(names[0] for names in takewhile(lambda names: len(set(names)) == 1, levels))
 
@@ -115,46 +169,41 @@ def matches(pattern: str, path: str) -> bool:
     return pattern == path or (_is_data(path, pattern) and _is_reached(pattern, path))
 
 
+def unmatched(patterns: Iterable[str], paths: Collection[str]) -> list[str]:
+    """The patterns that none of the paths can have come from."""
+    searched = (pattern for pattern in patterns if pattern not in paths)
+    return [pattern for pattern in searched if not any(matches(pattern, path) for path in paths)]
+
+
 def matching(patterns: Sequence[str], paths: Iterable[str]) -> list[str]:
     return [path for path in paths if any(matches(pattern, path) for pattern in patterns)]
 
 
-def is_allowed(path: str, allowed: Sequence[str] | None) -> bool:
-    if allowed is None:
-        return True
-    alike = [folder for folder in allowed if objects.is_url(folder) == objects.is_url(path)]
-    if objects.is_url(path):
-        return any(objects.is_within(path, prefix) for prefix in alike)
-    real = os.path.realpath(path)
-    return any(os.path.commonpath([real, folder]) == folder for folder in map(os.path.realpath, alike))
-
-
-def check_allowed(path: str, allowed: Sequence[str] | None) -> None:
-    if not is_allowed(path, allowed):
-        folders = ", ".join(allowed or ()) or "none"
-        raise InputError(f"{path}: leads outside the data folders that the cluster may read ({folders})")
-
-
-@contextmanager
-def readable(path: str) -> Iterator[None]:
-    try:
-        yield
-    except FileNotFoundError:
-        raise InputError(f"{path}: the file has vanished, or is a broken link") from None
-    except OSError as error:
-        raise InputError(f"{path}: cannot be read ({error.strerror or error})") from None
-
-
 def _names_in(folder: str) -> list[str]:
-    return os.listdir(folder) if os.access(folder, os.R_OK) else []
+    """Of a folder that was not named, which need not be open to us."""
+    with readable(folder):
+        try:
+            return os.listdir(folder)
+        except (FileNotFoundError, NotADirectoryError, PermissionError):
+            return []
+
+
+def _is_mark(path: str) -> bool:
+    return os.access(os.path.dirname(path), os.X_OK) and is_folder(path)
+
+
+def _content(path: str) -> bytes:
+    with readable(path):
+        return objects.get(path) if objects.is_url(path) else Path(path).read_bytes()
 
 
 def _objects_in(prefix: str) -> list[str]:
     return [url[len(prefix) + 1 :] for url in objects.sizes_under(prefix)]
 
 
-def _fixed_part(pattern: str) -> str:
-    while glob.has_magic(pattern):
+def fixed_part(pattern: str) -> str:
+    """What comes before the first wildcard. A name that exists as it is written has none."""
+    while glob.has_magic(pattern) and (objects.is_url(pattern) or not os.path.lexists(pattern)):
         pattern = os.path.dirname(pattern)
     return pattern
 
@@ -172,8 +221,7 @@ def _is_data(path: str, pattern: str) -> bool:
 
 
 def _is_reached(pattern: str, path: str) -> bool:
-    readings = (pattern, glob.escape(pattern))
-    return any(_leads_to(text.rstrip(os.sep).split(os.sep), path.split(os.sep)) for text in readings)
+    return _leads_to(pattern.rstrip(os.sep).split(os.sep), path.rstrip(os.sep).split(os.sep))
 
 
 def _leads_to(pattern: list[str], parts: list[str]) -> bool:
@@ -182,8 +230,13 @@ def _leads_to(pattern: list[str], parts: list[str]) -> bool:
         return not any(map(_is_hidden, parts))
     if pattern[0] == "**" and _leads_to(pattern[1:], parts):
         return True
-    if not parts or (_is_hidden(parts[0]) and parts[0][0] != pattern[0][:1]):
+    if not parts or not _names(pattern[0], parts[0]):
         return False
-    return fnmatchcase(parts[0], pattern[0]) and _leads_to(
-        pattern if pattern[0] == "**" else pattern[1:], parts[1:]
-    )
+    return _leads_to(pattern if pattern[0] == "**" else pattern[1:], parts[1:])
+
+
+def _names(part: str, name: str) -> bool:
+    """Whether one level of a pattern stands for the name. A hidden name must be asked for."""
+    if _is_hidden(name) and name[0] != part[:1]:
+        return False
+    return name == part or fnmatchcase(name, part)

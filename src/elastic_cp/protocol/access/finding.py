@@ -1,0 +1,72 @@
+"""How a client learns which input files the machines have."""
+
+import sys
+from collections.abc import Callable, Sequence
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.core.tasks import every, first
+from elastic_cp.protocol.jobs.messages import NodeStatus
+from elastic_cp.protocol.load import census
+from elastic_cp.protocol.load.messages import Listing, ListInputs, Trouble
+from elastic_cp.protocol.load.object_listing import ListShare
+from elastic_cp.protocol.nodes.roll_call import RollCall
+
+OBJECT_TIMEOUT_S = 60.0
+
+
+async def take_census(
+    control: Control,
+    nodes: Sequence[NodeStatus],
+    request: ListInputs,
+    is_enough: Callable[[Listing], bool] | None = None,
+) -> census.Census:
+    """Asks one node of each machine. If the first one's answer `is_enough`, it stands for all."""
+    roll_call, answers = RollCall(control.alive), dict[str, Listing]()
+
+    async def hear(node: Member) -> None:
+        async def call() -> None:
+            try:
+                answers[node.machine] = await control.network.call(node.address, request)
+            except Unreachable:
+                pass
+            except Refused as refusal:
+                if refusal.code == "input":
+                    raise InputError(str(refusal)) from None
+                answers[node.machine] = Listing(trouble=Trouble(str(refusal)))
+
+        await first(call(), roll_call.until_lost(node.incarnation))
+
+    asked = _one_a_machine([node.member for node in nodes if node.alive])
+    if is_enough and asked:
+        await hear(ahead := asked.pop(0))
+        if any(map(is_enough, answers.values())):
+            return census.take(request.patterns, answers, [ahead])
+    await every(map(hear, asked))
+    return census.take(request.patterns, dict(sorted(answers.items())), [node.member for node in nodes])
+
+
+async def sees_objects(control: Control, url: str) -> bool | None:
+    """Whether any node may read, and finds, an object for the pattern. None if a silent one might."""
+
+    async def finds(node: Member) -> bool | None:
+        try:
+            share = await ask(
+                control.network, node.address, ListShare((url,), 0, sys.maxsize), OBJECT_TIMEOUT_S
+            )
+        except InputError:
+            return False
+        return None if share is None else bool(share[1])
+
+    asked = _one_a_machine(await control.alive())
+    answers = await every(map(finds, asked[:1]))
+    if not any(answers):
+        answers += await every(map(finds, asked[1:]))
+    return any(answers) or (None if None in answers or not asked else False)
+
+
+def _one_a_machine(members: Sequence[Member]) -> list[Member]:
+    return [nodes[0] for nodes in placement.by_machine(members)]

@@ -1,0 +1,109 @@
+"""Which files are the input, from the machines' answers. Jobs, sums and clients all decide it here.
+
+The input is every file that any machine has, each counted once. A machine that is silent or cannot tell may
+hold more, so nothing is decided without it, unless the others show that the input lies in a shared place.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from elastic_cp import objects
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.load.messages import Listing, Trouble
+from elastic_cp.tensor.input import search, whereabouts
+from elastic_cp.tensor.input.access import is_within
+from elastic_cp.tensor.source import InputFile
+
+_BY_A_FAULT = ", by a fault on "
+
+
+@dataclass(frozen=True)
+class Census:
+    sources: list[Source]
+    unmatched: list[str]
+    """The patterns for which no machine has named a file."""
+    unknown: list[str]
+    """The machines that may hold more."""
+    troubles: dict[str, Trouble]
+    """By machine, also of those that the input can do without."""
+
+    def whole(self) -> list[Source] | None:
+        """None while a machine must be waited for. Raises InputError if waiting would not help."""
+        for machine in self.unknown:
+            if (trouble := self.troubles.get(machine)) and not trouble.is_fault:
+                others = [each for each in self.troubles.values() if each.text == trouble.text]
+                raise InputError(trouble.text if len(others) > 1 else f"{trouble.text}, on {machine}")
+        if self.unmatched and not self.unknown:
+            raise InputError(f"{self.unmatched[0]}: no table file is there, on any machine of the cluster")
+        return None if self.unknown else self.sources
+
+    def why(self) -> str:
+        """What the unknown machines have said, to end a sentence with."""
+        said = {self.troubles[machine].text for machine in self.unknown if machine in self.troubles}
+        return f": {some(sorted(said), 1)}" if said else ""
+
+
+def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequence[Member]) -> Census:
+    """`answers` are by machine."""
+    troubles = {machine: answer.trouble for machine, answer in answers.items() if answer.trouble}
+    listings = {machine: answer for machine, answer in answers.items() if not answer.trouble}
+    copies: dict[str, dict[str, InputFile]] = defaultdict(dict)
+    for machine, listing in listings.items():
+        for file in listing.files:
+            copies[file.path][machine] = file
+    sources = [_source(copies[path], len(listings)) for path in sorted(copies)]
+    searched = [pattern for pattern in patterns if pattern not in copies]
+    unmatched = search.unmatched(patterns, copies)
+
+    outside = {pattern for answer in answers.values() for pattern in answer.outside}
+    is_shared = (
+        len(listings) > 1
+        and outside.issuperset(unmatched)
+        and all(source.machines is None for source in sources)
+        and (
+            all(pattern in outside or objects.is_url(pattern) for pattern in searched)
+            or whereabouts.are_one(listing.whereabouts for listing in listings.values())
+        )
+    )
+
+    def is_of_its_own(path: str) -> bool:
+        return bool(search.matching(patterns, [path])) and not any(is_within(each, path) for each in copies)
+
+    unknown = {machine for machine, each in troubles.items() if not is_shared or is_of_its_own(each.path)}
+    if not is_shared and not (listings and placement.share_a_host(known)):
+        unknown |= {node.machine for node in known} - answers.keys()
+    return Census(sources, unmatched, sorted(unknown), troubles)
+
+
+def fault_text(error: InputError, machine: str) -> str:
+    return f"{error}{_BY_A_FAULT}{machine}"
+
+
+def machine_at_fault(refusal: Refused) -> str | None:
+    """The machine whose disk or mount failed a read, if that is what the refusal says."""
+    _, found, machine = str(refusal).rpartition(_BY_A_FAULT)
+    return machine if found and refusal.code == "unseen" else None
+
+
+def _source(copies: dict[str, InputFile], machines: int) -> Source:
+    (machine, file), *others = copies.items()
+    for other_machine, other in others:
+        if replace(other, mtime_ns=file.mtime_ns) != file:
+            raise differs(file.path, machine, other_machine)
+    if len(copies) == machines and all(other == file for _, other in others):
+        return Source(file)
+    return Source(file, {machine: copy.mtime_ns for machine, copy in copies.items()})
+
+
+def differs(path: str, here: str, there: str, advice: str = "") -> InputError:
+    return InputError(
+        f"{path} differs between {here} and {there}. If it is being written, wait; "
+        f"if they are different parts of the input, give them different names{advice}"
+    )
