@@ -14,6 +14,7 @@ LAYERS = [
     "errors",
     "libraries",
     "objects",
+    "submissions",
     "resources",
     "model",
     "tensor",

@@ -1,7 +1,9 @@
 """The `elastic-cp` command. Commands import what they need when they run, so that each starts quickly."""
 
+import errno
 import functools
 import io
+import os
 import signal
 import sys
 from collections.abc import Callable
@@ -76,11 +78,22 @@ def _root(
     """Generalized CP decompositions of huge sparse tensors, by elastic averaging on a cluster."""
 
 
+def _stop(number: int, _: object) -> None:
+    """A terminal that has closed refuses every write, which would fail the clean-up and change the status."""
+    for descriptor in (1, 2):
+        try:
+            os.write(descriptor, b"")
+        except OSError as error:
+            if error.errno == errno.EIO:
+                os.dup2(os.open(os.devnull, os.O_WRONLY), descriptor)
+    sys.exit(128 + number)
+
+
 def main() -> None:
     # As an exception, a request to stop removes half-written results and temporary clusters on its way.
     for stop in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(stop) != signal.SIG_IGN:  # As under nohup.
-            signal.signal(stop, lambda number, _: sys.exit(128 + number))
+            signal.signal(stop, _stop)
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # A label may not be in the terminal's encoding.
     try:

@@ -8,7 +8,7 @@ from typer import Exit, Option
 import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, say
-from elastic_cp.cli.watching import announce, watching
+from elastic_cp.cli.watching import advising, announce, watching
 from elastic_cp.client.results.staging import check_destination
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.errors import STALL_TIMEOUT_S
@@ -70,7 +70,7 @@ def submit(
     as_json: p.Json = False,
 ) -> None:
     """Queue a fit on a cluster, print the job's id and return."""
-    with elastic_cp.Cluster(cluster) as connected:
+    with advising(cluster), elastic_cp.Cluster(cluster) as connected:
         job = connected.submit(inputs, p.ranks(rank), warm_start=warm_start, upload=upload, **flags.options())
     if as_json:
         answer_json({"job": job.id})

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from elastic_cp import submissions
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
 from elastic_cp.client.status import OnStatus, Status
 from elastic_cp.client.wording import duration
@@ -58,6 +59,7 @@ def watching(cluster: Path | None) -> Iterator[OnStatus]:
     def on_status(status: Status) -> None:
         nonlocal latest
         if latest is None and cluster:
+            jobs.append(status.job)
             say(f"job {status.job}")
         if (latest is None or latest.shape is None) and status.shape is not None:
             say("\n".join(tensor_lines(status)))
@@ -65,19 +67,26 @@ def watching(cluster: Path | None) -> Iterator[OnStatus]:
         stage = status.phase or status.state, status.version, status.reason
         show(stage, f"[{duration(time.monotonic() - began)}] {status_line(status)}")
 
-    try:
-        with progress_line() as show:
-            yield on_status
-    except (KeyboardInterrupt, SystemExit, Stalled):
-        if latest and cluster:
-            which = f"{latest.job} --cluster {shlex.quote(str(cluster))}"
-            say(
-                f"Job {latest.job} stays on the cluster.\n"
-                f"  reattach:  elastic-cp wait {which}\n"
-                f"  export:    elastic-cp export {which} --out DIR\n"
-                f"  cancel:    elastic-cp cancel {which}"
-            )
-        raise
+    with advising(cluster) as jobs, progress_line() as show:
+        yield on_status
+
+
+@contextlib.contextmanager
+def advising(cluster: Path | None) -> Iterator[list[str]]:
+    """After an interrupt or a stall, names the job that was last submitted, or added to the list."""
+    with submissions.collected() as jobs:
+        try:
+            yield jobs
+        except (KeyboardInterrupt, SystemExit, Stalled):
+            if jobs and cluster:
+                which = f"{jobs[-1]} --cluster {shlex.quote(str(cluster))}"
+                say(
+                    f"Job {jobs[-1]} stays on the cluster.\n"
+                    f"  reattach:  elastic-cp wait {which}\n"
+                    f"  export:    elastic-cp export {which} --out DIR\n"
+                    f"  cancel:    elastic-cp cancel {which}"
+                )
+            raise
 
 
 def announce(summary: "Summary", folder: str, as_json: bool) -> None:

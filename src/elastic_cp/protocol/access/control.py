@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from elastic_cp import submissions
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import bounds, placement
@@ -88,12 +89,14 @@ class Control:
         job = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(submitted_at))}-{secrets.token_hex(3)}"
         sending = bool(uploads or warm_start)
         record = JobRecord(id=job, submitted_at=submitted_at, spec=spec, uploading=sending)
+        submissions.begun(job)
         await self.registry.create_job(self._noted(record, "submitted"))
         if sending:
             try:
                 await first(self._send_files(job, uploads, warm_start), self._show_life(job))
             except (ElasticError, OSError, asyncio.CancelledError):
                 await self.delete(job)
+                submissions.undone(job)
                 raise
         await self.ask_leader(Nudge(job))
         return job
@@ -131,6 +134,7 @@ class Control:
                 layout=None,
                 searches={},
                 manifests=(),
+                restarted_after=record.version or 0,
                 holds={},
                 memory_kills=(),
             )

@@ -20,7 +20,7 @@ from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.tensor import factor_files
 from elastic_cp.tensor.dictionary import Dictionary
-from elastic_cp.tensor.input import search
+from elastic_cp.tensor.input.access import check_allowed
 
 UNFINISHED = "unfinished"
 RESULT = "result"
@@ -90,11 +90,11 @@ class Renderer:
 
         def write() -> None:
             if objects.is_url(staging):
-                search.check_allowed(os.path.dirname(staging), self._host.data_folders)
+                check_allowed(os.path.dirname(staging), self._host.data_folders)
                 with objects.patience(FIRST_PATIENCE_S / 2):
                     drafts.write(staging, path, data)
             else:
-                search.check_allowed(staging, self._host.data_folders)
+                check_allowed(staging, self._host.data_folders)
                 write_staged(Path(staging), path, data)
 
         try:
