@@ -234,3 +234,19 @@ def test_an_export_gets_round_a_node_whose_view_of_the_result_folder_hangs(monke
 
     monkeypatch.setattr(rendering, "write_staged", write_staged)
     play(story, world)
+
+
+@pytest.mark.parametrize("kind", ["Describe", "SurveyPiece"])
+def test_any_read_that_hangs_below_a_relay_is_waited_for_once(kind):
+    async def story(world):
+        struck = world.when(
+            lambda seen: request(kind)(seen) and seen.detail.caller.place is not world.leader,
+            lambda seen: mends.append(world.mounts.hang([seen.place.machine])),
+        )
+        await finished(world, await users.submit(world), within_s=NOTICED_S + 15)
+        assert struck.done()
+        mends[0]()
+
+    world, mends = World(0, 4, 1), []
+    world.limits += narrow_tree(2)
+    play(story, world)

@@ -139,3 +139,21 @@ def test_a_small_job_says_loaded_although_its_warm_start_went_to_other_machines(
     world = World(seed, 12, 1)
     world.rows_a_node = 10**6
     play(story, world)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing names such a machine, so no fix exists"
+)
+def test_a_machine_that_has_never_joined_is_waited_for():
+    async def story(world):
+        await users.assembled(world)
+        world.input_holders = [["m0"], ["m1"], ["m2"], ["m3"]]
+        job = await users.submit(world)
+        await users.until(world, lambda: world.records[job].state == "stalled" or is_listed(job))
+        return is_listed(job)
+
+    def is_listed(job):
+        return world.ledger.read(f"inputs/{job}/0") is not None
+
+    world = World(0, 3, 1)
+    assert not world.run(story)

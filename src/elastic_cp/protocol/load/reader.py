@@ -110,6 +110,11 @@ class Reader:
             raise self._hangs(hung[0])
         return await self.watched("the input", listing)
 
+    def refuse_if_hung(self, sources: Sequence[Source]) -> None:
+        """A request that was refused on the tree is sent again directly, and must not wait twice."""
+        if hung := set(self.hung()).intersection(source.name for source in sources):
+            raise self._hangs(min(hung))
+
     async def describe(self, request: m.Describe) -> list[Schema | None]:
         def schema_of(source: Source, on_step: OnStep) -> Schema | None:
             on_step(source.name)
@@ -126,6 +131,7 @@ class Reader:
                 else:
                     yield from (schema_of(source, on_step) for source in run)
 
+        self.refuse_if_hung(request.sources)
         for source in request.sources:
             await self.check_upload(source)
         return await self.watched("the input", lambda on_step: list(schemas(on_step)))
@@ -137,6 +143,7 @@ class Reader:
             with self._opened(request.source) as file:
                 return files.full_hash(file, None, lambda _: on_step(path))
 
+        self.refuse_if_hung([request.source])
         return await self.watched(path, whole_hash)
 
     async def check_upload(self, source: Source) -> None:

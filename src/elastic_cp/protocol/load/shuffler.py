@@ -56,6 +56,7 @@ class Shuffler:
             )
             return next((survey(batch, request.schema) for batch in batches if len(batch.values)), None)
 
+        self._reader.refuse_if_hung([request.source])
         await self._check_upload(request.source)
         return await self._reader.watched(request.source.name, first_batch)
 

@@ -1,0 +1,18 @@
+# Nearly full disks refused a job, and small disks accepted one that could never end
+
+Status: fixed.
+Cases: storage-18, storage-6
+
+**Found by** the fault tests (the first), and independent testing of saved state (model-run).
+
+**How it showed.** With 40 kB left by another program, a job failed as "too large": it "needs about 0.0 GB". With 24.6 MB on empty disks and versions of 12.8 MB, a job filled them and stalled for good.
+
+**Cause.** One comparison answered two questions, from the free bytes and one version's size. But a job keeps its two latest versions and its best while it writes a fourth, beside its blocks.
+
+**Fix.** The need is four versions, each earlier rank's last, and the blocks at half their size in memory. A job is refused if that exceeds the disks' size, and waits if it exceeds what is free.
+The second roomiest machine counts, since a file needs two and copies go round the rest. Disks with nothing at all left are still left to refuse the first file, whose error is the more exact one.
+
+**Tests.** `a_job_waits_for_room...` and `a_job_is_refused_unless_the_disks_hold_all...` in `tests/simulation/test_machine_faults.py`. The earlier
+`a_job_that_no_disk_has_room_for_is_refused_with_the_estimate` required the first bug, a failure with one byte free. Its disks now also have a size of one byte.
+
+**Cost.** The estimate counts on no compression. Sparse Poisson factors compress, so a job that would just have fitted is refused or waits: the tester saw one end with 1.5 versions' room.
