@@ -29,7 +29,11 @@ def in_full(words: Sequence[str], longest_plain: int) -> list[str]:
     """
     numbers = [Decimal(word.replace(",", ".")) for word in words]
     shown = [len(number.as_tuple().digits) for number in numbers]
-    whole = {n.adjusted() for n, digits in zip(numbers, shown, strict=True) if digits > n.adjusted()}
+    whole = {
+        _exponent(word)
+        for word, n, digits in zip(words, numbers, shown, strict=True)
+        if digits == n.adjusted() + 1
+    }
     spelled = []
     for word, number, digits in zip(words, numbers, shown, strict=True):
         length, needed = number.adjusted() + 1, len(number.normalize().as_tuple().digits)
@@ -37,12 +41,17 @@ def in_full(words: Sequence[str], longest_plain: int) -> list[str]:
         may_be_r = "e" in word and length <= _DIGITS_SHOWN_IN_FULL
         is_round = needed == 1 and (length <= _DIGITS_OF_C or longest_plain > 0)
         is_shorter = needed == digits and len(word.lstrip("-")) < length <= longest_plain
-        is_vouched = needed == digits and number.adjusted() in whole
+        is_vouched = needed == digits and _exponent(word) in whole
         is_exact = digits >= length or is_vouched or (may_be_r and (is_round or is_shorter))
         is_exact = is_exact or bool(_UNROUNDED.fullmatch(word))
         is_exact = is_exact and abs(number) <= _LARGEST_EXACT and number == int(number)
         spelled.append(str(int(number)) if is_exact else word)
     return spelled
+
+
+def _exponent(word: str) -> str:
+    """As it is written, which tells one writer from another."""
+    return word[word.lower().index("e") :]
 
 
 def are_rounded(words: Sequence[str]) -> bool:

@@ -15,8 +15,9 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Batch, InputFile, Landmark, Schema
 
@@ -29,6 +30,7 @@ _REPEATS_IN_A_GROUP = 2
 _SLOT_S = 300
 _ODD = np.uint64(0x9E3779B97F4A7C15)
 _SIEVE_BITS = 18
+_TRUTHS = ("false", "true", "f", "t")
 
 
 class Overlap(NamedTuple):
@@ -188,4 +190,7 @@ def _numbers(column: pa.Array, as_text: bool) -> np.ndarray:
         return _numbers(column.dictionary, as_text).take(as_numpy(column.indices))
     if pa.types.is_integer(column.type) and not as_text:
         return as_numpy(column)
+    if is_text(column.type) and column[0].as_py().lower() in _TRUTHS:  # Another file may make them booleans.
+        found = pc.index_in(pc.utf8_lower(column), text_array(_TRUTHS))
+        column = column if found.null_count else as_arrow(as_numpy(found) % 2)
     return Labels.from_arrow(column.cast(pa.string())).hashes()

@@ -11,6 +11,11 @@ from collections.abc import Iterator
 from functools import cache
 from typing import NamedTuple
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.input.formats.lines import RecordStart
 
 _SPACES_BEFORE_A_QUOTE = 64
@@ -19,7 +24,9 @@ _MOST_ROWS_BY_CHANCE = 2
 
 class _Patterns(NamedTuple):
     up_to_spanning: re.Pattern[bytes]
-    """Passes over all before the next quoted cell that spans lines, which is its group."""
+    """Passes over a line's cells up to a quoted one that spans lines, which is its group."""
+    left_open: str
+    """For Arrow: a line that ends within quotes, if it begins outside them."""
     cell_end: re.Pattern[bytes]
     line_end: re.Pattern[bytes]
     lone_cell: re.Pattern[bytes]
@@ -32,9 +39,11 @@ def _patterns(delimiter: str) -> _Patterns:
     ends = mark + rb"\r\n"
     bare = rb'(?! *+")[^%b]*+' % ends
     within_a_line = rb' *+"[^"\r\n]*+(?:""[^"\r\n]*+)*+"'
-    passed = rb"(?:%b[^%b]*+|%b)[%b]" % (within_a_line, ends, bare, ends)
+    passed = rb"(?:%b[^%b]*+|%b)%b" % (within_a_line, ends, bare, mark)
+    opened, own = ' *"(?:[^"]|"")*', rf"\x{ord(delimiter):02x}"
     return _Patterns(
-        re.compile(rb'(?:[^"]*[\r\n]|%b)*+ *+("[^"]*+(?:""[^"]*+)*+")' % passed),
+        re.compile(rb'(?:%b)*+(?!%b) *+("[^"]*+(?:""[^"]*+)*+")' % (passed, within_a_line)),
+        f'^(?:(?:{opened}"(?:[^"{own}][^{own}]*)?| *(?:[^" {own}][^{own}]*)?){own})*{opened}$',
         re.compile(rb"[ ]*+(?:[%b]|\Z)" % ends),
         re.compile(rb"[\r\n]|\Z"),
         re.compile(rb"(%b *+|[^%b]*+)%b" % (within_a_line, mark, mark)),
@@ -61,20 +70,34 @@ def swallowing_quote(text: bytes, head: bytes, delimiter: str, width: int) -> in
 def _spanning_cells(text: bytes, delimiter: str, width: int) -> Iterator[tuple[int, float]]:
     """Each one's offset, and the rows that it seems to hold: any number if text follows its last quote."""
     patterns, at, mark = _patterns(delimiter), 0, delimiter.encode()
-    while found := patterns.up_to_spanning.match(text, at):
-        start, stop = found.span(1)
-        if not (end := patterns.cell_end.match(text, stop)):
-            yield start, math.inf
-            return
-        rows = 0
-        if found[1].count(mark) >= width - 1:
-            first = max(text.rfind(ending, max(0, at - 1), start) for ending in (b"\n", b"\r"))
-            last = patterns.line_end.search(text, stop)
-            if last and (first >= 0 or at == 0):  # Or else the line began within an earlier cell.
-                before, rest = text[first + 1 : start], text[start : last.start()]
-                rows = _count_rows(before, rest, patterns.lone_cell, mark, width)
-        yield start, rows
-        at = end.end()
+    for line in _lines_like(text, patterns.left_open):
+        if line < at:
+            continue
+        at = line
+        while found := patterns.up_to_spanning.match(text, at):
+            start, stop = found.span(1)
+            if not (end := patterns.cell_end.match(text, stop)):
+                yield start, math.inf
+                return
+            rows, last = 0, patterns.line_end.search(text, stop)
+            if last and at == line and found[1].count(mark) >= width - 1:
+                rows = _count_rows(
+                    text[line:start], text[start : last.start()], patterns.lone_cell, mark, width
+                )
+            yield start, rows
+            at = end.end()
+            if not end[0].endswith(mark):
+                break
+
+
+def _lines_like(text: bytes, pattern: str) -> list[int]:
+    """Their offsets."""
+    content = np.frombuffer(text, np.uint8)
+    is_end = (content == ord("\n")) | (content == ord("\r"))
+    offsets = np.concatenate([[0], np.flatnonzero(is_end) + 1, [len(text)]], dtype=np.int64)
+    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(text)]
+    lines = pa.Array.from_buffers(pa.large_binary(), len(offsets) - 1, buffers)
+    return list(offsets[:-1][as_numpy(pc.match_substring_regex(lines, pattern))].tolist())
 
 
 def _count_rows(before: bytes, rest: bytes, cell: re.Pattern[bytes], mark: bytes, width: int) -> int:
