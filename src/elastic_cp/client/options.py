@@ -113,8 +113,8 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
         raise InputError(f"--name takes one line of up to {LONGEST_NAME} characters")
     if values.get("count_rows") and values.get("value"):
         raise InputError("--count-rows counts each row as 1, so it cannot go with --value")
-    if values.get("method") == "tied" and not 0 < (values.get("pull") or 1) <= 1:
-        raise InputError("--pull is a fraction of the way for --method tied, so it must be at most 1")
+    if values.get("method") == "tied" and values.get("pull") is not None and not 0 < values["pull"] <= 1:
+        raise InputError("--pull is a fraction of the way for --method tied: above 0, and at most 1")
     return values
 
 

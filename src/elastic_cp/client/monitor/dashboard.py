@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.monitor.metrics import exposition
 from elastic_cp.client.pages.rendering import CONTENT_POLICY, Curve, fit_curve, render
-from elastic_cp.client.results.summary import Event
+from elastic_cp.client.results.summary import Event, without_paths
 from elastic_cp.client.status import Node, Status
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.errors import ElasticError, InputError
@@ -45,7 +45,8 @@ class Detail:
 
     @property
     def has_recovered(self) -> bool:
-        return bool(self.failures) and self.status.state in ("loading", "running", *SUCCEEDED)
+        goes_on = self.status.state in ("loading", "running", *SUCCEEDED) and self.status.phase != "recover"
+        return bool(self.failures) and goes_on
 
 
 @dataclass(frozen=True)
@@ -76,18 +77,24 @@ def take_snapshot(cluster: Cluster) -> Snapshot:
     jobs: list[Status] = []
     details, nodes, trouble = [], [], None
     try:
-        jobs = [replace(job, reason=_BAD_INPUT) if job.bad_input else job for job in cluster.jobs()]
+        jobs = list(map(_without_input, cluster.jobs()))
         ended = [status for status in jobs if status.ended][-_ENDED_JOBS_SHOWN:]
         active = [status for status in jobs if not status.ended and status.state != "queued"]
         for status in [*active, *reversed(ended)]:
             job = cluster.job(status.job)
             curve = fit_curve([(saved.version, saved.seconds, saved.fit) for saved in job.versions()])
-            failures = [event for event in job.logs() if event.kind == "failure"]
+            failures = [replace(e, text=without_paths(e.text)) for e in job.logs() if e.kind == "failure"]
             details.append(Detail(status, curve, failures[-_FAILURES_SHOWN:]))
         nodes = cluster.nodes()
     except ElasticError as error:
         trouble = str(error)
     return Snapshot(time.time(), jobs, details, nodes, trouble)
+
+
+def _without_input(job: Status) -> Status:
+    return replace(
+        job, inputs=(), reason=_BAD_INPUT if job.bad_input else job.reason and without_paths(job.reason)
+    )
 
 
 def _is_fresh(taken: asyncio.Future[Snapshot]) -> bool:

@@ -1,5 +1,6 @@
 """The report: one self-contained HTML page that shows what each component is."""
 
+import copy
 from dataclasses import dataclass
 
 import numpy as np
@@ -21,8 +22,6 @@ LEAST_STABILITY = 0.8
 LEAST_ENTRIES = 4
 """Of a label of the long mode. With three, the loss itself prefers wrong patterns."""
 FEW = 10
-CROWD = 100
-"""Among fewer people than this, any component has few."""
 _PANEL_ORDER = ("top", "week", "series", "mix")
 
 
@@ -38,7 +37,7 @@ class Component:
     subtracts: bool
     members: int | None
     effective: float | None
-    few: str | None
+    few: str
     """Says that a handful of people make the component."""
     title: str
     similarity: float | None
@@ -63,14 +62,16 @@ class Component:
 
 
 def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
+    result = copy.copy(result)
+    result.summary = result.summary.without_dates_of(hidden)
     summary, shown = with_similarities(result), [mode for mode in result.modes if mode not in hidden]
     compared = {mode: found for mode in shown if (found := compare(result, mode))}
     signs = {mode: _signs(result, mode) for mode in result.exported_modes}
     by_mode = [profiles(result, mode, signs[mode], compared.get(mode)) for mode in shown]
     by_mode.sort(key=lambda columns: _PANEL_ORDER.index(columns[0].kind))
     people = privacy.people_in(result)
-    spread = spread_of(result, people) if people else None
-    is_crowd = people is not None and result.shape[result.mode_index(people)] >= CROWD
+    spreads = {mode: held for mode in privacy.maybe_people(result) if (held := spread_of(result, mode))}
+    spread = spreads.get(people or "")
 
     shares, counted = _shares(summary.weights), {c.component: c.after - c.before for c in summary.changes}
     components = []
@@ -87,7 +88,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
             subtracts=bool(sign < 0) and not summary.omitted_modes,
             members=spread.members[number] if spread and spread.members and spread.member_share else None,
             effective=spread.effective[number] if spread else None,
-            few=_few(spread, number, people) if spread and people and is_crowd else None,
+            few="; ".join(filter(None, (_few(each, number, mode) for mode, each in spreads.items()))),
             similarity=summary.similarities[number] if summary.similarities else None,
             has_changed=number in summary.changed_components,
             stability=summary.stability[number] if summary.stability else None,

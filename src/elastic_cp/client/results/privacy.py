@@ -1,24 +1,45 @@
 """Which modes' labels may be shown to others. A mode is taken for people unless it is plainly not.
 
-Sizes cannot tell: a small network has more stops than cards, and eight drivers look like eight fares.
+A size can hide a mode, and never shows one: a small network has more stops than cards, and eight drivers look
+like eight fares.
 """
 
 import re
 
-import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.tensor.arrays import is_text
+from elastic_cp.tensor.factor_files import LABEL
 
 TIMES = "time hour hr minute day weekday dow date week month quarter season year period"
 PLACES = """station stop halt platform gate terminal dock pier airport origin destination zone district
     borough city region country line route"""
 KINDS = "fare tariff product category class type kind direction channel"
 
+MOST_KINDS = 200
+
+_PEOPLE = re.compile(
+    "card|rider|user|custom|client|passenger|travell?er|person|member|account|holder|ticket|token|device|phone|"
+    "mail|driver|staff|employee|agent|worker|birth|born|dob",
+    re.IGNORECASE,
+)
+"""Anywhere in a name, also within a word."""
+_SORTS = "category class type kind"
+"""Sorts of people are not people."""
 _QUALIFIERS = "id name code number no nr num key label index idx in out on off from to start end"
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_a-zA-Z]+")
-_CONTACT = r"[^\s@]@[^\s@]+\.\w|^\+\d[\d ()-]{6,}$|^\d{1,3}(\.\d{1,3}){3}$"
-"""An e-mail address, a telephone number or an IP address."""
+_CONTACTS = (
+    r"[^\s@]@[^\s@]+\.\w",
+    r"\+\d[\d ()./-]{6,}",
+    r"(^|[^\w.:-])\(?0(\)?[ ./-]?\d){8,}\b",
+    r"\b\d{3}\)?[ .-]\d{3}[ .-]\d{3,4}\b",
+    r"\b\d{1,3}(\.\d{1,3}){3}\b",
+    r"(?i)(^|\[)([0-9a-f]{1,4}:)*[0-9a-f]{0,4}::[0-9a-f]{1,4}\b",
+    r"(?i)\b([0-9a-f]{1,4}:){5,7}[0-9a-f]{1,4}\b",
+)
+"""E-mail; telephone numbers with a plus, with a trunk zero, and in threes; IPv4; IPv6; and MAC."""
+_CONTACT = "|".join(f"(?:{pattern})" for pattern in _CONTACTS)
 
 
 def subject(mode: str) -> str:
@@ -34,22 +55,38 @@ def is_among(mode: str, *subjects: str) -> bool:
 
 
 def why_hidden(result: ResultFolder, mode: str) -> str | None:
-    """None for a mode whose labels are safe to show."""
+    """None for a mode whose labels are safe to show, the earlier result's among them."""
     if mode not in result.exported_modes:
         return "the result does not hold them"
-    if not is_among(mode, TIMES, PLACES, KINDS):
+    if _is_named_like_people(result, mode):
         return "they may stand for people"
-    labels = result.labels(mode)
-    is_text = labels.type in (pa.string(), pa.large_string())
-    if is_text and pc.any(pc.match_substring_regex(labels, _CONTACT)).as_py():
-        return "some look like people's addresses"
+    earlier = result.previous_factor(mode)
+    for labels in (result.labels(mode), *([earlier[LABEL]] if earlier else [])):
+        if is_text(labels.type) and pc.any(pc.match_substring_regex(labels, _CONTACT)).as_py():
+            return "some look like people's addresses"
+        if is_among(mode, KINDS) and len(labels) > MOST_KINDS:
+            return "they may stand for people"
     return None
 
 
+def _is_named_like_people(result: ResultFolder, mode: str) -> bool:
+    if is_among(mode, KINDS) and _size(result, mode) > MOST_KINDS:
+        return True
+    return not is_among(mode, *([_SORTS] if _PEOPLE.search(mode) else [TIMES, PLACES, KINDS]))
+
+
+def _size(result: ResultFolder, mode: str) -> int:
+    return result.shape[result.mode_index(mode)]
+
+
+def maybe_people(result: ResultFolder) -> list[str]:
+    """Longest first."""
+    modes = [mode for mode in result.modes if _is_named_like_people(result, mode)]
+    return sorted(modes, key=lambda mode: -_size(result, mode))
+
+
 def people_in(result: ResultFolder) -> str | None:
-    """The longest mode that may be people."""
-    modes = [mode for mode in result.modes if not is_among(mode, TIMES, PLACES, KINDS)]
-    return max(modes, key=lambda mode: result.shape[result.mode_index(mode)], default=None)
+    return next(iter(maybe_people(result)), None)
 
 
 def mode_to_assign(result: ResultFolder) -> str:

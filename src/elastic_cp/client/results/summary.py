@@ -54,6 +54,11 @@ class Event(msgspec.Struct, frozen=True):
     text: str
 
 
+def without_paths(text: str) -> str:
+    """Of an event or a reason. A file's name can be a card's, and why a run failed may quote a label."""
+    return "failed" if text.startswith("failed: ") else re.sub(r"(?s)\S*/.*", "a file ...", text)
+
+
 class Spread(msgspec.Struct, frozen=True):
     """How many of a mode's labels each component has."""
 
@@ -161,26 +166,30 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         return replace(options, date_order=orders.pop()) if len(orders) == 1 else options
 
     def events_without_paths(self) -> list[Event]:
-        """A file's name can be a card's, and why an earlier run failed may quote a label."""
+        return [replace(event, text=without_paths(event.text)) for event in self.events]
 
-        def cleaned(text: str) -> str:
-            return "failed" if text.startswith("failed: ") else re.sub(r"(?s)\S*/.*", "a file ...", text)
-
-        return [replace(event, text=cleaned(event.text)) for event in self.events]
+    def without_dates_of(self, modes: Collection[str]) -> "Summary":
+        """`dates` lists the labels of a mode of dates, such as days of birth, which has just as many."""
+        if all(
+            size != len(self.dates)
+            for mode, size in zip(self.modes, self.shape, strict=True)
+            if mode in modes
+        ):
+            return self
+        return replace(self, dates=[], warm_start=self.warm_start and replace(self.warm_start, dates=[]))
 
     def without(self, omit: Collection[str]) -> "Summary":
         """For a result that is to be shared, and lacks these modes."""
         # A list of cards that were left out can be guessed from its hashes.
         withheld = [(mode, "") for mode, _ in self.options.get("leave_out", ())]
-        origin, hides_dates = self.warm_start, "date" in omit
+        summary = self.without_dates_of(omit)
         return replace(
-            self,
+            summary,
             options=self.options | {"leave_out": withheld},
             omitted_modes=[mode for mode in self.modes if mode in omit],
             events=self.events_without_paths(),
             inputs=[],
-            dates=[] if hides_dates else self.dates,
-            warm_start=origin and replace(origin, path="", dates=[] if hides_dates else origin.dates),
+            warm_start=summary.warm_start and replace(summary.warm_start, path=""),
         )
 
     def check_unchanged(self, folder: Path) -> None:

@@ -1,0 +1,20 @@
+# Ids reached a report and a stripped result
+
+Status: fixed.
+Cases: pages-5, analyst-3, analyst-8, analyst-19
+
+**Found by** independent testing of the pages and of the analyst's figures (model-run). All 3,000 ids of a mode called `card_day_id` were in the report and in the stripped result. An e-mail address that had hidden last week's stations was printed this week under "Vanished stations". 400 omitted birth dates stayed in `dates`. `07700 900005` and `2001:db8::1:5` were shown.
+
+**Cause.** One look at the name's last noun, and one at today's labels, decided for everything that a page or a copy takes from a mode.
+
+**Fix.** `privacy.why_hidden` now also looks at the whole name, at the size of a kind, and at the earlier result's labels, with more forms of contact.
+
+- Hiding every name that speaks of people would hide `card_type` and `rider_category`, which the manual shows. So a type, class, kind or category of people stays shown, up to 200 labels.
+- `fare_id` with 3,000 labels has nothing in its name. Only its size gives it away, so a size may now hide a mode. It still never shows one.
+- A result does not record which mode its `dates` came from, and an omitted mode has no labels to look at. But `dates` are a mode's labels only if it has exactly as many. That rule also serves results that earlier releases stripped. It drops the dates needlessly when, say, seven weekdays are omitted from a week.
+
+**What it cannot see.** Ids under a harmless name, such as 50 cards in a column called `fare` or any number in one called `station`, and telephone numbers stored as integers.
+
+**Test.** tests/client/test_privacy.py. Its other half keeps dates, times and stops' codes such as `de:08111:6115:1:1` from being taken for contacts.
+
+**Cost.** More modes are hidden by default, such as stop codes of nine digits or more that begin with 0. `--show-mode` and `--omit-mode` overrule that.
