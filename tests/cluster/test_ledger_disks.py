@@ -1,7 +1,9 @@
 """Real etcd members on disks that are damaged, copied, restored, or another ledger's."""
 
+import json
 import os
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,7 +19,7 @@ from elastic_cp.errors import ElasticError
 from tests.cluster.machines import Machines
 from tests.cluster.test_machines import count_up, member_id
 from tests.cluster.test_resuming import restart, resume
-from tests.cluster.waiting import eventually
+from tests.cluster.waiting import eventually, has_ended
 
 
 @pytest.fixture
@@ -313,3 +315,117 @@ def test_a_log_that_was_set_aside_is_never_replaced(cluster):
     resume(cluster)
     start(cluster[0], until="this member serves")
     assert (kept / "the only copy").exists() and len(set_aside(cluster[0])) == 2
+
+
+def knows_the_others(machine, cluster):
+    standings = {
+        each.address: json.loads((each.data_dir / "etcd/standing.json").read_text()) for each in cluster
+    }
+    lives = {
+        name: each.get("lives", [""])[-1:] for name, each in standings.items() if name != machine.address
+    }
+    seen = standings[machine.address].get("lives_seen", {})
+    return {name: [life] for name, life in seen.items()} == lives
+
+
+@pytest.mark.parametrize("others_serve", [True, False])
+def test_a_disk_from_before_a_restore_of_all_hosts_does_not_undo_what_followed(cluster, others_serve):
+    def settle():
+        cluster.wait_ready()
+        eventually(lambda: all("this member serves" in machine.log() for machine in cluster))
+        eventually(lambda: all(knows_the_others(machine, cluster) for machine in cluster))
+
+    def copy(machine, name):
+        return machine.data_dir.with_name(f"{machine.name}-{name}")
+
+    settle()
+    kill(*cluster)
+    for machine in cluster:
+        shutil.copytree(machine.data_dir, copy(machine, "backup"))
+    for _ in range(3):  # So that its terms are the higher.
+        start(*cluster)
+        count_up(cluster)
+        kill(*cluster)
+    for machine in cluster:
+        machine.data_dir.rename(copy(machine, "before"))
+        copy(machine, "backup").rename(machine.data_dir)
+    lives = {machine.name: founding.load(machine.data_dir / "etcd").lives for machine in cluster}
+    start(*cluster)
+    assert count_up(cluster, 100) == 100
+    eventually(lambda: all(founding.load(m.data_dir / "etcd").lives != lives[m.name] for m in cluster))
+    settle()
+
+    restarting = cluster[:1] if others_serve else cluster
+    kill(*restarting)
+    cluster[0].wipe()
+    copy(cluster[0], "before").rename(cluster[0].data_dir)
+    start(*restarting)
+    eventually(lambda: "this member serves" in cluster[0].log())
+    assert [count for count, _ in counts(cluster)] == [100] and set_aside(cluster[0])
+
+
+def test_a_folder_that_goes_back_under_a_running_machine_does_not_vote(cluster, tmp_path):
+    newest, restored, lagging = cluster
+
+    def hold_without_etcd(machine):
+        machine.process.send_signal(signal.SIGSTOP)
+        for process in machine.processes():
+            process.kill()
+            eventually(lambda process=process: has_ended(process))
+
+    count_up(cluster)
+    restored.pause()
+    shutil.copytree(restored.data_dir / "etcd", tmp_path / "snapshot")
+    restored.resume()
+    hold_without_etcd(lagging)
+    assert count_up(cluster, 20) == 21
+    advice(cluster)  # Has each host look at its log, as they do every second.
+    newest.kill()
+    hold_without_etcd(restored)
+    shutil.rmtree(restored.data_dir / "etcd")
+    (tmp_path / "snapshot").rename(restored.data_dir / "etcd")
+    for machine in (restored, lagging):
+        machine.resume()
+    eventually(lambda: "may have a newer log" in restored.log() or cluster.status(1))
+    start(newest)
+    assert count_up(cluster) == 22
+
+
+def test_a_member_whose_database_has_a_wrong_bit_is_replaced(cluster):
+    count_up(cluster)
+    counts(cluster)
+    cluster[0].stop()
+    database = cluster[0].data_dir / "etcd/member/snap/db"
+    assert b"/counter" in database.read_bytes()
+    database.write_bytes(database.read_bytes().replace(b"/counter", b"/cOunter"))
+    start(cluster[0])
+    eventually(lambda: set_aside(cluster[0]))
+    assert [count for count, _ in counts(cluster)] == [1] and not set_aside(*cluster[1:])
+
+
+def test_a_member_that_fails_on_a_nearly_full_disk_keeps_its_log(cluster, tmp_path):
+    machine, identity = cluster[0], member_id(cluster, 0)
+    eventually(lambda: all("this member serves" in each.log() for each in cluster))
+    machine.kill()
+    (tmp_path / "sitecustomize.py").write_text(NEARLY_FULL)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+        start(machine, **with_etcd(tmp_path, '[ "$1" = --version ] || exit 1'))
+    eventually(lambda: "nearly full" in machine.log() or set_aside(machine))
+    restart(machine)
+    assert member_id(cluster, 0) == identity and not set_aside(machine)
+
+
+NEARLY_FULL = """
+import shutil
+usage = shutil.disk_usage
+shutil.disk_usage = lambda path: usage(path)._replace(free=40_000_000)
+"""
+
+
+def test_etcd_is_not_told_of_a_proxy(cluster, tmp_path):
+    cluster[0].kill()
+    script = '[ "$1" = --version ] || echo "proxies: <$https_proxy$HTTPS_PROXY>"'
+    proxies = dict.fromkeys(["https_proxy", "HTTPS_PROXY"], f"http://{cluster[0].address}:9")
+    start(cluster[0], until="proxies:", **with_etcd(tmp_path, script), **proxies)
+    assert "proxies: <>" in cluster[0].log()

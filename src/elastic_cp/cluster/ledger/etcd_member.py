@@ -37,6 +37,7 @@ RETRY_S = 0.25
 LOOK_EVERY_S = 1.0
 LONGEST_WAIT_S = 4.0
 """Between starts. While this member is out, one more failure may stop the ledger."""
+COMPARE_EVERY_S = 60.0
 UNFIT_S = 30.0
 """After a line could not begin here, so that the next heir gets its turn."""
 
@@ -48,11 +49,12 @@ class EtcdMember:
         self._config = config
         self._etcd = etcd
         self._me = etcd.host.hostname
+        self._own_address = sockets.join_address(etcd.listen, etcd.host.port)
         self._network = TcpNetwork(config.key, config.caller_tls)
         self._fellows = Fellows(config, self._network, etcd.host)
         self._count = len(self._fellows.hosts)
         self._votes = False
-        """A disk is not swapped under a running process, so this outlasts restarts of etcd alone."""
+        """It outlasts restarts of etcd alone, unless the data has changed for the worse meanwhile."""
         self._is_resuming = False
         self._failing_until = 0.0
         self._complaint = ""
@@ -134,6 +136,8 @@ class EtcdMember:
                 self._etcd.check_ports()
                 if failures >= FAILURES_BEFORE_REPLACING and await self._give_way():
                     failures = 0
+                if self._votes and not await asyncio.to_thread(self._folder.inspect):
+                    self._votes = False
                 members, token = await self._prepare()
                 self._votes, self._complaint, started = True, "", time.monotonic()
                 status = await self._run(members, token)
@@ -162,6 +166,11 @@ class EtcdMember:
                 " settings, so the data is kept; go back to the release that ran before"
             )
             return False
+        if has_log and not self._folder.has_room():
+            self._complain(
+                f"etcd keeps failing, and its disk is nearly full; make room for {self._etcd.folder}"
+            )
+            return False
         if serving is None or (has_log and not _is_of_one_line(mine, lines.any_of(serving))):
             return False
         self._votes = False
@@ -171,7 +180,7 @@ class EtcdMember:
     async def _run(self, members: Sequence[LedgerHost], token: str | None) -> int:
         running = asyncio.create_task(self._etcd.run(members, token))
         try:
-            await first(asyncio.shield(running), self._watch(), self._settle_in())
+            await first(asyncio.shield(running), self._watch(), self._settle_in(), self._compare())
         finally:
             running.cancel()
             await asyncio.wait([running])
@@ -183,7 +192,28 @@ class EtcdMember:
             await asyncio.sleep(LOOK_EVERY_S)
             if await self._is_overruled(reports := await self._reports()):
                 return
+            self._folder.note_lives(self._voting_with_me(reports))
             await self._resume_if_due(reports)
+
+    async def _compare(self) -> None:
+        """Returns if this member's database is found twice in a row to differ from the others'."""
+        was_outvoted, wait_s = False, RETRY_S
+        while True:
+            await asyncio.sleep(wait_s)
+            fellows = self._voting_with_me(await self._reports())
+            # Releases need not hash alike.
+            alike = [name for name, each in fellows.items() if each.standing.served_with == self._etcd.setup]
+            is_outvoted = await self._fellows.is_outvoted(self._own_address, alike)
+            if is_outvoted and was_outvoted:
+                self._folder.flaw, self._votes = Flaw.DIFFERS, False
+                return
+            was_outvoted = bool(is_outvoted)
+            unsure_s = min(1.5 * wait_s, COMPARE_EVERY_S)
+            wait_s = unsure_s if is_outvoted is None else RETRY_S if is_outvoted else COMPARE_EVERY_S
+
+    def _voting_with_me(self, reports: Reports) -> dict[str, Report]:
+        mine = reports[self._me]
+        return {n: r for n, r in reports.items() if n != self._me and r.votes and _is_of_one_line(mine, r)}
 
     async def _is_overruled(self, reports: Reports) -> bool:
         must_stop, rivals = resuming.rivals(self._me, reports, self._count)
@@ -197,11 +227,10 @@ class EtcdMember:
 
     async def _settle_in(self) -> None:
         """Has a learner promoted, which etcd refuses until it has caught up. Never returns."""
-        own = sockets.join_address(self._etcd.listen, self._etcd.host.port)
         while True:
             await asyncio.sleep(RETRY_S)
             with contextlib.suppress(LedgerUnavailable, OSError):
-                async with self._fellows.ledger_at([own]) as ledger:
+                async with self._fellows.ledger_at([self._own_address]) as ledger:
                     status = await ledger.gateway.post_patiently("maintenance/status", {})
                     if not status.get("isLearner"):
                         await ledger.peek("probe")
@@ -220,10 +249,9 @@ class EtcdMember:
         if etcd_log.has_log(self._etcd.folder):
             if self._votes and not await self._is_overruled(await self._reports()):
                 return hosts, None
-            if await first(self._until_others_serve(), self._until_safe()):
+            if not (why := await first(self._until_others_serve(), self._until_safe())):
                 return hosts, None
-            flaw = self._folder.flaw
-            log.warning("%s", flaw.value if flaw else "the ledger has resumed without this member")
+            log.warning("%s", why)
             self._folder.set_aside(keeps_log=True)
         self._votes = False
         while True:
@@ -256,27 +284,30 @@ class EtcdMember:
             return f"waiting for a majority of the ledger's members, to join{silent}"
         return "no host has the ledger's log; restore a backup, or empty every machine's data directory"
 
-    async def _until_others_serve(self) -> bool:
-        """Returns whether this host's log can be used with theirs."""
+    async def _until_others_serve(self) -> str:
+        """Returns why this host's log cannot be used with theirs, if it cannot."""
         while True:
             if serving := await self._fellows.serving(reports := await self._reports()):
-                mine, theirs = reports[self._me], lines.any_of(serving)
+                mine, theirs = lines.judged(self._me, reports, self._count), lines.any_of(serving)
                 if mine.ledger in (0, theirs.ledger):
-                    return not self._folder.flaw and _is_of_one_line(mine, theirs)
+                    flaw = self._folder.flaw or (mine.flaw if mine.flaw == Flaw.SUPERSEDED else None)
+                    if not _is_of_one_line(mine, theirs):
+                        return "the ledger has resumed without this member"
+                    return flaw.value if flaw else ""
                 await asyncio.sleep(LONGEST_WAIT_S)
             await asyncio.sleep(RETRY_S)
 
-    async def _until_safe(self) -> bool:
+    async def _until_safe(self) -> str:
         while True:
             reports = await self._reports()
             if len(reports) == self._count and resuming.may_vote(self._me, reports):
-                return True
+                return ""
             self._complain(self._why_not_voting(reports))
             await self._resume_if_due(reports)
             await asyncio.sleep(RETRY_S)
 
     def _why_not_voting(self, reports: Reports) -> str:
-        mine, sides = reports[self._me], lines.sides(reports, self._count)
+        mine, sides = lines.judged(self._me, reports, self._count), lines.sides(reports, self._count)
         if mine.ledger and all(lines.any_of(side).ledger != mine.ledger for side in sides):
             return (
                 f"{self._etcd.folder} holds another cluster's ledger, and is left alone;"

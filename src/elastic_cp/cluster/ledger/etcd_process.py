@@ -54,8 +54,12 @@ def _numbers(pattern: bytes, text: bytes) -> tuple[int, ...]:
 
 
 def _without_etcd_settings() -> dict[str, str]:
-    """etcd refuses to start if the environment repeats a flag."""
-    return {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+    """etcd refuses to start if the environment repeats a flag, and would call its peers through a proxy."""
+    return {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
+    }
 
 
 @dataclass(frozen=True)

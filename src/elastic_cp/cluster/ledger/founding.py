@@ -42,6 +42,10 @@ class Standing(msgspec.Struct, frozen=True):
     """Format 1 numbered its resumptions by a clock. This is the last of those."""
     resumptions: tuple[Resumption, ...] = ()
     """Those that led to this log, from the first."""
+    lives: tuple[str, ...] = ()
+    """A random token for each of the latest starts in which this disk's member voted."""
+    lives_seen: dict[str, str] = {}
+    """For each other host, the last life in which this one saw it vote."""
     is_learner: bool = False
     """It has joined, and may have no vote yet."""
     served_with: str = ""

@@ -7,6 +7,9 @@ of two ledgers     the one counts that most hosts have
 of two lines       the one counts that was resumed from the other, if it knew of all that the other has
                    committed, or if most hosts have joined it since
 anything else      is a fork: each side may hold what the other lacks, and only the operator can choose
+
+A restore of all hosts forks a line without a resumption. So a disk does not count if most hosts have seen its
+host vote in a *life*, a start, that the disk does not know of.
 """
 
 import enum
@@ -25,6 +28,8 @@ class Flaw(enum.Enum):
     AHEAD = "its database is ahead of its log, as in a backup of a running host"
     DAMAGED = "its database or its log is damaged"
     COPIED = "its data directory is another ledger host's, or a copy of one"
+    SUPERSEDED = "its host has voted with another disk since"
+    DIFFERS = "its database differs from those of the other members"
     FAILING = "etcd keeps failing on its data"
 
 
@@ -75,7 +80,17 @@ def current(reports: Reports, hosts: int) -> dict[str, Report]:
         return {}
     line = any_of(found[0]).standing.line
     starting = {n: r for n, r in reports.items() if r.votes and not r.log_end and r.standing.line == line}
-    return found[0] | starting
+    return starting | {name: judged(name, reports, hosts) for name in found[0]}
+
+
+def judged(name: str, reports: Reports, hosts: int) -> Report:
+    """A host's report, with the flaw that only the others can see."""
+    own = reports[name]
+    seen = [each.standing.lives_seen.get(name) for each in reports.values() if each.ledger == own.ledger]
+    unknown = sum(life is not None and life not in own.standing.lives for life in seen)
+    if own.standing.lives and not own.votes and 2 * unknown > hosts:
+        return msgspec.structs.replace(own, flaw=Flaw.SUPERSEDED)
+    return own
 
 
 def any_of(group: Reports) -> Report:

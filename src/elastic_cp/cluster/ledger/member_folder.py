@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import logging
 import os
+import secrets
 import shutil
 from pathlib import Path
 from typing import Any
@@ -15,8 +16,12 @@ from typing import Any
 import msgspec
 
 from elastic_cp.cluster.ledger import etcd_database, etcd_log, founding
-from elastic_cp.cluster.ledger.lines import Flaw, Report
+from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.cluster.storage import files
+
+KEPT_LIVES = 64
+ROOM_BYTES = 128 << 20
+"""etcd takes 64 MB at once for a file of its log, keeps the next one ready, and ends if it cannot."""
 
 log = logging.getLogger(__name__)
 
@@ -31,10 +36,34 @@ class MemberFolder:
         self.flaw: Flaw | None = None
         """As of the last `inspect`."""
         self._applied = 0
+        self._life = secrets.token_hex(8)
+        self._committed = 0
+        """The most that this process has seen the log to have committed."""
 
-    def inspect(self) -> None:
-        """etcd must not be running."""
-        self.flaw, self._applied = self._find_flaw()
+    def inspect(self) -> bool:
+        """etcd must not be running. Returns whether the data is sound, and has not gone back."""
+        seen, found = self._committed, etcd_log.read(self.path)
+        if self.flaw != Flaw.DIFFERS:
+            self.flaw, self._applied = self._find_flaw()
+        self._committed = found.committed if found else 0
+        if self._committed < seen:
+            log.warning("the ledger's folder has gone back while this machine ran")
+            self.standing, self._life = founding.load(self.path), secrets.token_hex(8)
+        return self._committed >= seen and not self.flaw
+
+    def has_room(self) -> bool:
+        database = sum(path.stat().st_size for path in self.path.glob("member/snap/db"))
+        return shutil.disk_usage(self.path).free > ROOM_BYTES + database
+
+    def note_lives(self, fellows: Reports) -> None:
+        """While this member votes, with these others. On a full disk it is left for later."""
+        lives = self.standing.lives
+        seen = {name: each.standing.lives[-1] for name, each in fellows.items() if each.standing.lives}
+        with contextlib.suppress(OSError):
+            self.amend(
+                lives=lives if self._life in lives else (*lives, self._life)[-KEPT_LIVES:],
+                lives_seen=self.standing.lives_seen | seen,
+            )
 
     def _find_flaw(self) -> tuple[Flaw | None, int]:
         if not etcd_log.has_log(self.path):
@@ -58,6 +87,8 @@ class MemberFolder:
         with contextlib.suppress(etcd_database.Damaged, OSError):
             database = etcd_database.read(self.path, checks_every_page=False)
             seats = sum(not seat.is_learner for seat in database.seats)
+        if standing is self.standing:
+            self._committed = max(self._committed, found.committed)
         committed = max(found.committed, self._applied)
         return Report(
             standing, found.end, False, ledger=found.ledger, committed=committed, seats=seats, flaw=self.flaw
@@ -82,7 +113,8 @@ class MemberFolder:
         else:
             log.warning("this member is replaced")
             shutil.rmtree(self.path, ignore_errors=True)
-        self.standing, self.flaw, self._applied = fresh, None, 0
+        self.standing, self.flaw, self._applied, self._committed = fresh, None, 0, 0
+        self._life = secrets.token_hex(8)
         files.sync(self.path.parent)
         founding.store(self.path, fresh)
 
@@ -112,8 +144,10 @@ class MemberFolder:
 
     def discard_next(self) -> None:
         """Or finishes it, if it was taken."""
+        was_taken = (self.next / "standing.json").exists()
         self._finish_next()
-        self.standing = founding.load(self.path)
+        if was_taken:
+            self.standing = founding.load(self.path)
 
     def _finish_next(self) -> None:
         if (self.next / "standing.json").exists():
