@@ -293,7 +293,8 @@ def test_hosts_that_lost_only_etcds_own_folder_found_no_second_ledger(cluster, t
     kill(*cluster)
     for machine in cluster[:2]:
         shutil.rmtree(machine.data_dir / "etcd/member")
-    start(*cluster[: 2 + together], until="the ledger")
+    start(*cluster[2:] * together)
+    start(*cluster[:2], until="the ledger")
     assert not any("founding" in machine.log() for machine in cluster[:2])
     if not together:
         start(cluster[2], until="starting")
@@ -391,15 +392,20 @@ def test_a_folder_that_goes_back_under_a_running_machine_does_not_vote(cluster, 
     assert count_up(cluster) == 22
 
 
-def test_a_member_whose_database_has_a_wrong_bit_is_replaced(cluster):
+@pytest.mark.parametrize("others_serve", [True, False])
+def test_a_member_whose_database_has_a_wrong_bit_is_replaced(cluster, tmp_path, others_serve):
     count_up(cluster)
     counts(cluster)
     cluster[0].stop()
+    kill(*cluster[1:] * (not others_serve))
     database = cluster[0].data_dir / "etcd/member/snap/db"
     assert b"/counter" in database.read_bytes()
     database.write_bytes(database.read_bytes().replace(b"/counter", b"/cOunter"))
-    start(cluster[0])
+    ran = f'[ "$1" = --version ] || [ -e {cluster[0].data_dir}/etcd.old ] || echo "it ran on the damage"'
+    start(cluster[0], **with_etcd(tmp_path, ran))
+    start(*cluster[1:] * (not others_serve))
     eventually(lambda: set_aside(cluster[0]))
+    assert not (others_serve and "it ran on the damage" in cluster[0].log())
     assert [count for count, _ in counts(cluster)] == [1] and not set_aside(*cluster[1:])
 
 

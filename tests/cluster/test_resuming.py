@@ -10,7 +10,7 @@ import pytest
 import uvloop
 
 from elastic_cp import Cluster
-from elastic_cp.cluster.ledger import etcd_log, founding
+from elastic_cp.cluster.ledger import etcd_log, founding, protobuf
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.operating import resume_ledger
 from elastic_cp.errors import ElasticError
@@ -266,8 +266,8 @@ def test_a_log_is_read_once_however_often_it_is_looked_at(cluster, monkeypatch):
     cluster[0].kill()
     folder = cluster[0].data_dir / "etcd"
     (path,) = folder.glob("member/wal/*.wal")
-    data, fields, parsed = path.read_bytes()[: 1 << 16].rstrip(b"\0") + bytes(8), etcd_log._fields, []
-    monkeypatch.setattr(etcd_log, "_fields", lambda message: parsed.append(message) or fields(message))
+    data, fields, parsed = path.read_bytes()[: 1 << 16].rstrip(b"\0") + bytes(8), protobuf.fields, []
+    monkeypatch.setattr(protobuf, "fields", lambda message: parsed.append(message) or fields(message))
     ends = []
     for length in (len(data) // 2, len(data), len(data), len(data) // 2):
         path.write_bytes(data[:length])

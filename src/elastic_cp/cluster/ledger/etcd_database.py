@@ -7,11 +7,14 @@ inside its parent's value. Pages are reused, so a copy of a file in use may be n
 
 import os
 import struct
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 import msgspec
+
+from elastic_cp.cluster.ledger import protobuf
 
 _PAGE = struct.Struct("<QHHI")
 _META = struct.Struct("<IIIIQQQQQQ")
@@ -54,6 +57,23 @@ def read(folder: Path, *, checks_every_page: bool) -> Database:
         except (struct.error, msgspec.DecodeError, UnicodeDecodeError) as error:
             raise Damaged(str(error)) from error
     return Database(int.from_bytes(found[b"meta"].get(b"consistent_index", b""), "big"), seats)
+
+
+def writes(folder: Path) -> dict[int, tuple[bytes, int]]:
+    """By revision, the key that was written and its value's CRC-32. For a database that `read` accepts."""
+    path, found = folder / "member/snap/db", {}
+    if path.exists() and path.stat().st_size:
+        with open(path, "rb") as file:
+            tree = _Tree(file)
+            for revision, record in tree.bucket(dict(tree.items(tree.page(tree.root))).get(b"key")):
+                try:
+                    integers, strings = protobuf.fields(record)
+                except IndexError as error:
+                    raise Damaged("a record has no end") from error
+                if integers.get(3) != int.from_bytes(revision[:8], "big"):
+                    raise Damaged("a record lies under another's revision")
+                found[integers[3]] = strings.get(1, b""), zlib.crc32(strings.get(5, b""))
+    return found
 
 
 class _Tree:

@@ -13,6 +13,8 @@ from typing import BinaryIO, NamedTuple
 
 import google_crc32c
 
+from elastic_cp.cluster.ledger import protobuf
+
 _FRAME = struct.Struct("<Q")
 _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 1, 2, 3, 4, 5
 _CHANGES_MEMBERS = 1
@@ -90,17 +92,17 @@ def commit_all(folder: Path, *, up_to: int, promotes: bool) -> int:
     assert log is not None
     tail, last = _tail(path), max(log.end.entry, up_to)
     term = max(log.end.term, tail.last.get(_STATE, {}).get(1, 0))
-    records = [(_ENTRY, _message(0, term, entry + 1)) for entry in range(log.end.entry, last)]
+    records = [(_ENTRY, protobuf.message(0, term, entry + 1)) for entry in range(log.end.entry, last)]
     if promotes:
         last += 1
-        change = _message(0, 0, log.member, b'{"id":%d,"isPromote":true}' % log.member)
-        records.append((_ENTRY, _message(_CHANGES_MEMBERS, term, last, change)))
-    records.append((_STATE, _message(term, 0, last)))
+        change = protobuf.message(0, 0, log.member, b'{"id":%d,"isPromote":true}' % log.member)
+        records.append((_ENTRY, protobuf.message(_CHANGES_MEMBERS, term, last, change)))
+    records.append((_STATE, protobuf.message(term, 0, last)))
     with open(path, "r+b") as file:
         file.truncate(file.seek(tail.length))
         checksum = tail.checksum
         for kind, data in records:
-            record = _message(kind, checksum := google_crc32c.extend(checksum, data), data)
+            record = protobuf.message(kind, checksum := google_crc32c.extend(checksum, data), data)
             padding = -len(record) % 8
             file.write(_FRAME.pack(len(record) | (padding and 0x80 | padding) << 56))
             file.write(record + bytes(padding))
@@ -132,7 +134,7 @@ def _extended(known: _Tail, file: BinaryIO) -> _Tail:
         while frame := _FRAME.unpack(head := file.read(_FRAME.size))[0]:
             length = frame & (1 << 56) - 1
             record = file.read(min(size, padded := length + (frame >> 56 & 7)))
-            integers, strings = _fields(record[:length])
+            integers, strings = protobuf.fields(record[:length])
             kind, said, body = integers[1], integers[2], strings.get(3, b"")
             if len(record) < padded or (kind != _CHECKSUM and google_crc32c.extend(checksum, body) != said):
                 break
@@ -140,41 +142,5 @@ def _extended(known: _Tail, file: BinaryIO) -> _Tail:
             offset, checksum, bodies[kind] = offset + len(final), said, body
     last = dict(known.last)
     for kind in bodies.keys() & {_METADATA, _ENTRY, _STATE, _SNAPSHOT}:
-        last[kind] = _fields(bodies[kind])[0]
+        last[kind] = protobuf.fields(bodies[kind])[0]
     return _Tail(offset, checksum, last, final)
-
-
-def _fields(message: bytes) -> tuple[dict[int, int], dict[int, bytes]]:
-    """A protobuf message's integers and its strings of bytes, by field."""
-    integers, strings, offset = {}, {}, 0
-    while offset < len(message):
-        key, offset = _varint(message, offset)
-        value, offset = _varint(message, offset)
-        if key & 7:
-            strings[key >> 3], offset = message[offset : offset + value], offset + value
-        else:
-            integers[key >> 3] = value
-    return integers, strings
-
-
-def _varint(data: bytes, offset: int) -> tuple[int, int]:
-    value = 0
-    for place in range(10):
-        value |= (data[offset + place] & 0x7F) << 7 * place
-        if data[offset + place] < 0x80:
-            return value & (1 << 64) - 1, offset + place + 1
-    raise IndexError("an integer has no end")
-
-
-def _message(*values: int | bytes) -> bytes:
-    """A protobuf message with these as its first fields."""
-    message = bytearray()
-    for field, value in enumerate(values, 1):
-        number, rest = (value, b"") if isinstance(value, int) else (len(value), value)
-        message.append(field << 3 | (0 if isinstance(value, int) else 2))
-        while number >= 0x80:
-            message.append(number & 0x7F | 0x80)
-            number >>= 7
-        message.append(number)
-        message += rest
-    return bytes(message)

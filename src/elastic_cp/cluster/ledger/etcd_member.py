@@ -19,7 +19,7 @@ from typing import Any
 import msgspec
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.ledger import etcd_log, founding, lines, resuming, succession
+from elastic_cp.cluster.ledger import comparing, etcd_log, founding, lines, resuming, succession
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
 from elastic_cp.cluster.ledger.fellows import AskReports, Fellows, Halt, Resume
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
@@ -37,7 +37,9 @@ RETRY_S = 0.25
 LOOK_EVERY_S = 1.0
 LONGEST_WAIT_S = 4.0
 """Between starts. While this member is out, one more failure may stop the ledger."""
-COMPARE_EVERY_S = 60.0
+COMPARE_EVERY_S = 20.0
+VALUES_EVERY = 30
+"""The other comparisons are of keys and revisions. Values are large, and have checksums of their own."""
 UNFIT_S = 30.0
 """After a line could not begin here, so that the next heir gets its turn."""
 
@@ -196,20 +198,19 @@ class EtcdMember:
             await self._resume_if_due(reports)
 
     async def _compare(self) -> None:
-        """Returns if this member's database is found twice in a row to differ from the others'."""
-        was_outvoted, wait_s = False, RETRY_S
+        """Returns if this member's database is found to differ from the others'."""
+        wait_s, agreed = RETRY_S, 0
         while True:
             await asyncio.sleep(wait_s)
-            fellows = self._voting_with_me(await self._reports())
-            # Releases need not hash alike.
-            alike = [name for name, each in fellows.items() if each.standing.served_with == self._etcd.setup]
-            is_outvoted = await self._fellows.is_outvoted(self._own_address, alike)
-            if is_outvoted and was_outvoted:
+            others = self._voting_with_me(await self._reports())
+            is_outvoted = await comparing.is_outvoted(
+                self._own_address, self._fellows, others, with_values=agreed % VALUES_EVERY == 0
+            )
+            if is_outvoted:
                 self._folder.flaw, self._votes = Flaw.DIFFERS, False
                 return
-            was_outvoted = bool(is_outvoted)
-            unsure_s = min(1.5 * wait_s, COMPARE_EVERY_S)
-            wait_s = unsure_s if is_outvoted is None else RETRY_S if is_outvoted else COMPARE_EVERY_S
+            agreed += is_outvoted is not None
+            wait_s = min(1.2 * wait_s, COMPARE_EVERY_S) if is_outvoted is None else COMPARE_EVERY_S
 
     def _voting_with_me(self, reports: Reports) -> dict[str, Report]:
         mine = reports[self._me]
@@ -249,7 +250,7 @@ class EtcdMember:
         if etcd_log.has_log(self._etcd.folder):
             if self._votes and not await self._is_overruled(await self._reports()):
                 return hosts, None
-            if not (why := await first(self._until_others_serve(), self._until_safe())):
+            if not (why := await self._until_admitted()):
                 return hosts, None
             log.warning("%s", why)
             self._folder.set_aside(keeps_log=True)
@@ -284,27 +285,29 @@ class EtcdMember:
             return f"waiting for a majority of the ledger's members, to join{silent}"
         return "no host has the ledger's log; restore a backup, or empty every machine's data directory"
 
-    async def _until_others_serve(self) -> str:
-        """Returns why this host's log cannot be used with theirs, if it cannot."""
+    async def _until_admitted(self) -> str:
+        """Returns when this host's log may vote, or else, once the others serve, why it never can."""
         while True:
             if serving := await self._fellows.serving(reports := await self._reports()):
-                mine, theirs = lines.judged(self._me, reports, self._count), lines.any_of(serving)
-                if mine.ledger in (0, theirs.ledger):
-                    flaw = self._folder.flaw or (mine.flaw if mine.flaw == Flaw.SUPERSEDED else None)
-                    if not _is_of_one_line(mine, theirs):
-                        return "the ledger has resumed without this member"
-                    return flaw.value if flaw else ""
-                await asyncio.sleep(LONGEST_WAIT_S)
-            await asyncio.sleep(RETRY_S)
-
-    async def _until_safe(self) -> str:
-        while True:
-            reports = await self._reports()
-            if len(reports) == self._count and resuming.may_vote(self._me, reports):
-                return ""
+                with contextlib.suppress(LedgerUnavailable):
+                    if reports[self._me].ledger in (0, lines.any_of(serving).ledger):
+                        return await self._why_not_with(serving, reports)
+            elif len(reports) == self._count and resuming.may_vote(self._me, reports):
+                reports = await self._reports()  # A probe that fails takes seconds.
+                if len(reports) == self._count and resuming.may_vote(self._me, reports):
+                    return ""
             self._complain(self._why_not_voting(reports))
             await self._resume_if_due(reports)
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(LOOK_EVERY_S if serving else RETRY_S)
+
+    async def _why_not_with(self, serving: Reports, reports: Reports) -> str:
+        mine = lines.judged(self._me, reports, self._count)
+        if not _is_of_one_line(mine, lines.any_of(serving)):
+            return "the ledger has resumed without this member"
+        if flaw := self._folder.flaw or (mine.flaw if mine.flaw == Flaw.SUPERSEDED else None):
+            return flaw.value
+        differs = await comparing.differs_at_rest(self._etcd.folder, self._fellows, serving)
+        return Flaw.DIFFERS.value if differs else ""
 
     def _why_not_voting(self, reports: Reports) -> str:
         mine, sides = lines.judged(self._me, reports, self._count), lines.sides(reports, self._count)

@@ -2,7 +2,6 @@
 
 import contextlib
 from collections.abc import AsyncIterator, Container, Iterable, Sequence
-from typing import Any
 
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger import lines
@@ -11,7 +10,7 @@ from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
 from elastic_cp.cluster.ledger.lines import Report, Reports
 from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.ports import LedgerUnavailable, Network, Request
+from elastic_cp.protocol.core.ports import Network, Request
 from elastic_cp.protocol.core.tasks import every, first_found
 
 ASK_S = 3.0
@@ -75,33 +74,6 @@ class Fellows:
                 return group if await serves(ledger) else None
 
         return await first_found(map(probe, groups))
-
-    async def is_outvoted(self, own_address: str, names: Iterable[str]) -> bool | None:
-        """Whether most hosts agree on the database's contents, and this member has others.
-
-        None if that cannot be told now. etcd's database has no checksums, and members never compare theirs.
-        """
-
-        async def asked(address: str, path: str, request: dict[str, int]) -> Any:
-            async with self.ledger_at([address]) as ledger:
-                return await ledger.gateway.post_patiently(f"maintenance/{path}", request)
-
-        addresses = [own_address, *(self.hosts[name].client_address for name in names)]
-        if 2 * (len(addresses) - 1) <= len(self.hosts):
-            return None
-        try:
-            states = await every(asked(address, "status", {}) for address in addresses)
-            common = {"revision": min(int(state["header"]["revision"]) for state in states)}
-            mine, *theirs = await every(asked(address, "hashkv", common) for address in addresses)
-        except LedgerUnavailable:
-            return None
-        # Hashes can be compared only if the same old revisions have been dropped.
-        hashes = [
-            each["hash"] for each in theirs if each.get("compact_revision") == mine.get("compact_revision")
-        ]
-        if mine["hash"] in hashes:
-            return False
-        return any(2 * hashes.count(each) > len(self.hosts) for each in hashes) or None
 
     def ledger(self, names: Iterable[str]) -> contextlib.AbstractAsyncContextManager[EtcdLedger]:
         return self.ledger_at([self.hosts[name].client_address for name in names])
