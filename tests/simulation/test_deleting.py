@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from elastic_cp.protocol.core.records import Inputs, JobRecord
 from elastic_cp.tensor.source import Schema
 from tests.simulation.scenarios import scenario, training
@@ -19,7 +17,6 @@ async def test_no_name_of_a_file_or_a_column_stays(world):
     assert listed.sources and await registry.inputs(record) == NOTHING
 
 
-@pytest.mark.xfail(strict=True, reason="only the client erases the list of files")
 @scenario()
 async def test_the_leader_finishes_a_deletion_whose_client_died(world):
     job, registry = await training(world), world.control.registry

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from elastic_cp.errors import InputError
 from tests.simulation import inputs, users
 from tests.simulation.checkers.records import is_sound, kept_files
 from tests.simulation.scenarios import (
@@ -177,3 +178,23 @@ async def test_a_drain_does_not_wait_for_the_save_that_its_machine_holds_up(worl
     await world.control.drain(slow.machine)
     await users.until(world, lambda: world.records[job].version > version, 10)
     world.wires.delays.clear()
+
+
+@scenario(machines=3, nodes_a_machine=2)
+async def test_undoing_or_forgetting_a_machine_leaves_none_of_its_nodes_drained(world):
+    control, machine = (
+        world.control,
+        next(p.machine for p in world.places if p.machine != world.leader.machine),
+    )
+    await control.drain(f"{machine}.0")
+    await control.drain(machine)
+    with pytest.raises(InputError, match=f"undo the drain of {machine}"):
+        await control.drain(f"{machine}.1", undo=True)
+    await control.drain(machine, undo=True)
+    assert world.roster.drained == ()
+    await control.drain(f"{machine}.0")
+    for place in world.on(machine):
+        place.kill()
+    await asyncio.sleep(5)
+    await control.forget(machine)
+    assert world.roster.drained == ()

@@ -5,8 +5,10 @@ import copy
 
 import pytest
 
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.access.overview import delete_job, unended_jobs
 from tests.simulation import users
-from tests.simulation.scenarios import finished, followers, play, written
+from tests.simulation.scenarios import finished, followers, play, scenario, training, written
 from tests.simulation.world import World
 
 
@@ -78,3 +80,32 @@ def test_restored_files_are_not_deleted_on_the_word_of_a_node_that_kept_running(
         await users.export(world, job)
 
     play(story, World(0, machines=6, width=width))
+
+
+@scenario()
+async def test_an_epoch_whose_number_is_given_out_again_is_not_taken_for_the_lost_one(world):
+    await finished(world, await users.submit(world, exchanges=2))
+    saved = []
+    world.when(written(lambda record: record.epoch == 0), lambda _: saved.append(Backup(world)))
+    job = await training(world, exchanges=30)
+    await outage(world, 2)
+    saved[0].restore_ledger()
+    assert (await finished(world, job)).epoch > 1
+
+
+@scenario()
+async def test_the_files_of_a_job_that_the_ledger_lost_are_kept_named_and_can_be_deleted(world):
+    backup = Backup(world)
+    job = (await finished(world, await users.submit(world, exchanges=2))).id
+    await asyncio.sleep(10)
+    files = [set(place.platter.files) for place in world.places]
+    await outage(world, 2)
+    backup.restore_ledger()
+    await asyncio.sleep(70)
+    assert [set(place.platter.files) for place in world.places] == files
+    assert f"`elastic-cp delete {job}`" in " ".join((await unended_jobs(world.control))[1])
+    with pytest.raises(InputError, match="there is no job"):
+        await delete_job(world.control, job + "0")
+    await delete_job(world.control, job)
+    await users.until(world, lambda: not any(place.platter.files for place in world.places), 5)
+    assert await unended_jobs(world.control) == ([], [])

@@ -29,7 +29,7 @@ def status(
         if job is not None:
             _show_job(connected.job(job).status(), as_json)
         else:
-            _show_cluster(connected.nodes(), [each for each in connected.jobs() if not each.ended], as_json)
+            _show_cluster(connected.nodes(), *connected.overview(), as_json)
 
 
 def _about(job: Status) -> list[str]:
@@ -51,10 +51,10 @@ def _show_job(found: Status, as_json: bool) -> None:
     answer("\n".join([*lines, _ONE_HOST] if found.copies_on_one_host else lines))
 
 
-def _show_cluster(nodes: list[Node], active: list[Status], as_json: bool) -> None:
+def _show_cluster(nodes: list[Node], active: list[Status], notes: list[str], as_json: bool) -> None:
     one_host = fail_together(node.address for node in nodes)
     if as_json:
-        answer_json({"nodes": nodes, "jobs": active, "copies_on_one_host": one_host})
+        answer_json({"nodes": nodes, "jobs": active, "copies_on_one_host": one_host, "notes": notes})
         return
     rows = [(node.id, node.machine, node.pid, node.condition, ",".join(node.roles) or None) for node in nodes]
     answer_table(("NODE", "MACHINE", "PID", "STATE", "ROLES"), rows)
@@ -62,6 +62,8 @@ def _show_cluster(nodes: list[Node], active: list[Status], as_json: bool) -> Non
         answer("\n  ".join([f"{machine} is not yet safe to stop:", *reasons]))
     for each in active:
         answer("\n  ".join([f"job {each.job}: {status_line(each)}", *_about(each)]))
+    for note in notes:
+        answer(f"note: {note}")
     if one_host:
         answer(_ONE_HOST)
 
@@ -170,5 +172,5 @@ def restart(job: p.JobId, cluster: p.ClusterPath) -> None:
 def delete(job: p.JobId, cluster: p.ClusterPath) -> None:
     """Remove a job and its data from every node, also from nodes that return later."""
     with elastic_cp.Cluster(cluster) as connected:
-        connected.job(job).delete()
+        connected.delete(job)
     answer(f"job {job}: deleted")

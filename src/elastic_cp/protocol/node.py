@@ -151,6 +151,7 @@ class Node:
         self._open_from: dict[str, int] = {}
         self._swept: dict[str, storage.Retention] = {}
         """By job. One job's writes must not make a node list the folders of all the others."""
+        self._unswept: set[str] = set()
         self._has_freed_blocks = False
         self._handlers: dict[type, Handler] = {
             Probe: self._probe,
@@ -167,6 +168,7 @@ class Node:
             storage.Get: self._store.get,
             storage.Copy: self._store.copy,
             storage.AwaitCopies: self._store.await_copies,
+            storage.TakeStock: self._store.take_stock,
             storage.Scrub: self._store.scrub,
             storage.ListFolders: self._store.list_folders,
             load.ListInputs: self._reader.list_inputs,
@@ -322,5 +324,11 @@ class Node:
                     self._roles.pop(job).searches.keep_only(())
         for job, retention in retentions.items():
             if self._swept.get(job) != retention or retention.deleted:
-                await self._store.sweep(job, retention)
-                self._swept[job] = retention
+                try:
+                    await self._store.sweep(job, retention)
+                except OSError as error:  # It is tried again with the next sweep, and holds up no other job.
+                    if job not in self._unswept:
+                        log.info("files of job %s cannot be removed: %s", job, error)
+                    self._unswept.add(job)
+                else:
+                    self._swept[job] = retention

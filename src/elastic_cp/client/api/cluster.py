@@ -26,6 +26,7 @@ from elastic_cp.errors import InputError, require_local
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.overview import delete_job, unended_jobs
 from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.tasks import every
@@ -146,6 +147,15 @@ class Cluster:
         """Oldest first."""
         records = self._run(self._control.jobs())
         return self._run(every(status_of(self._control, record) for record in records))
+
+    def overview(self) -> tuple[list[Status], list[str]]:
+        """The jobs that have not ended, oldest first, and notes on what needs the operator."""
+        records, notes = self._run(unended_jobs(self._control))
+        return self._run(every(status_of(self._control, record) for record in records)), notes
+
+    def delete(self, id: str) -> None:
+        """As `job(id).delete()`, and also for a job that the ledger has lost by going back."""
+        self._run(delete_job(self._control, id))
 
     def nodes(self) -> list[Node]:
         from elastic_cp.cluster.draining import with_ledger  # It imports the ledger's tools.

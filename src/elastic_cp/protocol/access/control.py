@@ -217,9 +217,15 @@ class Control:
         """Moves work and copies off a node or a machine, or lets it have them again."""
 
         def change(roster: Roster) -> Roster:
-            _named(roster, name)
-            others = tuple(other for other in roster.drained if other != name)
-            return replace(roster, drained=others if undo else (*others, name))
+            nodes = _named(roster, name)
+            if not undo:
+                return replace(roster, drained=tuple(dict.fromkeys((*roster.drained, name))))
+            undone = replace(
+                roster, drained=tuple(each for each in roster.drained if each not in {name, *nodes})
+            )
+            if name in roster.members and undone.is_drained(node := roster.members[name]):
+                raise InputError(f"{name} is drained with its machine; undo the drain of {node.machine}")
+            return undone
 
         await self.registry.update_roster(change)
         await self.ask_leader(Nudge(None))
@@ -232,7 +238,8 @@ class Control:
 
         def change(roster: Roster) -> Roster:
             members = {node: member for node, member in roster.members.items() if node not in gone}
-            drained = tuple(other for other in roster.drained if other != name)
+            names = {each for member in members.values() for each in (member.id, member.machine)}
+            drained = tuple(other for other in roster.drained if other in names)
             return replace(roster, members=members, drained=drained)
 
         await self.registry.update_roster(change)

@@ -7,6 +7,7 @@ release leads, nothing but the lease is written in format 2, which would end tha
 
 import asyncio
 import contextlib
+import functools
 import secrets
 import zlib
 from collections.abc import Awaitable, Callable
@@ -19,7 +20,7 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core import bounds
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Roster
-from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.core.tasks import every, now
 from elastic_cp.tensor.source import Schema
 
 T = TypeVar("T")
@@ -29,6 +30,7 @@ Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
 FORMAT = 2
 REMEMBERED_WRITES = 64
 REMEMBERED_KEYS = 16
+READS_AT_ONCE = 8
 RETRY_S = 0.2
 SLOWNESS_REMEMBERED_S = 120.0
 
@@ -52,6 +54,13 @@ def decode(entry: Entry, kind: type[T]) -> T:
     return msgspec.msgpack.decode(zlib.decompress(entry.value[1:]), type=kind)
 
 
+def _record_or_complaint(entry: Entry) -> JobRecord | str:
+    try:
+        return decode(entry, JobRecord)
+    except (ElasticError, IndexError, ValueError, zlib.error, msgspec.DecodeError) as error:
+        return str(error)
+
+
 class Registry:
     """Retries while the ledger is unavailable: for `patience_s`, or without end if that is None."""
 
@@ -62,6 +71,8 @@ class Registry:
         self._ledger = ledger
         self._written: dict[str, tuple[int, Any]] = {}
         """By key, the revision and the value of the latest few writes. The next one then needs no read."""
+        self._jobs: dict[str, tuple[int, JobRecord | str]] = {}
+        """By key, with their revisions, as they were when all were last read."""
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
         self._may_write = False
@@ -77,9 +88,36 @@ class Registry:
 
     async def jobs(self) -> list[JobRecord]:
         """In the order of submission, deleted ones included."""
-        entries = await self._retry(lambda: self._ledger.scan("jobs/"))
-        records = [decode(entry, JobRecord) for entry in entries.values()]
-        return sorted(records, key=lambda record: (record.submitted_at, record.id))
+        records, unreadable = await self.readable_jobs()
+        for job, why in unreadable.items():
+            raise ElasticError(f"the record of job {job} cannot be read: {why}")
+        return list(records.values())
+
+    async def readable_jobs(self) -> tuple[dict[str, JobRecord], dict[str, str]]:
+        """By id and in that order; and why the others cannot be decoded. Only what has changed is fetched."""
+        known, entries = self._jobs, dict[str, Entry | None]()
+        if known:
+            revisions = await self._retry(lambda: self._ledger.revisions("jobs/"))
+            known = {key: each for key, each in known.items() if each[0] == revisions.get(key)}
+            changed = [key for key in revisions if key not in known]
+            for at in range(0, len(changed), READS_AT_ONCE):
+                keys = changed[at : at + READS_AT_ONCE]
+                found = await every(self._retry(functools.partial(self._ledger.read, key)) for key in keys)
+                entries |= zip(keys, found, strict=True)
+        else:
+            entries |= await self._retry(lambda: self._ledger.scan("jobs/"))
+        known = dict(known)
+        for key, entry in entries.items():
+            if entry:
+                known[key] = entry.revision, _record_or_complaint(entry)
+                await asyncio.sleep(0)  # A leader must go on answering heartbeats.
+        self._jobs = known
+        records = [each for _, each in known.values() if isinstance(each, JobRecord)]
+        records.sort(key=lambda record: (record.submitted_at, record.id))
+        unreadable = {
+            key.removeprefix("jobs/"): why for key, (_, why) in known.items() if isinstance(why, str)
+        }
+        return {record.id: record for record in records}, unreadable
 
     async def create_job(self, record: JobRecord) -> JobRecord:
         return await self._swap(f"jobs/{record.id}", JobRecord, lambda found: found or record)
@@ -122,7 +160,7 @@ class Registry:
     async def migrate(self) -> None:
         """For each new leader. Rewrites the jobs of earlier releases, whose clients are then refused."""
         if await self._read("migrated", int) != FORMAT:
-            for record in await self.jobs():
+            for record in (await self.readable_jobs())[0].values():
                 await self._swap(f"jobs/{record.id}", JobRecord, lambda found: replace(found or record))  # noqa: B023
             await self._swap("migrated", int, lambda _: FORMAT)
 

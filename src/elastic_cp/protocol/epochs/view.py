@@ -234,10 +234,11 @@ class View:
                 f"{me.incarnation}.{self.cluster.term}",
             )
 
-        self.opened, listed = await both(
-            self.each(self.members, request),
-            every(ask(self.cluster.peers, member.address, listing, timeout_s) for member in others),
-        )
+        async def list_on(other: Member) -> dict[str, list[str]] | None:
+            asking = ask(self.cluster.peers, other.address, listing, timeout_s)
+            return await self.cluster.members.while_alive(other, asking)
+
+        self.opened, listed = await both(self.each(self.members, request), every(map(list_on, others)))
         listings = [(member, opened.files) for member, opened in self.opened.items()]
         self.inventory = Inventory.from_listings([*listings, *zip(others, listed, strict=True)])
         if not all(map(self.inventory.of, files)):

@@ -24,6 +24,7 @@ RESCAN_EVERY_S = 5.0
 GATHER_NEWS_S = 0.25
 """A client that hears of a write reads the record, which costs the ledger as much as the write did."""
 
+ERASED_AT_A_TURN = 32
 OUTAGE_S = 1.5
 """The leader hears from the ledger twice a second. No ledger stops, goes back and serves again so quickly."""
 
@@ -52,6 +53,8 @@ class Catalog:
     ) -> None:
         """`learn` passes a record to this catalog, and to whoever else needs it."""
         self.records: dict[str, JobRecord] = {}
+        self.unreadable: dict[str, str] = {}
+        """Why, by job. These are left as they are, with their files."""
         self.is_whole = False
         """Whether the ledger has been scanned."""
         self.went_back: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -63,6 +66,8 @@ class Catalog:
         """For each job, since when its holds have been as they are."""
         self._serial = 0
         self._tell = learn
+        self._erased: set[str] = set()
+        self._asked_about: set[str] = set()
         self._scanning = asyncio.Lock()
         self._heard_at = self._outage_until = now()
         self._scan_began_at = -math.inf
@@ -85,7 +90,12 @@ class Catalog:
             await self.scan()
         elif self._scan_began_at < self._outage_until:
             await self.scan(self._outage_until)
+        self._asked_about.update(request.jobs)
         return {job: self._retentions[job] for job in request.jobs if job in self._retentions}
+
+    def strays(self) -> list[str]:
+        """Their files are never deleted unasked: a later log or backup may yet bring the jobs back."""
+        return sorted(self._asked_about - self.records.keys() - self.unreadable.keys())
 
     def expired_holds(self, job: str) -> list[tuple[str, Hold]]:
         seen = self._holds_seen.get(job, {})
@@ -96,13 +106,13 @@ class Catalog:
         known = self.records.get(record.id)
         if known is not None and known.serial >= record.serial:
             return False
-        self.records[record.id] = record
+        kept, self.records[record.id] = retention(record), record
         self._written_at[record.id] = self._members.clock
         seen = self._holds_seen.get(record.id, {})
         self._holds_seen[record.id] = {
             hold: seen.get(hold, self._members.clock) for hold in record.holds.items()
         }
-        if (kept := retention(record)) != self._retentions.get(record.id):
+        if kept != self._retentions.get(record.id):
             self._retentions[record.id] = kept
             self._serial += 1
         self.changed.notify()
@@ -124,16 +134,26 @@ class Catalog:
             if self._scan_began_at > since:
                 return
             began, before = now(), dict(self.records)
-            found = {record.id: record for record in await self._registry.jobs()}
+            found, self.unreadable = await self._registry.readable_jobs()
             for job, known in before.items():
-                if job not in found or not _follows(found[job], known):
+                if job not in self.unreadable and not (job in found and _follows(found[job], known)):
                     log.info("the ledger has gone back: it lacks a write to job %s", job)
                     self.went_back.set_result(None)
                     await asyncio.Future()  # Until the leader has ended.
             for record in found.values():
-                self._tell(record)
+                try:
+                    self._tell(record)
+                except Exception as error:
+                    self.unreadable[record.id] = ascii(error)
             self.is_whole, self._scan_began_at = True, began
             self.changed.notify()
+
+    async def finish_deletions(self) -> None:
+        """A client can die between a job's record and its list of files. The latest deletions come first."""
+        waiting = [r for r in reversed(self.records.values()) if r.deleted and r.id not in self._erased]
+        for record in waiting[:ERASED_AT_A_TURN]:
+            await self._registry.erase_inputs(record)
+            self._erased.add(record.id)
 
     def abandoned_uploads(self) -> list[str]:
         """Nobody may ever learn the id of a job whose client died while it sent the files."""

@@ -31,6 +31,19 @@ class ListNodes(Request[list[NodeStatus]], frozen=True):
     pass
 
 
+class Overview(msgspec.Struct, frozen=True):
+    unended: tuple[str, ...]
+    """Jobs, oldest first."""
+    strays: tuple[str, ...]
+    """Jobs whose files nodes hold, and which the ledger does not know since it went back."""
+    troubles: tuple[str, ...]
+    """The leader's duties that fail."""
+
+
+class GetOverview(Request[Overview], frozen=True):
+    """Spares a client the reading of every job that has ever run."""
+
+
 class Progress(msgspec.Struct, frozen=True, kw_only=True):
     """From the coordinator's memory, for display alone."""
 

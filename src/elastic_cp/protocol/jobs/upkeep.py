@@ -1,13 +1,20 @@
-"""The leader's care for every job's stored files: replacing lost copies, and looking for damage."""
+"""The leader's care for every job's stored files: replacing lost copies, and looking for damage.
+
+Ended jobs pile up for years. So the audit asks each node one question for all of them, and looks closer only
+at those for which the answers have changed.
+"""
 
 import asyncio
 import math
+from collections import Counter
 
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.forwarding import Downward
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Stored
-from elastic_cp.protocol.core.tasks import Scope, first
+from elastic_cp.protocol.core.tasks import Scope, every, first
 from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.drains import Drains
@@ -15,6 +22,7 @@ from elastic_cp.protocol.jobs.duties import Duties
 from elastic_cp.protocol.nodes.root import Root
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.storage.messages import TakeStock
 
 REPAIR_AFTER_S = 2.0
 REPAIR_AGAIN_S = 30.0
@@ -22,6 +30,7 @@ TURN_S = 10.0
 """A job's repair that takes longer goes on beside the next job's."""
 AUDIT_EVERY_S = 120.0
 """Copies also go missing with no change of nodes: a third one fails, or a damaged one is deleted."""
+STOCK_TIMEOUT_S = 30.0
 SCRUB_EVERY_S = 12 * 3600.0
 
 
@@ -34,6 +43,9 @@ class Upkeep:
         self._repairing: set[str] = set()
         self._repaired: dict[str, tuple[object, float]] = {}
         """By job: the occasion of its last repair, and when the next is due even without a new one."""
+        self._audit = 0
+        self._stock: Counter[str] = Counter()
+        """By job, the sum of the nodes' answers at that audit."""
 
     async def repair(self) -> None:
         """Replaces every job's lost copies, when nodes come or go, when the job ends, and now and then."""
@@ -42,6 +54,9 @@ class Upkeep:
             while True:
                 await asyncio.sleep(REPAIR_AFTER_S)
                 await self._duties.turn("looking at the drains", self._drains.look())
+                if (audit := int(members.clock / AUDIT_EVERY_S)) != self._audit:
+                    await self._duties.turn("the audit", self._take_stock())
+                    self._audit = audit
                 records = self._catalog.records
                 for job in sorted(records, key=lambda job: records[job].ended):
                     if members.settled() and job not in self._repairing and self._is_due(records[job]):
@@ -81,10 +96,21 @@ class Upkeep:
     def _down(self) -> Downward:
         return Downward(self._cluster.forwarder, self._root.tree)
 
+    async def _take_stock(self) -> None:
+        down, members, stock = self._down(), self._members, Counter[str]()
+
+        async def add(node: Member) -> None:
+            stock.update(
+                await members.while_alive(node, ask(down, node.address, TakeStock(), STOCK_TIMEOUT_S))
+            )
+
+        await every(map(add, members.alive()))
+        self._stock = stock
+
     def _occasion(self, record: JobRecord) -> object:
-        members = self._members
-        audit = int(members.clock / AUDIT_EVERY_S)
-        return members.generation, audit, record.ended, record.uploading, self._drains.closed_to(record)
+        rests = record.ended and not record.holds
+        audit = self._stock[record.id] if rests else self._audit
+        return self._members.generation, audit, record.ended, record.uploading, self._drains.closed_to(record)
 
     def _is_due(self, record: JobRecord) -> bool:
         occasion, due_at = self._repaired.get(record.id, (None, 0.0))
@@ -94,29 +120,30 @@ class Upkeep:
         record = self._catalog.records[job]
         occasion, files = self._occasion(record), record.files()
         self._repairing.add(job)
-        complete = await self._duties.turn(f"the repair of job {job}", self._repair_job(record, files))
+        wait_s = await self._duties.turn(f"the repair of job {job}", self._repair_job(record, files))
         self._repairing.discard(job)
-        # A job that has no file yet is looked at again until it has.
-        wait_s = REPAIR_AGAIN_S if not complete else math.inf if files or record.ended else 0.0
-        self._repaired[job] = occasion, self._members.clock + wait_s
+        self._repaired[job] = occasion, self._members.clock + (REPAIR_AGAIN_S if wait_s is None else wait_s)
 
-    async def _repair_job(self, record: JobRecord, files: dict[str, Stored]) -> bool:
-        """Whether no copy is wanting. It stops when one of its nodes is lost, which may never answer."""
-        members, closed = self._members, self._drains.closed_to(record)
+    async def _repair_job(self, record: JobRecord, files: dict[str, Stored]) -> float:
+        """Returns when to look again without a new occasion. It stops when one of its nodes is lost."""
+        members, closed, down = self._members, self._drains.closed_to(record), self._down()
         if not files:
             self._drains.note_copies(record.id, closed, (), Inventory({}), [])
-            return True
+            return math.inf if record.ended else 0.0
         alive, usable = members.alive(), members.usable()
+
+        async def mend() -> tuple[Inventory, bool]:
+            found = await Inventory.for_files(down, alive, files, members.patience_s)
+            if not await inventory.replace_copies(down, files, found, usable, members.known()):
+                return found, False
+            return await Inventory.for_files(down, alive, files, members.patience_s), True
 
         def has_lost_one() -> bool:
             return not (all(map(members.is_alive, alive)) and set(usable) <= set(members.usable()))
 
-        found = await first(
-            inventory.replace_copies(self._down(), files, alive, usable, members.known(), members.patience_s),
-            members.changed.until(has_lost_one),
-        )
-        if found is None:
-            return False
+        if (outcome := await first(mend(), members.changed.until(has_lost_one))) is None:
+            return 0.0
+        found, has_tried = outcome
         mended, wanting = inventory.tally(files, found, usable)
 
         def change(old: JobRecord) -> JobRecord:
@@ -125,4 +152,7 @@ class Upkeep:
         if change(known := self._catalog.records[record.id]) is not known:
             self._cluster.learn(await self._cluster.registry.update_job(record.id, change))
         self._drains.note_copies(record.id, closed, files, found, alive)
-        return not wanting
+        if wanting and (has_tried or found.silent):
+            return REPAIR_AGAIN_S
+        # If a new copy is lost again, the nodes' answers are the same as before it was made.
+        return AUDIT_EVERY_S if has_tried else math.inf

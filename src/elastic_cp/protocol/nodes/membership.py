@@ -11,17 +11,20 @@ import functools
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.mesh import Mesh, arrange
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Roster
-from elastic_cp.protocol.core.tasks import Signal
+from elastic_cp.protocol.core.tasks import Signal, first
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, TICK_S, Line
 from elastic_cp.protocol.nodes.twins import Twin, are_twins, is_stand_in, stand_in
+
+T = TypeVar("T")
 
 SUSPECT_AFTER_S = 3.0
 """A silence then shows as a stall, which is due within 5 s."""
@@ -86,6 +89,8 @@ class Membership:
         """Nodes that are heard, and not taken in because their machine's name is in use."""
         self._forgotten_at: dict[str, float] = {}
         """Nodes that were forgotten while they seemed alive. That may be old news, so they must prove it."""
+        self.on_lost: Callable[[Member], None] = lambda _: None
+        """Called as a live node is given up, before any job has acted on it."""
         self.roster = Roster()
         self.changed = Signal()
         self.generation = 0
@@ -279,6 +284,10 @@ class Membership:
     def is_alive(self, member: Member) -> bool:
         presence = self.nodes.get(member.id)
         return presence is not None and bool(presence.alive) and presence.member == member
+
+    async def while_alive(self, member: Member, work: Awaitable[T]) -> T | None:
+        """For a call to a node whose loss ends no epoch. None once that node is given up."""
+        return await first(work, self.changed.until(lambda: not self.is_alive(member)))
 
     def is_usable(self, member: Member) -> bool:
         """As a first choice."""
@@ -484,6 +493,7 @@ class Membership:
             return
         log.info("%s is given up: %s", presence.member.id, why)
         if presence.alive:
+            self.on_lost(presence.member)
             recent = [time for time in presence.losses if self.clock - time < FLAKY_WINDOW_S]
             presence.losses = [*recent, self.clock]
             if len(presence.losses) >= FLAKY_LOSSES:

@@ -100,7 +100,9 @@ async def repair(
     timeout_s: float,
 ) -> tuple[dict[str, Stored], bool]:
     """Returns the files with their holders as they now are, and whether no copy is wanting."""
-    inventory = await replace_copies(caller, files, alive, usable, known, timeout_s)
+    inventory = await Inventory.for_files(caller, alive, files, timeout_s)
+    if await replace_copies(caller, files, inventory, usable, known):
+        inventory = await Inventory.for_files(caller, alive, files, timeout_s)
     mended, wanting = tally(files, inventory, usable)
     return mended, not wanting
 
@@ -108,21 +110,19 @@ async def repair(
 async def replace_copies(
     caller: Caller,
     files: Mapping[str, Stored],
-    alive: Sequence[Member],
+    inventory: Inventory,
     usable: Sequence[Member],
     known: Sequence[Member],
-    timeout_s: float,
-) -> Inventory:
-    """Brings every file to its number of copies on usable machines, and returns where they then are.
+) -> bool:
+    """Brings every file to its number of copies on usable machines. False if there was nothing to try.
 
     A copy may take any time, so the caller must stop this when a usable node is lost.
     """
-    inventory = await Inventory.for_files(caller, alive, files, timeout_s)
     inventory = dataclasses.replace(inventory, is_usable=set(usable).__contains__)
     if not usable or not (
         wanting := [name for name in _wanting(files, inventory, usable) if inventory.of(name)]
     ):
-        return inventory
+        return False
     keepers, copies = placement.keepers(usable, known), placement.copy_count(usable)
 
     async def mend(turn: int, name: str) -> None:
@@ -143,7 +143,7 @@ async def replace_copies(
         await every(_copy(caller, holder, source) for holder in older)
 
     await every(itertools.starmap(mend, enumerate(wanting)))
-    return await Inventory.for_files(caller, alive, files, timeout_s)
+    return True
 
 
 def tally(

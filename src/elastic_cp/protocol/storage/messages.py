@@ -86,3 +86,7 @@ class ListFolders(Request[dict[str, list[str]]], frozen=True):
     paths: tuple[str, ...]
     readable_only: bool = False
     """Leaves out the files whose last reading failed."""
+
+
+class TakeStock(Request[dict[str, int]], frozen=True):
+    """Answered with a checksum, for each job, of the names of the node's readable files."""

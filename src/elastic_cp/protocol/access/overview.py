@@ -1,0 +1,29 @@
+"""What only the leader knows cheaply: which jobs have not ended, and which the ledger has lost."""
+
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.jobs.messages import GetOverview, Nudge
+
+
+async def unended_jobs(control: Control) -> tuple[list[JobRecord], list[str]]:
+    """Oldest first, and lines for the operator. Without a leader, every record is read."""
+    if (overview := await control.ask_leader(GetOverview())) is None:
+        return [record for record in await control.jobs() if not record.ended], []
+    records = await every(map(control.registry.job, overview.unended))
+    notes = [
+        f"nodes hold files of job {job}, which the ledger has lost; `elastic-cp delete {job}` removes them"
+        for job in overview.strays
+    ]
+    return [record for record in records if record and not record.ended], [*notes, *overview.troubles]
+
+
+async def delete_job(control: Control, job: str) -> None:
+    """Also one of which only files are left, since the ledger has gone back to before it."""
+    if await control.registry.job(job) is None:
+        overview = await control.ask_leader(GetOverview())
+        if overview and job in overview.strays:
+            lost = JobRecord(id=job, submitted_at=control.wall_clock(), spec=None)
+            await control.registry.create_job(lost.erased())
+            return await control.ask_leader(Nudge(job))
+    await control.delete(job)
