@@ -77,12 +77,15 @@ def test_a_job_that_rests_gets_past_a_machine_that_keeps_crashing(period_s, is_a
 
     async def story(world):
         job = await users.submit(world, exchanges=6, period_ms=1200)
+        # A version that slipped through before the crashes begin would make the epochs fruitful.
+        world.wires.delays.append(lambda flight: flight.kind == "SaveShards" and 10.0)
         while world.records[job].epoch < coordinator.MOST_FRUITLESS_EPOCHS:
             await world.when(request("Open"))
             await world.when(request("Work"))
             restart([world.leader])
         await asyncio.sleep(3)
         assert world.records[job].fruitless_epochs >= coordinator.MOST_FRUITLESS_EPOCHS
+        world.wires.delays.clear()
         crashing, deadline = world.on(world.leader.machine), world.now + 90
         while world.records[job].state != "converged" and world.now < deadline:
             restart(crashing)
