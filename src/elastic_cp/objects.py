@@ -35,6 +35,8 @@ REQUESTS_AT_ONCE = 16
 _SILENCE_S = 20.0
 """For a connection, or a transfer that has stopped."""
 _LONGEST_PAUSE_S = 4.0
+_LONGEST_ATTEMPT_S = 2 * _SILENCE_S + _LONGEST_PAUSE_S
+"""Any more went to a transfer that was moving, or this process was suspended."""
 _BUSY = (408, 429, 500, 502, 503, 504, "RequestTimeout", "ConditionalRequestConflict")
 _BAD_KEYS = (400, 401, 403)
 """Amazon answers an expired token with 400, and a HEAD has no body that would say more."""
@@ -203,7 +205,7 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
     global has_answered
     from botocore import exceptions
 
-    (bucket, key), until = _split(url), time.monotonic() + _patience_s.get(usual_patience_s)
+    (bucket, key), left_s, counted_at = _split(url), _patience_s.get(usual_patience_s), time.monotonic()
     parameters |= {"Bucket": bucket} if "Prefix" in parameters else {"Bucket": bucket, "Key": key}
     has_new_keys = False
     for attempt in itertools.count():
@@ -229,13 +231,15 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
                 raise OSError(errno.EIO, trouble, url) from None
         except (exceptions.BotoCoreError, ValueError) as error:
             raise OSError(errno.EIO, str(error), url) from None
-        if attempt and time.monotonic() > until:
+        left_s -= min(time.monotonic() - counted_at, _LONGEST_ATTEMPT_S)
+        counted_at = time.monotonic()
+        if attempt and left_s < 0:
             raise Stalled(f"{url}: the server is busy or away ({trouble})")
         time.sleep(random.uniform(0.5, 1) * min(_LONGEST_PAUSE_S, 0.1 * 2 ** min(attempt, 8)))
         for number, check in enumerate(checks := _checks.get()):
             token = _checks.set(checks[:number])  # A check may make requests too.
             try:
-                with patience(until - time.monotonic()):
+                with patience(left_s):
                     check()
             finally:
                 _checks.reset(token)

@@ -20,6 +20,8 @@ Errands = queue.SimpleQueue[Callable[[], object] | None]
 """Users' callbacks. They run on the caller's thread, since the loop could not answer what they ask."""
 
 _CLEANUP_PATIENCE_S = 10.0
+_CLOSED = "this Cluster has been closed; open it again, and get its jobs with `job(id)`"
+_FORKED = "this Cluster is the parent process's; a forked process must open one of its own"
 
 
 class _Loop(uvloop.Loop):
@@ -38,11 +40,11 @@ class Bridge:
         self._loop = _Loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="elastic-cp", daemon=True)
         self._thread.start()
-        self._owner = os.getpid()
+        self._owner, self._is_closed, self._starting = os.getpid(), False, threading.RLock()
+        self._running: set[concurrent.futures.Future[Any]] = set()
 
     def run(self, work: Coroutine[Any, Any, T], errands: Errands | None = None) -> T:
         """If the caller is interrupted, the work is cancelled and cleans up before the interrupt goes on."""
-        self._check_usable(work)
         ended = threading.Event()
 
         async def tracked() -> T:
@@ -51,38 +53,48 @@ class Bridge:
             finally:
                 ended.set()
 
-        future: concurrent.futures.Future[T] = asyncio.run_coroutine_threadsafe(tracked(), self._loop)
+        future = self._start(work, tracked)
         try:
             if errands is not None:
                 future.add_done_callback(lambda _: errands.put(None))
                 for errand in iter(errands.get, None):
                     errand()
             return future.result()
+        except concurrent.futures.CancelledError:
+            if self._is_closed:
+                raise ElasticError(_CLOSED) from None
+            raise
         finally:
-            if future.cancel():
+            if future.cancel() and not self._is_closed:
                 ended.wait(_CLEANUP_PATIENCE_S)
 
     @contextlib.contextmanager
     def meanwhile(self, work: Coroutine[Any, Any, None]) -> Iterator[None]:
         """Runs `work` until the block ends. Nothing may depend on its outcome."""
-        self._check_usable(work)
-        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        future = self._start(work, lambda: work)
         try:
             yield
         finally:
             future.cancel()
 
-    def _check_usable(self, work: Coroutine[Any, Any, Any]) -> None:
-        if os.getpid() != self._owner:
-            complaint = "this Cluster is the parent process's; a forked process must open one of its own"
-        elif self._loop.is_closed():
-            complaint = "this Cluster has been closed; open it again, and get its jobs with `job(id)`"
-        else:
-            return
+    def _start(
+        self, work: Coroutine[Any, Any, T], wrapped: Callable[[], Coroutine[Any, Any, T]]
+    ) -> concurrent.futures.Future[T]:
+        if is_ours := os.getpid() == self._owner:
+            with self._starting:
+                if not self._is_closed:
+                    self._running.add(future := asyncio.run_coroutine_threadsafe(wrapped(), self._loop))
+                    future.add_done_callback(self._running.discard)
+                    return future
         work.close()
-        raise ElasticError(complaint)
+        raise ElasticError(_CLOSED if is_ours else _FORKED)
 
     def close(self) -> None:
-        self._loop.call_soon_threadsafe(self._loop.stop)
+        """Other threads that are in `run` get an error."""
+        with self._starting:
+            self._is_closed = True
+        for future in self._running.copy():
+            future.cancel()
+        self._loop.call_soon_threadsafe(self._loop.call_soon, self._loop.stop)  # After the cancelled work.
         self._thread.join()
         self._loop.close()

@@ -7,6 +7,7 @@ import os
 import statistics
 import time
 from collections.abc import Callable, Collection
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -33,6 +34,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
+from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord, Manifest
 from elastic_cp.version import __version__
 
@@ -68,7 +70,8 @@ async def export_into(
     async def describe(exported: Exported) -> None:
         nonlocal summary
         record, layout = exported.record, exported.layout
-        inputs = await control.inputs(record)
+        patience = Patience(stall_timeout_s)
+        inputs = await patience.during(patience.with_ledger(partial(control.inputs, record)))
         if inputs and not inputs.sources:
             raise InputError(f"job {job} was deleted during its export")
         summary = _summary(exported, inputs)
@@ -76,7 +79,7 @@ async def export_into(
         if record.warm_start:
             names = [mode.name for mode in layout.schema.modes]
             kept = [name for name in names if name not in omit and name != names[layout.grid.slice_mode]]
-            await keep_previous(control, record, kept, folder, stall_timeout_s)
+            await patience.during(keep_previous(control, record, kept, folder, patience))
             summary.write(folder)
             summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))
 

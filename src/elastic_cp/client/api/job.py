@@ -1,7 +1,6 @@
 """One job on a cluster: watching it, ending it, and exporting its versions."""
 
 import asyncio
-import time
 from collections.abc import Collection
 from functools import partial
 from pathlib import Path
@@ -23,6 +22,7 @@ from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.protocol.access import tracing
 from elastic_cp.protocol.access.control import PROGRESS_TIMEOUT_S, Control
 from elastic_cp.protocol.access.exporting import keep_connected
+from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
 from elastic_cp.protocol.core.tasks import both, now
@@ -76,23 +76,31 @@ class Job:
         Raises InputError or JobFailed if it ends otherwise, and Stalled after `stall_timeout` seconds of one
         stall. `on_status` is called several times a second.
         """
-        moving_at = time.monotonic()
+        patience = Patience(stall_timeout)
+        with self._bridge.meanwhile(patience.count()):
+            return self._wait(patience, on_status)
+
+    def _wait(self, patience: Patience, on_status: OnStatus | None) -> Status:
+        was_there = False
         while True:
             record = None
             try:
                 record, status = self._run(look_at(self._control, self.id, patient=True))
             except LedgerUnavailable as error:
                 stall: str | None = str(error)
+            except InputError as error:  # It has been deleted, which is no fault of the input.
+                raise (JobFailed(str(error)) if was_there else error) from None
             else:
+                was_there = True
                 if on_status:
                     on_status(status)
                 if status.ended:
                     return _outcome(status)
                 stall = status.reason if status.state == "stalled" or status.reason == _NO_NODES else None
             if stall is None:
-                moving_at = time.monotonic()
-            elif (stalled_s := time.monotonic() - moving_at) > stall_timeout:
-                raise Stalled(f"job {self.id} has been stalled for {duration(stalled_s)}: {stall}")
+                patience.moved()
+            elif patience.has_run_out:
+                raise Stalled(f"job {self.id} has been stalled for {duration(patience.waited_s)}: {stall}")
             self._run(self._control.await_change(record, _POLL_S) if record else asyncio.sleep(_POLL_S))
 
     def finish(
@@ -131,7 +139,10 @@ class Job:
         is called as each shard is written.
         """
         omit = several(omit)
-        status, errands = self.status() if on_status else None, Errands()
+        status, errands, patience = None, Errands(), Patience(stall_timeout)
+        if on_status:
+            look = patience.with_ledger(partial(look_at, self._control, self.id))
+            status = self._run(patience.during(look))[1]
 
         def progress(done: int, total: int) -> None:
             if on_status and status:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -12,11 +13,12 @@ from elastic_cp.errors import Stalled
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import INVENTORY_TIMEOUT_S
+from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Folder, JobRecord
-from elastic_cp.protocol.core.tasks import first, now
+from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Get
@@ -28,16 +30,13 @@ _PAUSE_S = 0.25
 
 
 async def keep_previous(
-    control: Control, record: JobRecord, modes: list[str], folder: Path, stall_timeout_s: float
+    control: Control, record: JobRecord, modes: list[str], folder: Path, patience: Patience
 ) -> None:
     """Writes the rows that the job started from. They are waited for, as the version's own are."""
     assert record.spec and record.warm_start
     if not modes:
         return
-    options, data = (
-        record.spec.options,
-        await _fetch(control, record.id, record.warm_start.rows, stall_timeout_s),
-    )
+    options, data = record.spec.options, await _fetch(control, record.id, record.warm_start.rows, patience)
     for mode, earlier in packing.unpack(data, dict[str, EarlierRows]).items():
         if mode in modes:
             labels, rows = earlier.labels, earlier.rows
@@ -53,11 +52,11 @@ async def keep_previous(
             )
 
 
-async def _fetch(control: Control, job: str, rows: Folder, stall_timeout_s: float) -> Array:
-    (stored,), name, began = rows.files, rows.name(0), now()
+async def _fetch(control: Control, job: str, rows: Folder, patience: Patience) -> Array:
+    (stored,), name, alive = rows.files, rows.name(0), partial(patience.with_ledger, control.alive)
 
     async def from_any(holders: Iterable[Member]) -> Array | None:
-        roll_call = RollCall(control.alive)
+        roll_call = RollCall(alive)
         for holder in holders:
             asking = ask(control.network, holder.address, Get(name, stored.checksum), _FETCH_TIMEOUT_S)
             data: Array | None = await first(asking, roll_call.until_lost(holder.incarnation))
@@ -65,13 +64,13 @@ async def _fetch(control: Control, job: str, rows: Folder, stall_timeout_s: floa
                 return data
         return None
 
-    holders = [member for member in await control.alive() if member.id in stored.holders]
+    holders = [member for member in await alive() if member.id in stored.holders]
     has_searched = False
     while (data := await from_any(holders)) is None:
-        await control.job(job)  # Raises if it has been deleted.
-        if has_searched and now() - began > stall_timeout_s:
+        await patience.with_ledger(partial(control.job, job))  # Raises if it has been deleted.
+        if has_searched and patience.has_run_out:
             raise Stalled(f"no copy of the rows that job {job} was warm-started from can be reached")
         await asyncio.sleep(_PAUSE_S * has_searched)
-        found = await Inventory.take(control.network, await control.alive(), [rows.path], INVENTORY_TIMEOUT_S)
+        found = await Inventory.take(control.network, await alive(), [rows.path], INVENTORY_TIMEOUT_S)
         holders, has_searched = list(found.of(name)), True
     return data

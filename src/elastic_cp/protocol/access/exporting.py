@@ -6,6 +6,7 @@ import secrets
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.parts import Parts
+from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Greet, ask
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
@@ -24,7 +26,7 @@ from elastic_cp.protocol.core.records import (
     Layout,
     Manifest,
 )
-from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
+from elastic_cp.protocol.core.tasks import Signal, both, every, first
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
@@ -72,6 +74,13 @@ async def export(
     control: Control, job: str, version: int | None, destination: Destination, stall_timeout_s: float = 60.0
 ) -> Exported:
     """Exports the given version, or the latest. After an error, throw away what the destination has."""
+    patience = Patience(stall_timeout_s)
+    return await patience.during(_export(control, job, version, destination, patience))
+
+
+async def _export(
+    control: Control, job: str, version: int | None, destination: Destination, patience: Patience
+) -> Exported:
     key = secrets.token_hex(6)
 
     async def hold() -> JobRecord:
@@ -80,7 +89,7 @@ async def export(
             held = Hold(_manifest(record, wanted).version, control.wall_clock())
             return replace(record, holds=record.holds | {key: held})
 
-        return await control.update(job, change)
+        return await patience.with_ledger(partial(control.update, job, change))
 
     async def keep_holding() -> None:
         nonlocal version
@@ -93,7 +102,7 @@ async def export(
         holds = {other: held for other, held in record.holds.items() if other != key}
         return replace(record, holds=holds).pruned()
 
-    record = await control.job(job)
+    record = await patience.with_ledger(partial(control.job, job))
     # The last version of a job that has succeeded is kept until the job is deleted.
     needs_hold = record.state not in SUCCEEDED or _manifest(record, version) is not record.latest
     if needs_hold:
@@ -110,8 +119,8 @@ async def export(
     try:
         parts = Parts(control, layout, manifest.shards, manifest.norms, destination.omit, destination.staging)
         exported = Exported(record, layout, manifest, parts.weights, outcome == "converged", parts.order)
-        rendering = _Rendering(control, job, manifest.version, parts, destination)
-        work: list[Awaitable[object]] = [both(rendering.run(stall_timeout_s), describe())]
+        rendering = _Rendering(control, job, manifest.version, parts, destination, patience)
+        work: list[Awaitable[object]] = [both(rendering.run(), describe())]
         await first(*work, *([keep_holding()] if needs_hold else []))
     finally:
         if needs_hold:
@@ -146,33 +155,38 @@ def _manifest(record: JobRecord, version: int | None) -> Manifest:
 
 class _Rendering:
     def __init__(
-        self, control: Control, job: str, version: int, parts: Parts, destination: Destination
+        self,
+        control: Control,
+        job: str,
+        version: int,
+        parts: Parts,
+        destination: Destination,
+        patience: Patience,
     ) -> None:
         self._control, self._job, self._version = control, job, version
         self._parts, self._destination = parts, destination
         self._left, self._written = parts.wanted(), Signal()
-        self._total = len(self._left)
+        self._total, self._patience = len(self._left), patience
+        self._alive = partial(patience.with_ledger, control.alive)
 
     async def until_short_modes_written(self) -> None:
         await self._written.until(lambda: all(map(self._parts.is_long, self._left)))
 
-    async def run(self, stall_timeout_s: float) -> None:
+    async def run(self) -> None:
+        left, patience = self._left, self._patience
         self._destination.prepare(list(self._parts.folders.values()))
-        await self._render_all(await self._parts.as_recorded())
-        left, moved_at = self._left, now()
+        await self._render_all(await patience.with_ledger(self._parts.as_recorded))
+        patience.moved()
         while left:
-            before = len(left)
-            alive = await self._control.alive()
+            before, alive = len(left), await self._alive()
             paths = [folder.path for folder in self._parts.sources]
             await self._render_all(
                 await Inventory.take(self._control.network, alive, paths, INVENTORY_TIMEOUT_S)
             )
             if not left:
                 return
-            _manifest(await self._control.job(self._job), self._version)
-            if len(left) < before:
-                moved_at = now()
-            elif now() - moved_at > stall_timeout_s:
+            _manifest(await patience.with_ledger(partial(self._control.job, self._job)), self._version)
+            if len(left) == before and patience.has_run_out:
                 shards = some(sorted(left))
                 raise ExportStalled(f"no copy of shard {shards} of version {self._version} can be reached")
             await asyncio.sleep(0.25)
@@ -182,7 +196,7 @@ class _Rendering:
         parts, destination = self._parts, self._destination
         turns = {is_long: asyncio.Semaphore(SHARDS_AT_ONCE) for is_long in (False, True)}
         given: Counter[Member] = Counter()
-        roll_call = RollCall(self._control.alive)
+        roll_call = RollCall(self._alive)
 
         async def render(shard: int) -> None:
             holders = list(inventory.of(parts.shards.name(shard)))
@@ -199,6 +213,7 @@ class _Rendering:
                         else:
                             await destination.write(path, data.data)
                 self._left.discard(shard)
+                self._patience.moved()
                 self._written.notify()
                 destination.progress(self._total - len(self._left), self._total)
                 return
