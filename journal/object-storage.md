@@ -12,7 +12,7 @@ On a disk a result is renamed into place. S3 has no rename.
 | That, and deleting the versions | Needs `s3:DeleteObjectVersion`, which is just what a bucket with versions withholds. Not built. |
 | **Multipart uploads to the final keys, which only the client completes** | Chosen. No copy is ever written, and a late writer completes nothing. |
 
-Completions are not atomic together, so a replacement must not overwrite the earlier parts. It takes another first digit for its parts' numbers. While there is no
+Completions are not atomic together, so a replacement must not overwrite the earlier parts. Its parts' names end with a random series. While there is no
 `result.json`, one mark lists a whole result: the earlier one, and then the new one. `result.json` and `previous/` have fixed names, so the mark holds them meanwhile, and a bucket with versions
 keeps those copies. `previous/` has cards only if they are not the long mode. A test fails the export at each request in turn, and finds the old result and then the new one.
 If the bucket cannot be written at all, `fit` exports to a local folder before it stops its cluster. We once thought that exporting again would do, but the cluster was gone by then.
@@ -27,8 +27,8 @@ to `fits` took the live one in `fits/week-2` for abandoned. Now a key is ours on
 folders, or if a mark lists it. Only hidden prefixes directly under the result's are swept, and an export whose own was deleted fails.
 
 Racing exports could mix their parts. Each writes a claim and then lists the others', which S3's consistent listings make a
-lock: both may give up, but both cannot go on. A claim expires after 30 minutes, so an export that is paused for longer in the
-middle of its copying can still mix with a later one. Only a conditional write would close that. A claim from this machine ends with its
+lock: both may give up, but both cannot go on. A claim expires after 30 minutes, and the next export then aborts the
+sleeper's drafts: see [late requests](late-requests.md). A claim from this machine ends with its
 process, which its working folder shows. "This machine" used to mean the host name, so a namesake took a live claim for a dead one. It is now the kernel's boot id and the inode of the folder's parent, which also
 tells containers apart. The price: after a reboot, a machine's own claim lasts its 30 minutes.
 
