@@ -83,7 +83,7 @@ def test_the_order_of_day_and_month_is_remembered(cluster, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "options", [{"leave_out": {"card": ["c00"]}}, {"leave_out": {"stop": ["7"], "card": ["c00"]}}]
+    "options", [{"leave_out": {"card": ["Z00"]}}, {"leave_out": {"stop": ["7"], "card": ["Z00"]}}]
 )
 def test_a_list_that_leaves_nothing_out_is_refused_whatever_else_is_dropped(cluster, tmp_path, options):
     with pytest.raises(InputError, match="--leave-out card: none of the labels"):

@@ -107,3 +107,10 @@ def test_a_part_of_one_line_is_not_taken_for_a_header(tmp_path, others, line):
     write(tmp_path / "part-y.csv", line)
     with pytest.raises(InputError, match=r"part-y.csv.*only line"):
         read(tmp_path)
+
+
+def test_a_line_of_sizes_and_a_count_is_no_entry(tmp_path):
+    entries = "".join(f"{n % 9 + 1} {n % 5 + 1} 2\n" for n in range(40))
+    with pytest.raises(InputError, match="line 2: this looks like a header of sizes"):
+        read(write(tmp_path / "a.tns", "# sizes\n9 5 40\n" + entries))
+    assert len(read(write(tmp_path / "a.tns", "9 5 41\n" + entries)).rows) == 41

@@ -99,3 +99,8 @@ def test_text_that_is_cut_between_lines_is_refused(tmp_path):
     whole = "card,stop\n1,Elm\n2,Oak\n3,Elm\n"
     with pytest.raises(InputError):
         read(write(tmp_path / "a.csv", whole[: whole.index("3,")]))
+
+
+def test_a_part_of_a_time_needs_no_knowledge_of_its_stored_zone(tmp_path):
+    path = write(tmp_path / "a.parquet", LABELS | {"n": pa.array([0, 0], pa.timestamp("us", "tzlocal()"))})
+    assert read(path, modes=["card", "n:hour"], timezone="UTC").rows == [(1, 0, 1), (2, 0, 1)]

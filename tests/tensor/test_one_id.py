@@ -169,3 +169,16 @@ def test_a_marker_of_missing_cells_applies_to_every_type(tmp_path, name, cells, 
     assert read(path, drop_incomplete=True, **options).dropped == 1
     with pytest.raises(InputError, match="the label is missing"):
         read(path, **options)
+
+
+def test_a_list_whose_ids_were_rounded_is_refused(tmp_path):
+    path, listed = save(tmp_path / "a.csv", ["7", "8", "1234567890123456"]), {"x": ["7", "1.23E+15"]}
+    with pytest.raises(InputError, match=r"--leave-out x: '1.23E.15' .*rounded"):
+        labels(path, leave_out=listed)
+    assert len(labels(path, leave_out=listed, exact_labels=True)) == 2
+
+
+def test_two_days_of_one_writer_are_not_one_day_in_two_orders(tmp_path):
+    save(tmp_path / "a.csv", ["3/4/25"])
+    save(tmp_path / "b.csv", ["4/3/25"])
+    assert len(labels(tmp_path)) == 2

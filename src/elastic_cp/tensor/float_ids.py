@@ -13,6 +13,12 @@ WITH_EXPONENT = r"^-?[0-9]([.,][0-9]+)?[eE]\+[0-9][0-9]$"
 """As C writes it. Readers before the fifth edition knew no other."""
 ANY_EXPONENT = r"^-?[0-9](([.,][0-9]+)?[eE]\+[0-9][0-9]?|\.[0-9]+[eE]([7-9]|[1-3][0-9]))$"
 LONG_WITH_ZEROS = r"^-?[0-9]{16,}[.,]0+$"
+SPOILT = f"{ANY_EXPONENT}|{LONG_WITH_ZEROS}"
+"""What is still spelled so after the exact ones were written in full."""
+ROUNDED = (
+    "looks like an id that a spreadsheet or floating point has rounded; export it again as text, "
+    "or say --exact-labels"
+)
 _LARGEST_EXACT = 2**53
 _DIGITS_SHOWN_IN_FULL = 11
 """Spreadsheets round longer numbers."""

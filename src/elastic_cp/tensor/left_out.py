@@ -9,7 +9,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_numpy, is_text, text_array
+from elastic_cp.tensor.float_ids import ROUNDED, SPOILT
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.spellings import as_read, without_idle_zeros
 
@@ -18,6 +20,13 @@ _UNPADDED = np.uint64(1 << 63)
 """Flipped in the hash of a listed id without its leading zeros."""
 _LOWERED = np.uint64(1 << 62)
 """Flipped in the hash of a listed label in lower case."""
+
+
+def refuse_rounded(mode: str, labels: Sequence[str]) -> None:
+    """Such an id matches no row, so the rows that were meant would be fitted."""
+    spelled = as_read(text_array(labels))
+    for label in spelled.filter(pc.match_substring_regex(spelled, SPOILT)).to_pylist():
+        raise InputError(f"--leave-out {mode}: {label!r} {ROUNDED}")
 
 
 def packed(labels: Sequence[str]) -> str:

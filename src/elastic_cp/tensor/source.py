@@ -59,6 +59,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     @staticmethod
     def for_new_job(values: Mapping[str, Any]) -> "InputOptions":
         """`leave_out` maps modes to the labels themselves."""
+        for mode, labels in () if values.get("exact_labels") else (values.get("leave_out") or {}).items():
+            left_out.refuse_rounded(mode, labels)
         lists = [
             (mode, left_out.packed(labels))
             for mode, labels in (values.get("leave_out") or {}).items()

@@ -16,10 +16,11 @@ import xxhash
 from elastic_cp import objects
 from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.tensor.input import lakes
+from elastic_cp.tensor.input.access import check_allowed, is_allowed, readable
 from elastic_cp.tensor.input.formats import extent
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, codec_of, open_bytes, open_stored
 from elastic_cp.tensor.input.formats.partitioned import partitions_in
-from elastic_cp.tensor.input.search import Search, check_allowed, common_root, is_allowed, matches, readable
+from elastic_cp.tensor.input.search import Search, common_root, unmatched
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 A = TypeVar("A")
@@ -123,8 +124,7 @@ def check_present(patterns: Sequence[str]) -> None:
 
 def _check_matched(patterns: Sequence[str], paths: set[str]) -> None:
     for pattern in patterns:
-        whole = objects.absolute(pattern)
-        if whole not in paths and not any(matches(whole, path) for path in paths):
+        if unmatched([objects.absolute(pattern)], paths):
             raise InputError(f"{pattern}: no such file, or no table in it")
 
 

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
-from elastic_cp.tensor.float_ids import ANY_EXPONENT, LONG_WITH_ZEROS, WITH_EXPONENT
+from elastic_cp.tensor.float_ids import ROUNDED, SPOILT, WITH_EXPONENT
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.spellings import (
     TWO_SPELLINGS,
@@ -144,13 +144,9 @@ def one_spelling(texts: pa.Array, *, wary: bool) -> pa.Array:
     """Undoes what floating point did to ids, and refuses those that it has spoilt."""
     if not may_hold_floats(texts := with_whole_numbers(texts, wary=wary)):
         return texts
-    spoilt = f"{ANY_EXPONENT}|{LONG_WITH_ZEROS}" if wary else WITH_EXPONENT
+    spoilt = SPOILT if wary else WITH_EXPONENT
     if pc.any(pc.match_substring_regex(pc.unique(words_of(texts)), spoilt)).as_py():
-        cause = (
-            "looks like an id that a spreadsheet or floating point has rounded; export it again as text, "
-            "or say --exact-labels"
-        )
-        refuse(texts := decoded(texts), as_numpy(pc.match_substring_regex(texts, spoilt)), cause)
+        refuse(texts := decoded(texts), as_numpy(pc.match_substring_regex(texts, spoilt)), ROUNDED)
     if pair := same_number(fractions_in(texts)):
         row = decoded(texts).to_pylist().index(pair[1])
         raise BadCell(row, f"{pair[0]!r} and {pair[1]!r} {TWO_SPELLINGS}")

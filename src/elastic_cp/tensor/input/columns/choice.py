@@ -57,7 +57,8 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     sample = samples.first_rows(table, list(table.types if all_columns else dict.fromkeys(named)))
     if sample is None:
         return None
-    for name in sorted({*named, table.find(value) if value else ""} & sample.keys()):
+    spelled = [table.find(each.column) for each in asked if not each.part] if asked else named
+    for name in [*spelled, *([table.find(value)] if value and unsure_value else [])]:
         _refuse_unusable(table, name, sample[name], is_value=name not in named)
     if not asked:
         named = [name for name in named if not is_unnamed(name) or len(samples.filled(sample[name], options))]
@@ -90,7 +91,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
 
 def _refuse_unusable(table: Table, name: str, cells: pa.Array, *, is_value: bool) -> None:
     try:
-        if is_value or pa.types.is_timestamp(cells.type):
+        if is_bytes(cells.type) if is_value else pa.types.is_timestamp(cells.type):
             cells[: None if is_bytes(cells.type) else 1].cast(pa.string())
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
         raise InputError(f"{table.path}, column {name!r}: {unusable(cells, error)}") from None

@@ -19,33 +19,34 @@ _TIME = (
     r"(?:(?P<hour>[0-9]{1,2}):(?P<rest>[0-9]{2}(?::[0-9]{2}(?:\.[0-9]+)?)?) ?(?P<half>[AP]M)?"
     r"(?P<zone>Z| ?UTC|[-+][0-9:]+)?)?"
 )
-_ROWS_LOOKED_AT = 20_000
-_TIMES_READ = 512
+_TIMES_READ = 256
 _KEPT = 32
 
 
 def meanings_of(cells: pa.Array, order: DateOrder | None) -> tuple[tuple[str, str], ...]:
-    """Pairs of a meaning and its label. Those are kept whose hashes are least, as in every other file."""
+    """Pairs of a meaning and its label. The least by hash are kept, so that two files keep the same."""
     if not len(cells) or not (is_text(cells.type) or pa.types.is_temporal(cells.type)):
         return ()
-    if not _meanings(cells[:1].cast(pa.string())[0].as_py(), order):
-        return ()
-    labels = pc.unique(cells[:_ROWS_LOOKED_AT]).cast(pa.string()).to_pylist()
-    labels = labels if re.fullmatch(_HASH, labels[0].lower()) else labels[:_TIMES_READ]
-    pairs = [(meaning, label) for label in labels for meaning in _meanings(label, order)]
-    return tuple(sorted(pairs, key=lambda pair: xxhash.xxh3_64_intdigest(pair[0].encode()))[:_KEPT])
+    first = cells[:1].cast(pa.string())[0].as_py()
+    if re.fullmatch(f"true|false|{_HASH}", first.lower()):
+        labels = pc.unique(cells)
+        keys = pc.replace_substring_regex(pc.utf8_lower(labels), "[-{}]", "")
+        kept = pc.bottom_k_unstable(keys, _KEPT)
+        pairs = zip(keys.take(kept).to_pylist(), labels.take(kept).to_pylist(), strict=True)
+        return tuple(pair for pair in pairs if re.fullmatch(f"true|false|{_HASH}", pair[1].lower()))
+    labels = pc.unique(cells)[:_TIMES_READ].cast(pa.string()).to_pylist() if _times(first, order) else []
+    times = [(meaning, label) for label in labels for meaning in _times(label, order)]
+    return tuple(sorted(times, key=lambda pair: xxhash.xxh3_64_intdigest(pair[0].encode()))[:_KEPT])
 
 
-def _meanings(label: str, order: DateOrder | None) -> set[str]:
-    if (lower := label.lower()) in ("true", "false") or re.fullmatch(_HASH, lower):
-        return {lower.strip("{}").replace("-", "")}
+def _times(label: str, order: DateOrder | None) -> list[str]:
+    """One for each order of day and month, since two labels are one time only under the same order."""
     if not (found := re.fullmatch(_TIME, label)) or not (found["day"] or found["hour"]):
-        return set()
+        return []
     hour = int(found["hour"] or 0)
     hour = hour % 12 + 12 * (found["half"] == "PM") if found["half"] else hour
-    rest = re.sub(r"\D", "", found["rest"] or "").rstrip("0")
-    zone = re.sub(r"[^-1-9]", "", found["zone"] or "")
-    days: set[int | None] = {0}
-    if found["day"]:
-        days = {day_number(found["day"], each) for each in ([order] if order else ORDERS)}
-    return {f"{day} {hour} {rest} {zone}" for day in days if day is not None}
+    rest, zone = (re.sub("[^-0-9]", "", found[name] or "").rstrip("0") for name in ("rest", "zone"))
+    days = {
+        each: day_number(found["day"], each) if found["day"] else 0 for each in ([order] if order else ORDERS)
+    }
+    return [f"{each} {day} {hour} {rest} {zone}" for each, day in days.items() if day is not None]

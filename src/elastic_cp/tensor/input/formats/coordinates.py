@@ -21,6 +21,11 @@ _COMMENT_BYTES = re.compile(_COMMENT.pattern.encode())
 _FIRST_INDEX = {"indices-start-at-zero": 0, "indices-start-at-one": 1}
 _DENSE = ("tensor", "ktensor", "ttensor", "matrix")
 _ONE_KIND_OF_SPACE = bytes.maketrans(b"\t\v\f\r", b"   \n")
+_SIZES = (
+    "this looks like a header of sizes, which FROSTT files do not have; "
+    "remove it, and give the sizes with --shape"
+)
+_LINES_COMPARED, _FEWEST_COMPARED = 1000, 4
 _SPACE, _NEWLINE = b" \n"
 
 _Line = tuple[list[str], int]
@@ -70,11 +75,18 @@ class CoordinateTable(Table):
             cause = f"this is a dense `{first[0]}` file, and only `sptensor` is read"
             raise self._text.error(end - 1, 0, cause)
         if len(widths) == 3 and widths[0] <= 2 and widths[0] < widths[2]:
-            cause = (
-                "this looks like a header of sizes, which FROSTT files do not have; "
-                "remove it, and give the sizes with --shape"
-            )
-            raise self._text.error(end - 1, 0, cause)
+            raise self._text.error(end - 1, 0, _SIZES)
+
+    def _refuse_sizes_with_a_count(self) -> None:
+        """As Matrix Market has them: as wide as an entry, whose value is the number of all the others."""
+        (first, end), *below = islice(_first_lines(self._text), _LINES_COMPARED)
+        if len(below) < _FEWEST_COMPARED or not all(re.fullmatch("[0-9]{1,18}", word) for word in first):
+            return
+        *sizes, count = map(int, first)
+        indices = ((word, size) for words, _ in below for word, size in zip(words, sizes, strict=False))
+        are_sizes = all(word.isdecimal() and int(word) <= size for word, size in indices)
+        if are_sizes and count >= len(below) and self._entries() == count + 1:
+            raise self._text.error(end - 1, 0, _SIZES)
 
     def _read_header(self, flags: list[str], end: int, lines: Iterator[_Line]) -> None:
         for flag in flags:
@@ -122,11 +134,14 @@ class CoordinateTable(Table):
     def _blocks(self, piece: int, small: bool = False) -> Iterator[tuple[int, bytes]]:
         return self._text.blocks(piece, self._start, self._text.after_newline, small=small)
 
+    def _entries(self) -> int:
+        return sum(_count_entries(block) for piece in range(self.pieces) for _, block in self._blocks(piece))
+
     def _check_count(self) -> None:
         if self._count is None:
-            return
-        found = sum(_count_entries(block) for piece in range(self.pieces) for _, block in self._blocks(piece))
-        if found != self._count:
+            if self._wary and self.rows:
+                self._refuse_sizes_with_a_count()
+        elif (found := self._entries()) != self._count:
             raise InputError(
                 f"{self.path}: the header announces {self._count:,} entries, but the file has {found:,}"
             )

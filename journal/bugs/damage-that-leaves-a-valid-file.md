@@ -1,0 +1,13 @@
+# A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor
+
+Status: no fix exists.
+Cases: input-24
+
+A known issue, confirmed by independent testing of the readers (model-run): 5 of 8 flipped bits changed the tensor with status 0, and none did with page checksums.
+
+**Why no reader can know.** `test_without_a_checksum_a_damaged_file_can_equal_a_sound_one` flips one bit of a page, and gets byte for byte the file that PyArrow writes for another table. A reader that refused the one would refuse the other.
+Text that ends after a line is likewise the whole file of a shorter table. Comparing with the footer's minimum and maximum would catch only flips that leave the range. Refusing Parquet without checksums would refuse what PyArrow writes by default.
+
+**What holds.** Checksums are verified where they exist, and compressed text shows any cut. The manual says how to write them.
+
+**Tests.** Two expected failures in `tests/tensor/test_odd_columns.py`: `test_a_damaged_page_without_a_checksum_is_refused` and `test_text_that_is_cut_between_lines_is_refused`.

@@ -1,0 +1,16 @@
+# Ids that had been through floating point were merged or split
+
+Status: fixed.
+Cases: input-4
+
+Found by independent testing of the readers (model-run). 1,000 cards became 11 (`1.23457e+07`), 2 (`1.23E+09`) or 9 (`6.0371200000000013E17`), and 1,962 beside Java's `1.2345001E7` or `1072,0`.
+
+**Cause.** Any exponent form of up to 11 digits was taken for exact, because R writes 100000 as `1e+05`. Only `e+NN` and `.0` were known.
+
+**Fix.** `tensor/float_ids.py`. A spelling that shows all its digits is exact up to 2^53. One that does not is believed only if its writer does not round: Java's and decimal types' notations; R's, which is
+shorter than the number and stands among ids written in full; or one beside a neighbour with the same exponent and all its digits. Long numbers with `.0` are refused if all of them are doubles. A list to leave out gets the same refusal.
+
+**What failed.** Refusing every short form would refuse R's files. Believing every `1e+09` would merge the first 5,000 ids above a billion under `%g`. The property test then found that one small file's `1.2345001E7`
+vouched for another's `1.23E+07` when both were read in one run, so a neighbour must be in the same notation. An id that a spreadsheet cut to 15 digits and wrote in full shows nothing, and is still read.
+
+**Test.** `test_ids_that_lost_digits_are_refused` and `test_ids_that_kept_their_digits_are_spelled_in_full` in `tests/tensor/test_one_id.py`.

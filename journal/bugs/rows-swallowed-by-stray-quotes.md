@@ -1,0 +1,19 @@
+# Two stray quotes swallowed every row between them
+
+Status: fixed.
+Cases: input-1
+
+Found by independent testing of the readers (model-run). Two ditto marks, two remarks that began with a quote, or Spark's `"gate 36\""`, in a column that was not even a mode: 1,500 of 4,000 taps were fitted, with no row dropped.
+
+**Cause.** Arrow lets text follow a closing quote, and we checked only that a block's last quote was closed. Two ditto marks are even valid CSV: one cell with many line breaks.
+
+**Fix.** `formats/quotes.py`. If a quoted block has fewer rows than lines, each cell that spans lines is judged. It is refused if text follows its last quote, or if its lines are rows by themselves:
+as wide as the header, with numbers under numbers, and without the space that prose puts after a comma. A quoted cell within one line is left alone, so `"Best" gate` still reads. The heading is checked too.
+
+**What failed.** Strict RFC parsing would not see ditto marks, and would refuse `"Best" gate`. My first rule refused any row-like line, and the older property test of pieces showed at once that
+cells such as `"a,7\nx,y"` occur in valid files. So one or two row-like lines are believed where the block or the file's start has other cells that plainly hold line breaks. Two adjacent ditto marks
+in such a file still lose a row; nothing in its bytes tells them from a remark.
+
+**Test.** `tests/tensor/test_lost_rows.py`, and the hazard `quotes` of `test_any_form.py`.
+
+**Cost.** Nothing measurable for quoted files without line breaks. With one in every hundredth row, 377 ns a row became 815 to 1,190 on a busy machine. A scan in Python's `re` took 1,540; Arrow now finds the lines that leave a quote open.

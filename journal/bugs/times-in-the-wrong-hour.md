@@ -1,0 +1,13 @@
+# Times were moved to another hour or day by the way that their format was matched
+
+Status: fixed.
+Cases: input-2, input-8, input-19 (the literal Z)
+
+Found by independent testing of the readers (model-run). Under `%H%M`, the integer 345 was 34:05, on the next day: 526 of 5,248 taps moved. `--date-order mdy` was ignored for `03.04.2025`. A format that ended in `Z` took it for a letter, so `--timezone` had no effect.
+
+**Causes.** Every numeric directive took one or two digits, greedily, and `%H` goes to 47. Points always meant the day first. Only `%z` made a zone.
+
+**Fix.** Where numbers touch, all but the first have their full width, so there is one way to part them, and it is the way of an integer that has lost its leading zeros. `145` is 01:45, where `strptime` says 14:05, and `5` is 00:05.
+Anything else does not fit. An order that the user states holds for points too. A format that ends in `Z`, `UTC` or an offset has that zone, and so needs `--timezone`, as ISO times do.
+
+**Test.** `tests/tensor/test_right_hour.py`, with every minute of 26 hours.
