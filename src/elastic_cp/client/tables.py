@@ -70,7 +70,7 @@ def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
     if (paths := paths_in(data)) is not None:
         yield paths
         return
-    table = _as_table(data)
+    table = as_table(data)
     if not table.num_rows:
         raise InputError("the input has no entries")
     with working_folder(parent or Path(tempfile.gettempdir())) as scratch:
@@ -81,7 +81,7 @@ def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
         yield [os.path.abspath(folder)]
 
 
-def _as_table(data: Any) -> pa.Table:
+def as_table(data: Any) -> pa.Table:
     if _is_a(data, "pyttb", "sptensor"):
         data = Coordinates(data.subs, data.vals, data.shape)
     elif isinstance(data, tuple) and len(data) in (2, 3):

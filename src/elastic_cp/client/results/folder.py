@@ -15,7 +15,7 @@ from elastic_cp import objects
 from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.layout import PARTS, PREVIOUS
 from elastic_cp.client.results.mirror import Mirror
-from elastic_cp.client.results.prediction import RowsByLabel, predict, predict_smoothed
+from elastic_cp.client.results.prediction import RowsByLabel, as_cells, predict, predict_smoothed
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.scratch import finalize, working_folder
 from elastic_cp.errors import InputError
@@ -144,15 +144,12 @@ class ResultFolder:
         return predict_smoothed(*self._asked(cells), self.weights, self.summary.slice_mode, mean_nonzero)
 
     def _asked(self, cells: Any) -> tuple[pa.Table, list[RowsByLabel]]:
-        try:
-            table = pa.table(cells)
-        except (pa.ArrowException, TypeError, ValueError) as error:
-            raise InputError(f"the cells must be a table, or a dict of equally long lists: {error}") from None
+        table = as_cells(cells)
         for mode in self.modes:
             if mode not in table.column_names:
                 raise InputError(f"the cells have no column {mode!r}; they need {', '.join(self.modes)}")
             if mode not in self._by_label:
-                self._by_label[mode] = RowsByLabel(mode, self._open(mode))
+                self._by_label[mode] = RowsByLabel(mode, self._open(mode), self.summary.reading())
         return table, [self._by_label[mode] for mode in self.modes]
 
     def to_ktensor(self) -> "pyttb.ktensor":

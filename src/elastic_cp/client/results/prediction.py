@@ -2,24 +2,38 @@
 
 import math
 from collections.abc import Callable, Sequence
+from decimal import Decimal
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from elastic_cp.client.results.factor import PART_NUMBERS, Factor
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
+from elastic_cp.client.tables import as_table
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
-from elastic_cp.tensor.arrays import as_arrow, decoded, is_text, plain_text
-from elastic_cp.tensor.spellings import as_read
+from elastic_cp.tensor.arrays import (
+    as_arrow,
+    as_hex,
+    as_numpy,
+    decoded,
+    is_bytes,
+    is_text,
+    plain_text,
+    text_array,
+)
+from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.spellings import as_read, without_idle_zeros
 
 
 class RowsByLabel:
     """Keeps a mode's labels, and those row groups of its factor that have been asked about."""
 
-    def __init__(self, mode: str, factor: Factor) -> None:
-        self._mode, self._factor = mode, factor
+    def __init__(self, mode: str, factor: Factor, options: InputOptions) -> None:
+        self._mode, self._factor, self._options = mode, factor, options
         labels = factor.labels()
         self._label_type, self._lookup = labels.type, RowLookup(_comparable(labels))
         self.matrix = factor.empty_matrix()
@@ -31,22 +45,61 @@ class RowsByLabel:
         if column.null_count:
             raise InputError(f"the column {self._mode!r} has an empty label")
         asked = decoded(plain_text(column.combine_chunks()))
-        if is_text(asked.type) and not is_text(self._label_type):
-            asked = as_read(asked)
         try:
-            labels = asked.cast(self._label_type)
+            rows = self._rows(asked)
         except pa.ArrowException as error:
             raise InputError(
                 f"the labels of {self._mode!r} are of type {self._label_type}: {error}"
             ) from None
-        rows = self._lookup.rows(_comparable(labels))
-        if is_text(labels.type) and len(unknown := np.flatnonzero(rows == ABSENT)):
-            respelled = as_read(plain_text(labels.take(as_arrow(unknown))))
-            rows[unknown] = self._lookup.rows(_comparable(respelled))
         if groups := self._factor.groups_of(rows[rows != ABSENT]) - self._filled_groups:
             self._factor.fill(self.matrix, groups)
             self._filled_groups |= groups
         return rows
+
+    def _rows(self, asked: pa.Array) -> Array:
+        own = self._label_type
+        if pa.types.is_signed_integer(own) and pa.types.is_signed_integer(asked.type):
+            return self._lookup.rows(_comparable(asked))
+        if not (is_text(own) or pa.types.is_integer(own)):
+            return self._lookup.rows(
+                _comparable((as_read(asked) if is_text(asked.type) else asked).cast(own))
+            )
+        if isinstance(asked.type, pa.UuidType):
+            asked = as_hex(asked.storage, (8, 12, 16, 20))
+        if is_bytes(asked.type):
+            # The fit took a column for hashes if any of its cells was not text.
+            texts = text_array([cell.decode(errors="replace") for cell in asked.to_pylist()])
+            rows = self._rows_of_texts(as_hex(asked))
+            return np.where(rows == ABSENT, self._rows(texts), rows)
+        if pa.types.is_floating(asked.type):
+            asked = text_array([str(int(cell) if cell.is_integer() else cell) for cell in asked.to_pylist()])
+        rows = self._rows_of_texts(texts := asked.cast(pa.string()))
+        if len(unknown := np.flatnonzero(rows == ABSENT)):
+            rows[unknown] = self._rows_of_texts(self._respelled(texts.take(as_arrow(unknown))))
+        return rows
+
+    def _respelled(self, texts: pa.Array) -> pa.Array:
+        is_numbered = pa.types.is_integer(self._label_type)
+        if is_numbered or not self._options.labels_as_written:
+            texts = as_read(texts)
+        return without_idle_zeros(texts) if is_numbered or self._options.strip_zeros else texts
+
+    def _rows_of_texts(self, texts: pa.Array) -> Array:
+        if not pa.types.is_signed_integer(self._label_type):
+            return self._lookup.rows(_comparable(texts))
+        rows = np.full(len(texts), ABSENT)
+        plain = np.flatnonzero(as_numpy(pc.match_substring_regex(texts, "^-?(0|[1-9][0-9]{0,18})$")))
+        numbers = texts.take(as_arrow(plain)).cast(pa.decimal128(19))
+        fits = pc.and_(pc.less(numbers, Decimal(2**63)), pc.greater_equal(numbers, Decimal(-(2**63))))
+        rows[plain[as_numpy(fits)]] = self._lookup.rows(numbers.filter(fits).cast(pa.int64()))
+        return rows
+
+
+def as_cells(cells: Any) -> pa.Table:
+    try:
+        return as_table(cells)
+    except InputError as error:
+        raise InputError(f"the cells must be a table, or a dict of equally long lists ({error})") from None
 
 
 def predict(cells: pa.Table, modes: Sequence[RowsByLabel], weights: Array) -> Array:
