@@ -1,8 +1,7 @@
-"""What a job takes from an earlier result, and what its own result keeps of it for the report."""
+"""What a job takes from an earlier result."""
 
 import itertools
 from collections.abc import Iterable, Mapping
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -11,18 +10,13 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.client.options import Options
-from elastic_cp.client.results.folder import ResultFolder, previous_file
+from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search.continuing import Earlier
-from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.records import Spec, WarmStart
-from elastic_cp.protocol.storage.messages import Get
-from elastic_cp.tensor import factor_files
+from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import InputOptions
@@ -33,7 +27,6 @@ _SPELLING = (
 )
 _COLUMNS = ("modes", "columns", "first_index", "shape")
 _NOTE = "warm_start"
-_FETCH_TIMEOUT_S = 30.0
 
 
 def continued(earlier: ResultFolder, options: Options) -> Options:
@@ -117,27 +110,3 @@ def notes_on(earlier: ResultFolder) -> dict[str, str]:
 
 def origin_in(spec: Spec) -> Origin | None:
     return msgspec.json.decode(spec.notes[_NOTE], type=Origin) if _NOTE in spec.notes else None
-
-
-async def keep_previous(control: Control, start: WarmStart, modes: list[str], folder: Path) -> None:
-    """Writes the rows that the job started from. If none can be had, the report compares only weights."""
-    (stored,) = start.rows.files
-    for member in sorted(await control.alive(), key=lambda member: member.id not in stored.holders):
-        data = await ask(
-            control.network, member.address, Get(start.rows.name(0), stored.checksum), _FETCH_TIMEOUT_S
-        )
-        if data is not None and packing.checksum(data) == stored.checksum:
-            break
-    else:
-        return
-    for mode, earlier in packing.unpack(data, dict[str, EarlierRows]).items():
-        if mode in modes:
-            rank = earlier.rows.shape[1]
-            label_type = "int64" if earlier.labels.text is None else "string"
-            path = previous_file(folder, mode)
-            path.parent.mkdir(exist_ok=True)
-            path.write_bytes(
-                factor_files.render(
-                    earlier.labels, label_type, earlier.rows, np.ones(rank), tuple(range(rank))
-                )
-            )
