@@ -186,3 +186,20 @@ def test_a_folder_that_cannot_be_removed_keeps_no_other_jobs_files(plant):
         stuck.clear()
 
     play(story, World(0))
+
+
+def test_a_new_leader_lists_no_nodes_before_it_has_the_roster(plant):
+    @plant(leader.Registry, "roster")
+    async def slowly(original, self):
+        await asyncio.sleep(3)
+        return await original(self)
+
+    async def story(world):
+        await finished(world, await users.submit(world, exchanges=2))
+        world.leader.kill()
+        for _ in range(100):
+            listed = await world.control.ask_leader(ListNodes())
+            assert listed is None or len(listed) == len(world.places)
+            await asyncio.sleep(0.1)
+
+    play(story, World(0))

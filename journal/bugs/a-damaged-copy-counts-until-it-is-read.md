@@ -1,0 +1,14 @@
+# A damaged copy counts as a copy until it is read
+
+Status: no fix exists.
+Cases: none; from the project's records (fault-tests.md, finding 4)
+
+**How it showed.** With two copies, one disk was corrupted and the other wiped, and versions were lost.
+
+**Cause.** Damage at rest shows only in a read, and each copy is read every 12 hours.
+
+**What was fixed.** The moment when it matters most: whenever a file is found to lack a copy, by a loss or a drain, every remaining holder reads its own, and replaces it if it is unsound. Before, only the one that served the new copy was read, so a drain could end on a damaged copy. Tests: `when_a_copy_is_lost_the_others_are_read_and_mended` in `tests/simulation/test_repair.py`, and `a_damaged_copy_does_not_make_a_drain_safe` in `test_drains.py`.
+
+**What cannot be.** If every copy but the damaged one is lost between two readings, the file is gone. Reading more often shortens that time and never closes it. It is the loss of every copy, which is not promised against. The job stalls, and nothing damaged is ever used.
+
+**Cost.** A repair reads each affected file once more on each of its holders.

@@ -1,0 +1,16 @@
+# Ended jobs swamped the ledger
+
+Status: fixed.
+Cases: design-3
+
+**Found by** a review of the design (model-run).
+
+**How it showed.** With 400 ended jobs of 0.5 MB each, etcd peaked at 6 to 7 GB, and `status` took 10 to 14 s.
+
+**Cause.** The leader read every record every 5 s, 1,024 at a time, and so did `status` and the dashboard. The audit also called every node and read the ledger for each job, every 2 minutes.
+
+**Fix.** A reader of all jobs lists the keys' revisions, and fetches only what has changed. Its first reading takes 16 values a page. `status` asks the leader which jobs have not ended. The audit asks each node once, for a checksum of each job's file names, and looks at an ended job only if their sum has changed. A copy that is replaced and lost again would give the same sum, so a job is looked at once more after each repair.
+
+**Test.** `ended_jobs_are_neither_read_nor_asked_about_one_by_one` and `a_copy_of_an_ended_job_that_vanishes_again_and_again_is_replaced` in `tests/simulation/test_leader_duties.py`.
+
+**What stays.** `jobs` and a new leader read every record once. When a node comes or goes, every job's files are counted.
