@@ -1,5 +1,6 @@
 """Machines that start with fewer nodes, before their name resolves, or on a full disk."""
 
+import contextlib
 import glob
 import os
 import subprocess
@@ -8,6 +9,7 @@ import pytest
 import uvloop
 
 from elastic_cp import Cluster, generate
+from elastic_cp.cluster import local
 from elastic_cp.cluster.config import connect
 from elastic_cp.cluster.ledger.operating import ask_reports, ledger_hosts_of
 from elastic_cp.cluster.setup import init
@@ -94,24 +96,48 @@ def test_a_ledger_host_also_answers_where_its_own_name_leads_on_loopback(tmp_pat
         machine.kill()
 
 
+@contextlib.contextmanager
+def small_disk(folder, size):
+    folder.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", size, "none", folder], capture_output=True).returncode:
+        pytest.skip("mounting a small disk needs root")
+    try:
+        yield folder
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.mark.parametrize("was_stopped", [False, True])
+def test_a_local_cluster_on_a_full_disk_starts_exports_and_deletes(tmp_path, was_stopped):
+    generate(taps := tmp_path / "taps", 300, 20, kind="neighbourhoods")
+    with small_disk(tmp_path / "disk", "size=40m") as disk, contextlib.ExitStack() as stack:
+        with Cluster.up(folder := disk / "cluster", 2) as cluster:
+            stack.callback(local.down, folder)
+            job = cluster.submit(taps, 2)
+            before = job.finish(tmp_path / "before")
+        if was_stopped:
+            local.down(folder)
+            with Cluster(folder) as cluster:
+                cluster.jobs()  # The last to close the ledger deletes its log.
+        assert subprocess.run("cat /dev/zero > filler", shell=True, cwd=disk, capture_output=True).returncode
+        with Cluster.up(folder) as cluster:
+            assert_same(cluster.job(job.id).export(tmp_path / "after"), before)
+            cluster.job(job.id).delete()
+            eventually(lambda: not list(folder.glob("nodes/*/files/*")))
+
+
 @pytest.mark.parametrize("lacks", ["blocks", "inodes"])
 def test_a_machine_waits_for_room_on_a_full_and_empty_disk(tmp_path, lacks):
-    (disk := tmp_path / "disk").mkdir()
+    machine = Machines(tmp_path, count=2, ledgers=1)[1]
     size = "size=4m" if lacks == "blocks" else "nr_inodes=64"
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", size, "none", disk], capture_output=True).returncode:
-        pytest.skip("mounting a small disk needs root")
-    machines = Machines(tmp_path, count=2, ledgers=1)
-    machine = machines[1]
-    try:
+    with small_disk(tmp_path / "disk", size) as disk, contextlib.ExitStack() as stack:
         fill = "cat /dev/zero > filler" if lacks == "blocks" else "seq -f filler%g 64 | xargs touch"
         assert subprocess.run(fill, shell=True, cwd=disk, capture_output=True).returncode
         machine.data_dir = disk / "data"
         machine.start()
+        stack.callback(machine.kill)
         eventually(lambda: "No space left" in machine.log())
         for filler in disk.glob("filler*"):
             filler.unlink()
         eventually(lambda: machine.members() or machine.process.poll() is not None)
         assert machine.members()
-    finally:
-        machine.kill()
-        subprocess.run(["umount", "--lazy", disk], check=True)

@@ -204,3 +204,13 @@ def test_generations_of_earlier_releases_keep_their_order_unless_most_hosts_have
     old, new = report(generation=5), report(generation=7)
     assert list(lines.current({"a": old, "b": new, "c": new}, 3)) == ["b", "c"]
     assert lines.current({"a": old, "b": old, "c": new}, 3) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=Broken, reason="restored with its memory, a host is like a paused one")
+def test_a_host_that_is_restored_with_its_memory_does_not_take_the_ledger_back():
+    story = Story(0, 3)
+    snapshot = story.disks["a"]
+    story.up = story.voting = {"a", "b"}  # c is cut off, and keeps running.
+    story.serve()
+    story.disks["a"], story.up, story.voting = snapshot, {"a", "c"}, {"a", "c"}
+    story.serve()

@@ -1,6 +1,6 @@
 """A cluster of processes on this host, kept in one folder.
 
-    cluster.json, cluster.keys/, ledger.sqlite, parent.log, nodes/<id>/
+    cluster.json, cluster.keys/, ledger.sqlite*, parent.log, nodes/<id>/
 
 Each node has a stand-in machine name, so that copies are placed as on real machines.
 """
@@ -50,6 +50,7 @@ def up(folder: Path, nodes: int | None = None, *, entry: Sequence[str] = DEFAULT
             _check_on_this_host(folder)
             count = nodes or resources.cores()
             _create(folder, count)
+        sqlite_ledger.keep_room(_load(folder).sqlite_path)
         missing = [node for node in _plan_nodes(folder, count) if not disk.occupant(Path(node.data_dir))]
         if missing:
             launch = _launch(folder, Plan(cluster_file=str(folder), nodes=missing), entry)

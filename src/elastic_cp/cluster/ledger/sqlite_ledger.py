@@ -3,11 +3,14 @@
 A process that is paused while it holds SQLite's write lock blocks every other writer, and a commit spends
 nearly all its time in fsync. So commits are not synced under that lock. Instead, nobody is told of a
 revision, as its writer or as a reader, before syncing the write-ahead log that holds it.
+
+Only a write can delete a job, and so make room on a full disk. A file keeps room for the log until then.
 """
 
 import asyncio
 import contextlib
 import os
+import shutil
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +27,8 @@ BUSY_S = 10.0
 CHECKPOINT_PAGES = 1000
 KEPT_LOG_BYTES = 16 << 20
 """The log grows for as long as a reader is paused, and by default never shrinks again."""
+RESERVE_BYTES = 8 << 20
+"""Twice CHECKPOINT_PAGES, after which the log is reused."""
 _HAS_PREFIX = "key >= ? AND substr(key, 1, length(?)) = ?"
 
 
@@ -40,6 +45,23 @@ def create(path: Path) -> None:
             " (key TEXT PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL)"
         )
     files.sync(path.parent)
+
+
+def keep_room(path: Path) -> None:
+    """If there is room to keep."""
+    with contextlib.suppress(OSError):
+        if not _reserve(path).exists() and shutil.disk_usage(path).free > 2 * RESERVE_BYTES:
+            files.write_durably(_reserve(path), os.urandom(RESERVE_BYTES))  # No file system compresses it.
+
+
+def _use_room(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        if shutil.disk_usage(path).free < RESERVE_BYTES:
+            _reserve(path).unlink()
+
+
+def _reserve(path: Path) -> Path:
+    return Path(f"{path}-reserve")
 
 
 class SqliteLedger:
@@ -77,6 +99,7 @@ class SqliteLedger:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._thread, work)
         except (sqlite3.DatabaseError, OSError) as error:
+            _use_room(self._path)
             raise LedgerUnavailable(f"the ledger {self._path} is unavailable: {error}") from error
 
     def _select(self, value: str, condition: str, *values: str) -> dict[str, Entry]:

@@ -1,0 +1,44 @@
+"""The reader of etcd's database, on files that real etcd wrote."""
+
+import contextlib
+import random
+import zlib
+
+import uvloop
+
+from elastic_cp.cluster.config import connect
+from elastic_cp.cluster.ledger import etcd_database, etcd_log
+from tests.cluster.machines import Machines
+
+
+def test_it_finds_what_was_written_and_calls_any_damage_damage(tmp_path):
+    draw = random.Random(0)
+    values = {f"key-{n}": draw.randbytes(draw.choice([1, 300, 9000])) for n in range(400)}
+    values["largest"] = draw.randbytes(9_000_000)
+
+    async def write():
+        async with connect(cluster.config) as (_, ledger):
+            return {await ledger.swap(key, 0, value): key for key, value in values.items()}
+
+    with Machines(tmp_path, count=1, ledgers=1, nodes=0) as cluster:
+        keys = uvloop.run(write())
+        cluster[0].stop()
+    folder = cluster[0].data_dir / "etcd"
+    database, log = etcd_database.read(folder, checks_every_page=True), etcd_log.read(folder)
+    assert len(values) < database.applied <= log.end.entry
+    assert [(seat.id, seat.is_learner) for seat in database.seats] == [(log.member, False)]
+    written = {revision: (f"/{key}".encode(), zlib.crc32(values[key])) for revision, key in keys.items()}
+    assert etcd_database.writes(folder) == written
+
+    refused = 0
+    with open(folder / "member/snap/db", "r+b", buffering=0) as file:
+        for _ in range(150):
+            at = file.seek(4096 * draw.randrange(400) + draw.choice([0, 8, 10, 12, 16, 24]))
+            sound = file.read(length := draw.choice([1, 4, 4096]))
+            file.seek(at), file.write(draw.randbytes(length))
+            refused += 1
+            with contextlib.suppress(etcd_database.Damaged):
+                etcd_database.read(folder, checks_every_page=True), etcd_database.writes(folder)
+                refused -= 1
+            file.seek(at), file.write(sound)
+    assert refused > 5
