@@ -1,12 +1,26 @@
 """A fault of one machine's disk or mount, or a rolling restart, fails no job and shortens no input."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from elastic_cp.errors import ElasticError
+from elastic_cp.protocol.access import finding
+from elastic_cp.protocol.epochs import allocation
+from elastic_cp.protocol.load.messages import ListInputs
 from tests.simulation import inputs, users
-from tests.simulation.scenarios import finished, holders, play, reply, request, scenario, stalled, written
+from tests.simulation.scenarios import (
+    finished,
+    followers,
+    holders,
+    play,
+    reply,
+    request,
+    scenario,
+    stalled,
+    written,
+)
 from tests.simulation.world import World
 
 ALL = range(inputs.FILE_COUNT)
@@ -157,3 +171,34 @@ def test_a_machine_that_has_never_joined_is_waited_for():
 
     world = World(0, 3, 1)
     assert not world.run(story)
+
+
+@scenario()
+async def test_a_sum_does_not_trust_a_list_of_nodes_that_lacks_some_of_the_roster(world):
+    world.input_holders = [[place.machine] for place in world.places]
+    nodes = (await world.control.nodes())[:2]
+    found = await finding.take_census(world.control, nodes, ListInputs((inputs.folder(),)))
+    assert found.whole() is None and len(found.unknown) == 2
+
+
+@scenario(machines=9)
+async def test_a_small_job_tries_all_nodes_when_its_own_lose_the_mount(world):
+    def unmount(seen):
+        world.unmounted += world.records[job].machines
+
+    with mock.patch.object(allocation, "ROWS_A_NODE", 10**6):
+        world.when(request("SurveyPiece"), unmount)
+        job = await users.submit(world)
+        await finished(world, job)
+    assert 0 < len(world.unmounted) < 9
+
+
+@scenario(machines=5)
+async def test_a_folder_that_most_machines_share_does_without_the_rest(world):
+    absent, bare = followers(world)[:2]
+    world.unmounted.append(bare.machine)
+    absent.kill()
+    record = await finished(world, await users.submit(world))
+    assert all(source.machines is None for source in (await world.control.inputs(record)).sources)
+    await users.check_margin(world)
+    absent.start()

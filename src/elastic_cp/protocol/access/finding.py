@@ -46,7 +46,9 @@ async def take_census(
         if any(map(is_enough, answers.values())):
             return census.take(request.patterns, answers, [ahead])
     await every(map(hear, asked))
-    return census.take(request.patterns, dict(sorted(answers.items())), [node.member for node in nodes])
+    # A new leader may not have heard of every machine yet.
+    known = [*(node.member for node in nodes), *(await control.registry.roster()).members.values()]
+    return census.take(request.patterns, dict(sorted(answers.items())), known)
 
 
 async def sees_objects(control: Control, url: str) -> bool | None:

@@ -127,7 +127,7 @@ async def _sources(
     if (sources := found.whole()) is None:  # Their files would pass for an outage.
         state = "cannot tell which files it has" if found.unknown[0] in found.troubles else "is down"
         raise Unreachable(f"{found.unknown[0]} {state}, and may hold input files{found.why()}")
-    faulty.update(found.troubles)
+    faulty.update(found.troubles, found.bare)
     return sources
 
 

@@ -33,6 +33,8 @@ class Census:
     """The machines that may hold more."""
     troubles: dict[str, Trouble]
     """By machine, also of those that the input can do without."""
+    bare: frozenset[str] = frozenset()
+    """The machines that do not see the input, although it counts as shared."""
 
     def whole(self) -> list[Source] | None:
         """None while a machine must be waited for. Raises InputError if waiting would not help."""
@@ -54,6 +56,8 @@ def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequenc
     """`answers` are by machine."""
     troubles = {machine: answer.trouble for machine, answer in answers.items() if answer.trouble}
     listings = {machine: answer for machine, answer in answers.items() if not answer.trouble}
+    bare = _without_the_mount(listings)
+    listings = {machine: listing for machine, listing in listings.items() if machine not in bare}
     copies: dict[str, dict[str, InputFile]] = defaultdict(dict)
     for machine, listing in listings.items():
         for file in listing.files:
@@ -79,7 +83,18 @@ def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequenc
     unknown = {machine for machine, each in troubles.items() if not is_shared or is_of_its_own(each.path)}
     if not is_shared and not (listings and placement.share_a_host(known)):
         unknown |= {node.machine for node in known} - answers.keys()
-    return Census(sources, unmatched, sorted(unknown), troubles)
+    return Census(sources, unmatched, sorted(unknown), troubles, bare)
+
+
+def _without_the_mount(listings: Mapping[str, Listing]) -> frozenset[str]:
+    """The few machines that have nothing where most see one shared folder."""
+    having = [listing for listing in listings.values() if listing.files]
+    if not len(listings) / 2 < len(having) < len(listings):
+        return frozenset()
+    is_one = all(each.files == having[0].files for each in having)
+    if not is_one or not whereabouts.are_one(each.whereabouts for each in having):
+        return frozenset()
+    return frozenset(machine for machine, listing in listings.items() if not listing.files)
 
 
 def fault_text(error: InputError, machine: str) -> str:

@@ -112,6 +112,10 @@ async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) ->
     answers = dict(zip((node.machine for node in asked), await every(map(look, asked)), strict=True))
     seen = {machine: {file.path: file for file in answer.files} for machine, answer in answers.items()}
     blind, learned = view.blind, False
+    # A job that stalls on its share of the nodes tries again on all.
+    is_everyone = {node.machine for node in view.members} >= {
+        node.machine for node in view.usable if node.works
+    }
     for machine, answer in answers.items():
         if answer.trouble and answer.trouble.is_fault:
             blind.faults[machine] = answer.trouble.text
@@ -125,7 +129,7 @@ async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) ->
         without = {machine for machine, file in found.items() if file is None}
         if any(file and _stamp(file) != _stamp(source.seen_from(machine)) for machine, file in found.items()):
             raise InputError(f"{path}: the file changed after the job listed it" if faulty else str(refusal))
-        if without == expected and without.isdisjoint(blind.faults):
+        if without == expected and without.isdisjoint(blind.faults) and (source.machines or is_everyone):
             raise InputError(f"{path}: the file has vanished" if faulty else str(refusal))
         if faulty and str(refusal).startswith(f"{path}: "):
             without.add(faulty)
@@ -168,9 +172,11 @@ async def _list(view: View) -> list[Source]:
     found_by = census.take(view.spec.inputs, await _ask_each_machine(view), known)
     if (sources := found_by.whole()) is None:
         raise Hindrance(f"waiting for {some(found_by.unknown)}, which may hold input files{found_by.why()}")
-    if passed_over := {name: each for name, each in found_by.troubles.items() if name not in view.hung}:
+    passed_over = {name: each for name, each in found_by.troubles.items() if name not in view.hung}
+    if blind := found_by.bare.union(passed_over):
         for source in sources:
-            view.blind.machines.setdefault(source.file.path, set()).update(passed_over)
+            view.blind.machines.setdefault(source.file.path, set()).update(blind)
+    if passed_over:
         view.blind.faults |= {name: each.text for name, each in passed_over.items() if each.is_fault}
         said = some(sorted({each.text for each in passed_over.values()}), 1)
         text = f"{said}; other machines read instead of {some(sorted(passed_over))}"
