@@ -9,6 +9,7 @@ from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load.messages import ListInputs
+from elastic_cp.tensor.input import whereabouts
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import (
     finished,
@@ -202,3 +203,22 @@ async def test_a_folder_that_most_machines_share_does_without_the_rest(world):
     assert all(source.machines is None for source in (await world.control.inputs(record)).sources)
     await users.check_margin(world)
     absent.start()
+
+
+@pytest.mark.parametrize(("changes", "readings"), [(0, 1), (1, 2), (100, 3)])
+def test_input_that_is_written_to_behind_its_time_is_read_again(changes, readings, monkeypatch):
+    """The last case is a file system whose change times never stand still."""
+    epochs = set()
+    monkeypatch.setattr(whereabouts, "stamp", lambda path: (1, 1, min(len(epochs), changes)))
+
+    def note_reading(seen):
+        if reply("Shuffle")(seen):
+            assert not any(order.start for order in seen.detail.request.orders)
+            epochs.add(seen.detail.request.epoch)
+
+    async def story(world):
+        world.watchers.append(note_reading)
+        await finished(world, await users.submit(world))
+        assert len(epochs) == readings
+
+    play(story, World(0, 4, 1))

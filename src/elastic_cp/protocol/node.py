@@ -76,6 +76,7 @@ class Roles:
             Confirm: _acknowledge,
             load.SurveyPiece: shuffler.survey_piece,
             load.Deliver: shuffler.deliver,
+            load.FindRewritten: shuffler.find_rewritten,
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,
         }

@@ -271,6 +271,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     warm_start: WarmStart | None = None
     run: int = 0
     """Restarts by the user. Each lists the inputs anew."""
+    rereads: int = 0
+    """How often a load has begun again, since a file may have been written to while it was read."""
     epoch: int = 0
     coordinator: str | None = None
     term: int = 0
@@ -314,6 +316,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def deleted(self) -> bool:
         return self.spec is None
+
+    @property
+    def reading(self) -> int:
+        """Numbers the readings of the input. Rows of two of them must not meet in a block."""
+        return self.run + self.rereads
 
     @property
     def ended(self) -> bool:

@@ -16,12 +16,14 @@ class Drafts:
         self.by_block: dict[int, Draft] = {}
         self._twins: dict[int, Draft] = {}
         self._plan: m.Prepare | None = None
+        self.stamps: dict[str, tuple[int, int, int] | None] = {}
+        """Of the files that this node has read for these or other nodes' drafts, from before it began."""
 
     def get(self, name: int) -> Draft | None:
         return self._twins.get(~name) if name < 0 else self.by_block.get(name)
 
     def clear(self) -> None:
-        self.by_block, self._twins = {}, {}
+        self.by_block, self._twins, self.stamps = {}, {}, {}
 
     def report(self) -> Drafted | None:
         if self._plan is None or not (sound := self._sound()):
@@ -33,8 +35,9 @@ class Drafts:
         """Keeps those that the plan gives to this node again, and begins its others."""
         same = self._plan is not None and (self._plan.run, self._plan.grid) == (plan.run, plan.grid)
         kept, binary = self._sound() if same else {}, loss_named(plan.loss).binary
-        self._plan = plan
+        self._plan, stamps = plan, self.stamps if same else {}
         self.clear()
+        self.stamps = stamps
         for name in (name for name, destination in plan.destinations.items() if destination == address):
             block = max(name, ~name)
             draft = kept.get(block) or Draft(BlockBuilder(plan.schema, plan.grid, block, binary), plan.pieces)

@@ -16,7 +16,7 @@ from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout, Source
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.allocation import block_count
-from elastic_cp.protocol.epochs.view import View, by_node, some
+from elastic_cp.protocol.epochs.view import Recover, View, by_node, some
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import room, shuffling
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
@@ -30,6 +30,7 @@ SURVEYED_PIECES = 32
 KEPT_GRID_SHARE = 0.75
 """A load goes on with its grid unless that has less than this share of the blocks it could have now."""
 TWINS_AFTER_FAILURES = 3
+MOST_REREADS = 2
 NODES_A_SPARE = 64
 """One in so many gets no block, the leader first. A lost block would else halve some survivor's speed."""
 
@@ -45,7 +46,7 @@ async def load(view: View, inputs: Inputs) -> None:
     await shuffling.shuffle(view, inputs, grid, range(grid.blocks), _twins(view, inputs, grid))
 
     writer.enter("labels")
-    sharding = await _plan_shards(view, grid)
+    sharding, _ = await both(_plan_shards(view, grid), _require_one_state(view))
 
     writer.enter("build")
     blocks, shards = by_node(view.blocks), by_node(view.owners)
@@ -200,6 +201,22 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     memory = needs.block_memory(needs.average_extent(merged, sizes, rows, grid), grid, spec.settings)
     room.check_room(view, [memory] * grid.blocks, sizes)
     return grid
+
+
+async def _require_one_state(view: View) -> None:
+    """Begins the load again if a file may have been written to between its pieces, with its time put back.
+
+    A new owner, mode or hard link looks the same, so that fails no job. On some mounts it always does.
+    """
+    if view.writer.record.rereads >= MOST_REREADS:
+        return
+    request = m.FindRewritten(view.epoch)
+    if paths := sorted(filter(None, (await view.each(view.members, lambda _: request)).values())):
+        text = f"{paths[0]} may have been written to while it was read; reading the input again"
+        await view.writer.write(
+            lambda record: view.writer.noted(replace(record, rereads=record.rereads + 1), text)
+        )
+        raise Recover
 
 
 async def _plan_shards(view: View, grid: Grid) -> Sharding:

@@ -73,6 +73,7 @@ class Prepare(Request[None], frozen=True, dict=True):
 
     epoch: Epoch
     run: int
+    """The record's `reading`."""
     schema: Schema
     options: InputOptions
     loss: str
@@ -117,6 +118,12 @@ class Shuffle(Request[int], frozen=True):
     orders: tuple[ReadOrder, ...]
     blocks: tuple[int, ...] | None
     """Those that lack these rows. None: all that are to be built."""
+
+
+class FindRewritten(Request[str | None], frozen=True):
+    """Names a file whose inode has changed since the node began to read it, but not its size or time."""
+
+    epoch: Epoch
 
 
 class CountLabels(Request[tuple[int, ...]], frozen=True):

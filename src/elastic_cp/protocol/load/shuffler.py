@@ -1,8 +1,10 @@
 """A node's part in the shuffle: reading pieces, and passing their entries to the blocks."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Iterator, Sequence
 
+from elastic_cp import objects
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import both
@@ -15,7 +17,7 @@ from elastic_cp.protocol.load.post import Post
 from elastic_cp.protocol.load.reader import Reader, joinable
 from elastic_cp.tensor import shuffle
 from elastic_cp.tensor.draft import Draft
-from elastic_cp.tensor.input import small_files
+from elastic_cp.tensor.input import small_files, whereabouts
 from elastic_cp.tensor.input.reading import Joined
 from elastic_cp.tensor.needs import Extent
 from elastic_cp.tensor.receipts import Stretch
@@ -78,11 +80,20 @@ class Shuffler:
         blocks = request.blocks or tuple(plan.destinations)
         rows = SPLIT_ROWS * (1 if any(mode.kind == "text" for mode in plan.schema.modes) else INTEGER_SPLITS)
         how = plan.schema, plan.options, plan.loss
-        bundle = _Bundle(
-            request.orders,
-            lambda order: self._reader.batches(order.source, order.piece, *how),
-            lambda run: self._reader.joined_batch([order.source for order in run], *how),
-        )
+        stamps = self._drafts.stamps
+
+        def stamped(source: Source) -> Source:
+            if not (source.upload or objects.is_url(source.name) or source.name in stamps):
+                stamps.setdefault(source.name, whereabouts.stamp(source.name))
+            return source
+
+        def read(order: m.ReadOrder) -> Iterator[Batch]:
+            yield from self._reader.batches(stamped(order.source), order.piece, *how)
+
+        def read_joined(run: Sequence[m.ReadOrder]) -> Joined | None:
+            return self._reader.joined_batch([stamped(order.source) for order in run], *how)
+
+        bundle = _Bundle(request.orders, read, read_joined)
 
         def split_next(on_step: OnStep) -> list[m.Parcel]:
             noted: dict[int, Stretch] = {}
@@ -104,6 +115,28 @@ class Shuffler:
             while draft.waiting_bytes >= ABSORB_BYTES and not draft.receipts.are_complete():
                 await self._absorb(draft)
         return bundle.rows
+
+    async def find_rewritten(self, _: m.FindRewritten) -> str | None:
+        """A new size or time is no concern here: it is noticed in every piece that is read after it."""
+        stamps = dict(self._drafts.stamps)
+
+        def find(on_step: OnStep) -> str | None:
+            for path, before in stamps.items():
+                on_step(path)
+                if (
+                    before
+                    and (after := whereabouts.stamp(path))
+                    and before[:2] == after[:2]
+                    and before != after
+                ):
+                    return path
+            return None
+
+        if not stamps or not stamps.keys().isdisjoint(self._reader.hung()):
+            return None
+        with contextlib.suppress(Refused):  # The rows are here, so a mount that hangs now holds up no load.
+            return await self._reader.watched("the input", find)
+        return None
 
     async def deliver(self, request: m.Deliver) -> None:
         _, post = await self._state()

@@ -34,7 +34,7 @@ def drafted(view: View) -> dict[Grid, dict[int, dict[Member, Receipts]]]:
     reports = [
         (opened.drafts.grid, block, node, receipts)
         for node, opened in view.opened.items()
-        if opened.drafts and opened.drafts.run == view.writer.record.run
+        if opened.drafts and opened.drafts.run == view.writer.record.reading
         for block, receipts in opened.drafts.receipts.items()
     ]
     for grid, block, node, receipts in sorted(
@@ -72,7 +72,7 @@ async def shuffle(
     view.go_on("loading")
     prepare = m.Prepare(
         view.epoch,
-        view.writer.record.run,
+        view.writer.record.reading,
         inputs.schema,
         spec.options,
         spec.settings.loss,

@@ -46,6 +46,19 @@ def of(
     return Whereabouts(_hash(changed), _hash((boot, inodes)) if inodes else "")
 
 
+def stamp(path: str) -> tuple[int, int, int] | None:
+    """A file's size, its time and its inode's change time. Opening it gets past a network mount's cache."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+        try:
+            status = os.fstat(descriptor)
+        finally:
+            os.close(descriptor)
+    except OSError:
+        return None
+    return status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
 def nearest(path: str) -> str:
     """The path, or the deepest folder above it that this process can look at."""
     while not objects.is_url(path) and not os.path.exists(path) and path != os.path.dirname(path):
