@@ -9,6 +9,6 @@ Cases: pages-7
 
 **Fix.** The page names no input, and its reasons and failures go through the report's `without_paths`. The case showed only the list of inputs, but a stall for an unreadable file quoted its path too. Names are isolated with `<bdi>`.
 
-**Test.** tests/cli/test_dashboard_privacy.py.
+**Test.** tests/cli/test_dashboard_page.py.
 
 **Cost.** A reason is cut at its first path, so what follows that needs `elastic-cp status`.

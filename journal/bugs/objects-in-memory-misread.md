@@ -1,7 +1,7 @@
 # Python objects in a table became memory addresses, or times in the wrong zone
 
 Status: fixed.
-Cases: clients-3, input-7
+Cases: clients-3, input-7, and later finds of the same kind
 
 **Found by** independent testing of the clients and of the readers (model-run). A Polars column of 200 UUIDs was fitted as 5,000 cards such as `00016870727f0000`, and `verify` agreed. After `pd.concat` of a zoned and a local frame, half the taps of 08:15 were fitted at 13:00 or 03:00.
 
@@ -10,6 +10,19 @@ Cases: clients-3, input-7
 **Fix.** Polars objects go the way of a dict's column. Times that differ in their zone, or in having one, become text, and so meet the readers' rules for files: these are refused as "with and without a zone".
 
 We looked for a mark on the pointers, to catch them in any Arrow table. There is none: the field is a bare `fixed_size_binary[8]`. So a table that the user has made with Polars' own `to_arrow()` cannot be told from one of hashes.
+
+**The first fix was too narrow.** A second independent test of the clients (model-run) found more that Arrow infers or iterates without a word:
+
+| Data | Was | Now |
+|---|---|---|
+| A 0 among dates | 1 January 1970 | Text, refused by its row |
+| `frame.to_dict()`, whose columns are dicts | The row numbers were fitted | Refused |
+| NaN in a dict's text, with `missing=[]` | The label `nan` | Missing, as in a frame |
+| `datetime64[900s]` | All in January 1970 | Right |
+| Chunks with their own categories under 8-bit codes, or a null among them | "Damaged", or Arrow's exception | Right |
+| An unused column of dicts; two columns of one name | Foreign exceptions | Fitted; refused by name |
+
+That test's script still marks one line: with `missing=["0"]` it expects 300 taps, and 240 are fitted. The other 60 are at the integer station 0, which `--missing` now also drops, as it always did in CSV.
 
 **Test.** tests/cli/test_cells_in_memory.py.
 

@@ -13,4 +13,6 @@ The loss may differ by what that rounding can do: by Cauchy and Schwarz, of the 
 
 **Test.** tests/cli/test_verify_verdicts.py: `test_rows_that_cancel_are_counted_alike`, where the counts differed by 850 to 920 of 2,300 before, and `test_close_fits_agree`.
 
+A later independent test (model-run) found a third form. `--save-part` refused a file whose uint64 ids were all below 2^63 where another file's were not, because it took the labels' kind from its own files. It now takes the result's (`test_a_part_whose_unsigned_ids_are_all_small`).
+
 **Cost.** A sort of each bucket that has a negative value. Counts are not affected.

@@ -6,6 +6,7 @@ from datetime import date, datetime
 import numpy as np
 import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pytest
 
 from elastic_cp import Coordinates, InputError, fit, inspect
@@ -44,3 +45,50 @@ def test_a_shape_beyond_the_indices_type(cluster, kind, size):
     indices = np.array([[0, 0], [1, 1], [127, 1]], kind)
     result = fit(Coordinates(indices, np.ones(3), shape=(size, 2)), 1, cluster=cluster)
     assert sorted(result.labels("mode1").to_pylist()) == list(range(size))
+
+
+@pytest.mark.parametrize("table", [pd.DataFrame, dict])
+@pytest.mark.parametrize("times", [[LOCAL, 45719.5], [LOCAL.date(), 0]])
+def test_a_number_among_times_is_no_time_in_1970(table, times):
+    with pytest.raises(InputError, match="row 2"):
+        inspect(table({"card": ["A", "B"], "t": np.array(times, object)}), modes=["card", "t:weekday"])
+
+
+def test_a_frames_default_dict_is_not_fitted_as_its_row_numbers():
+    with pytest.raises(InputError, match="'card' is a dict"):
+        inspect(pd.DataFrame({"card": ["A", "B"], "stop": [1, 2]}).to_dict(), modes=["card", "stop"])
+    with pytest.raises(InputError, match="'card' is a str"):
+        inspect({"card": "AB", "stop": [1, 2]})
+
+
+def test_a_dicts_missing_cells_are_no_labels():
+    data = {"fare": ["None", "pass", float("nan"), pd.NA], "stop": [1, 2, 1, 2]}
+    assert inspect(data, missing=[], drop_incomplete=True).dropped == 2
+
+
+def test_a_unit_of_time_keeps_its_multiplier():
+    times = np.array(["2025-03-03T08:00", "2025-03-04T09:15"], "M8[900s]")
+    seen = inspect({"t": times, "stop": [1, 2]}, modes=["t:hour", "stop"])
+    assert list(seen.rows_by_day) == ["2025-03-03", "2025-03-04"]
+
+
+def test_chunks_with_categories_of_their_own():
+    def coded(first):
+        return pa.DictionaryArray.from_arrays(
+            np.arange(100, dtype=np.int8), [f"s{first + n}" for n in range(100)]
+        )
+
+    table = pa.table({"stop": pa.chunked_array([coded(0), coded(60)]), "card": [1, 2] * 100})
+    assert inspect(table, modes=["stop", "card"]).modes[0].size == 160
+
+
+def test_a_null_among_the_categories_is_a_missing_cell():
+    stops = pa.array(["a", None, "b", "c"]).dictionary_encode(null_encoding="encode")
+    assert inspect(pa.table({"card": [1, 2, 1, 2], "stop": stops}), drop_incomplete=True).dropped == 1
+
+
+def test_odd_columns_that_are_no_modes():
+    frame = pd.DataFrame({"card": [1, 2], "stop": [1, 2]})
+    assert inspect(frame.assign(note=[{}, {}]), modes=["card", "stop"]).rows == 2
+    with pytest.raises(InputError, match="note"):
+        inspect(pd.concat([frame, *[pd.Series("x", frame.index, object, "note")] * 2], axis=1))

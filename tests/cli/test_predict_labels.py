@@ -50,3 +50,12 @@ def test_the_fitted_frame_is_known(cluster, cards, options):
 def test_an_unknown_label_is_nan_and_spoils_no_other(cluster, cards, asked, options):
     result = fit(frame(cards), 1, cluster=cluster, **options)
     assert np.isnan(result.predict({"card": asked, "stop": [0, 0]})).tolist() == [True, False]
+
+
+@pytest.mark.parametrize("unit", ["s", "ms", "us", "ns"])
+def test_timestamps_as_labels(cluster, unit):
+    data = {
+        "card": np.datetime64("2025-03-03T08:00", unit) + CARDS * np.timedelta64(1, "h"),
+        "stop": CARDS % 3,
+    }
+    assert (fit(data, 1, cluster=cluster, modes=["card", "stop"]).predict(data) > 0).all()

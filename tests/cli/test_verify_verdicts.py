@@ -83,3 +83,14 @@ def test_a_part_of_format_1_says_what_it_cannot_show(summed):
     msgspec.structs.replace(Part.read(path, result.summary), format=1, model=None).write(path)
     found = verify_parts(result, path)
     assert found.agrees and any("these factors" in line for line in found.unchecked)
+
+
+def test_a_part_whose_unsigned_ids_are_all_small(cluster, tmp_path):
+    paths = [tmp_path / f"{number}.parquet" for number in range(2)]
+    for path, first in zip(paths, (0, 2**63), strict=True):
+        cards = np.arange(40, dtype=np.uint64) % 9 + np.uint64(first)
+        pq.write_table(pa.table({"card": cards, "stop": np.arange(40) % 4}), path)
+    result = fit(paths, 1, cluster=cluster)
+    for path in paths:
+        save_part(result, path, path.with_suffix(".part"))
+    assert verify_parts(result, [path.with_suffix(".part") for path in paths]).agrees

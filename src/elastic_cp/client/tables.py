@@ -2,10 +2,11 @@
 
 import itertools
 import json
+import math
 import os
 import sys
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -77,7 +78,10 @@ def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
         (folder := scratch / "input").mkdir()
         for number, start in enumerate(range(0, table.num_rows, _ROWS_A_FILE)):
             part = table.slice(start, _ROWS_A_FILE)
-            pq.write_table(part, Path(folder, f"table-{number}.parquet"), row_group_size=_ROWS_A_GROUP)
+            try:
+                pq.write_table(part, Path(folder, f"table-{number}.parquet"), row_group_size=_ROWS_A_GROUP)
+            except pa.ArrowNotImplementedError as error:
+                raise InputError(f"the data cannot be made into a table: {error}") from error
         yield [os.path.abspath(folder)]
 
 
@@ -92,9 +96,9 @@ def as_table(data: Any) -> pa.Table:
         if isinstance(data, Coordinates):
             return data.to_arrow()
         if _is_a(data, "pandas", "DataFrame"):
-            return _from_pandas(data)
+            return _writable(_from_pandas(data))
         if isinstance(data, Mapping):
-            return pa.table({name: _column(cells) for name, cells in data.items()})
+            return _writable(pa.table({name: _column(name, cells) for name, cells in data.items()}))
         if _is_a(data, "polars", "DataFrame"):
             return _from_polars(data)
         if hasattr(data, "__arrow_c_stream__"):
@@ -109,12 +113,14 @@ def as_table(data: Any) -> pa.Table:
 
 
 def _writable(table: pa.Table) -> pa.Table:
-    """Parquet cannot be written from coded string views, which is what Polars gives for a category."""
+    """Parquet joins the chunks' categories, which may outgrow their codes, and takes no null or view."""
     for position, field in enumerate(table.schema):
-        if pa.types.is_dictionary(field.type) and pa.types.is_string_view(field.type.value_type):
-            chunks = list(map(plain_text, table.column(position).chunks))
-            kind = pa.dictionary(field.type.index_type, pa.string())
-            table = table.set_column(position, field.name, pa.chunked_array(chunks, kind))
+        if pa.types.is_dictionary(field.type) and table.num_rows:
+            chunks = [plain_text(chunk) for chunk in table.column(position).chunks]
+            kind = pa.dictionary(pa.int32(), chunks[0].type.value_type)
+            has_null = any(chunk.dictionary.null_count for chunk in chunks)
+            column = pa.chunked_array(chunks).cast(kind.value_type if has_null else kind)
+            table = table.set_column(position, field.name, column)
     return table
 
 
@@ -123,35 +129,48 @@ def _from_polars(frame: Any) -> pa.Table:
     table = pa.table(frame)
     for position, cells in enumerate(frame.iter_columns()):
         if _is_a(cells.dtype, "polars", "Object"):
-            table = table.set_column(position, cells.name, _column(cells))
+            table = table.set_column(position, cells.name, _column(cells.name, cells))
     return _writable(table)
 
 
-def _column(cells: Any) -> Any:
+def _column(name: object, cells: Any) -> Any:
     """Python objects of several types, such as 611 beside 'TRAM1', become text."""
     if isinstance(cells, pa.Array | pa.ChunkedArray):
         return cells
+    if isinstance(cells, Mapping | Set | str | bytes):
+        raise InputError(f"the column {name!r} is a {type(cells).__name__}; give a list or an array of cells")
     if isinstance(cells, Iterator) or _is_a(getattr(cells, "dtype", None), "polars", "Object"):
         cells = list(cells)
+    if isinstance(cells, np.ndarray) and cells.dtype.kind in "mM":  # Arrow ignores the 900 in `M8[900s]`.
+        cells = cells.astype(f"{cells.dtype.kind}8[{np.datetime_data(cells.dtype)[0]}]")
     try:
-        if not _mixes_times(column := pa.array(cells), cells):
+        if _is_plain(column := pa.array(cells), cells):
             return column
     except (pa.ArrowInvalid, pa.ArrowTypeError, OverflowError):
         if isinstance(cells, np.ndarray) and cells.ndim != 1:
             raise
-    return pa.array([None if cell is None else str(cell) for cell in cells], pa.string())
+    return pa.array([None if _is_missing(cell) else str(cell) for cell in cells], pa.string())
 
 
-def _mixes_times(column: pa.Array, cells: Any) -> bool:
-    """Arrow reads all cells as it does the first: a local time as UTC, or a timestamp as its date alone."""
-    if not pa.types.is_temporal(column.type) or getattr(cells, "dtype", np.dtype("O")) != np.dtype("O"):
-        return False
+def _is_missing(cell: object) -> bool:
+    of_pandas = type(cell).__name__ in ("NAType", "NaTType")
+    return cell is None or of_pandas or (isinstance(cell, float | np.floating) and math.isnan(cell))
+
+
+def _is_plain(column: pa.Array, cells: Any) -> bool:
+    """Arrow reads all objects as it does the first: a local time as UTC, and a number as a time in 1970."""
+    if getattr(cells, "dtype", np.dtype("O")) != np.dtype("O"):
+        return True
+    if not pa.types.is_temporal(column.type):
+        return not pa.types.is_struct(column.type)
     present = itertools.compress(cells, column.is_valid().to_pylist())
-    return len({str(getattr(cell, "tzinfo", "no time")) for cell in present}) > 1
+    return len({str(getattr(cell, "tzinfo", type(cell))) for cell in present}) == 1
 
 
 def _from_pandas(frame: Any) -> pa.Table:
     """The index comes first, as after a groupby. The reader knows a level without a name of its own."""
+    if len(twice := frame.columns[frame.columns.duplicated()]):
+        raise InputError(f"the table has two columns named {twice[0]!r}")
     levels, ahead = frame.index, {}
     frame = frame.reset_index(drop=True)
     only_numbers_rows = levels.names == [None] and levels.dtype.kind in "iu"
@@ -183,7 +202,7 @@ def _holds_objects(kind: Any) -> bool:
 
 def _converts(cells: Any) -> bool:
     try:
-        return not _mixes_times(pa.array(cells, from_pandas=True), cells)
+        return _is_plain(pa.array(cells, from_pandas=True), cells)
     except (pa.ArrowException, OverflowError):
         return False
 

@@ -1,6 +1,7 @@
 """The live status page and the Prometheus metrics. Read-only, and only for holders of the token."""
 
 import asyncio
+import contextlib
 import hmac
 import ipaddress
 import socket
@@ -81,14 +82,19 @@ def take_snapshot(cluster: Cluster) -> Snapshot:
         ended = [status for status in jobs if status.ended][-_ENDED_JOBS_SHOWN:]
         active = [status for status in jobs if not status.ended and status.state != "queued"]
         for status in [*active, *reversed(ended)]:
-            job = cluster.job(status.job)
-            curve = fit_curve([(saved.version, saved.seconds, saved.fit) for saved in job.versions()])
-            failures = [replace(e, text=without_paths(e.text)) for e in job.logs() if e.kind == "failure"]
-            details.append(Detail(status, curve, failures[-_FAILURES_SHOWN:]))
+            with contextlib.suppress(InputError):  # It has been deleted since it was listed.
+                details.append(_detail(cluster, status))
         nodes = cluster.nodes()
     except ElasticError as error:
         trouble = str(error)
     return Snapshot(time.time(), jobs, details, nodes, trouble)
+
+
+def _detail(cluster: Cluster, status: Status) -> Detail:
+    job = cluster.job(status.job)
+    curve = fit_curve([(saved.version, saved.seconds, saved.fit) for saved in job.versions()])
+    failures = [replace(e, text=without_paths(e.text)) for e in job.logs() if e.kind == "failure"]
+    return Detail(status, curve, failures[-_FAILURES_SHOWN:])
 
 
 def _without_input(job: Status) -> Status:

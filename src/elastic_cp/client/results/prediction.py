@@ -71,6 +71,11 @@ class RowsByLabel:
             texts = text_array([cell.decode(errors="replace") for cell in asked.to_pylist()])
             rows = self._rows_of_texts(as_hex(asked))
             return np.where(rows == ABSENT, self._rows(texts), rows)
+        if getattr(asked.type, "unit", None) == "s":  # The fit read it from Parquet, which has no such unit.
+            is_clock = pa.types.is_time(asked.type)
+            asked = asked.cast(
+                pa.time32("ms") if is_clock else pa.timestamp("ms", getattr(asked.type, "tz", None))
+            )
         if pa.types.is_floating(asked.type):
             asked = text_array([str(int(cell) if cell.is_integer() else cell) for cell in asked.to_pylist()])
         rows = self._rows_of_texts(texts := asked.cast(pa.string()))

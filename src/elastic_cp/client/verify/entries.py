@@ -58,7 +58,8 @@ def _as_fitted(mode: Mode, result: ResultFolder) -> Mode:
     mode = replace(mode, date_order=mode.date_order or result.summary.date_orders.get(mode.name))
     for path in result.files(mode.name)[:1]:
         with damage_named(path):
-            if any(field.name == LABEL and is_text(field.type) for field in pq.read_schema(path)):
+            kinds = [field.type for field in pq.read_schema(path) if field.name == LABEL]
+            if any(is_text(kind) or (kind == pa.uint64() and not mode.declared) for kind in kinds):
                 return replace(mode, kind="text")
     return mode
 

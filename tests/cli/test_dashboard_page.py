@@ -1,4 +1,4 @@
-"""The dashboard's token gives no access to data, and a file may be named after a card."""
+"""What the dashboard says. Its token gives no access to data, and a file may be named after a card."""
 
 from msgspec.structs import replace
 
@@ -28,3 +28,12 @@ def test_a_job_that_is_recovering_has_not_recovered(cluster, tmp_path):
     )
     assert not Detail(replace(status, state="loading", phase="recover"), None, failures).has_recovered
     assert Detail(replace(status, state="running", phase="train"), None, failures).has_recovered
+
+
+def test_a_job_that_is_deleted_meanwhile_is_no_trouble(cluster, tmp_path, monkeypatch):
+    job = cluster.submit(write(tmp_path / "a.csv", week()), 1)
+    listed = [job.wait()]
+    job.delete()
+    monkeypatch.setattr(cluster, "jobs", lambda: listed)
+    now = take_snapshot(cluster)
+    assert now.trouble is None and len(now.nodes) == 3
