@@ -17,6 +17,6 @@ Cases: restore-4, operator-9, history-8
 
 A read of the ledger for each such question would need no time constant, but costs a commit at every saved version. The constant only has to be shorter than stopping and restoring etcd.
 
-**Test.** `tests/simulation/test_going_back.py`, with and without the lease going back, in a flat and a deep tree.
+**Test.** `tests/simulation/test_going_back.py`, with and without the lease going back, in a flat and a deep tree. The script of operator-9 took a job that had converged for one that had not gone back, and the job now converges anew before its first look. A copy of it goes by the time of the job's last event instead.
 
 **Cost.** While the ledger is out, nodes delete nothing and do not free a cancelled job's memory.

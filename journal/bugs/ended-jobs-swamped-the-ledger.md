@@ -13,4 +13,6 @@ Cases: design-3
 
 **Test.** `ended_jobs_are_neither_read_nor_asked_about_one_by_one` and `a_copy_of_an_ended_job_that_vanishes_again_and_again_is_replaced` in `tests/simulation/test_leader_duties.py`.
 
+**Result.** In the same case on a loaded machine, `status` took 1 s, and the leader did not change. etcd still peaked at 1.8 GB. That grew with the submissions, by 4.5 MB a job, so it is probably the writes that etcd keeps in its log.
+
 **What stays.** `jobs` and a new leader read every record once. When a node comes or goes, every job's files are counted.

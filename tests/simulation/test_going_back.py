@@ -4,11 +4,13 @@ import asyncio
 import copy
 
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
+from elastic_cp.protocol.core.ports import Refused
 from tests.simulation import users
-from tests.simulation.scenarios import finished, followers, play, scenario, training, written
+from tests.simulation.scenarios import finished, followers, play, request, scenario, training, written
 from tests.simulation.world import World
 
 
@@ -83,7 +85,7 @@ def test_restored_files_are_not_deleted_on_the_word_of_a_node_that_kept_running(
 
 
 @scenario()
-async def test_an_epoch_whose_number_is_given_out_again_is_not_taken_for_the_lost_one(world):
+async def test_a_job_that_goes_back_in_mid_fit_begins_again(world):
     await finished(world, await users.submit(world, exchanges=2))
     saved = []
     world.when(written(lambda record: record.epoch == 0), lambda _: saved.append(Backup(world)))
@@ -91,6 +93,38 @@ async def test_an_epoch_whose_number_is_given_out_again_is_not_taken_for_the_los
     await outage(world, 2)
     saved[0].restore_ledger()
     assert (await finished(world, job)).epoch > 1
+
+
+@scenario()
+async def test_an_epoch_whose_number_is_given_out_again_is_not_taken_for_the_lost_one(world):
+    node, call = followers(world)[0], world.control.network.call
+    opening = world.when(request("Open", at=node))
+    await training(world)
+    opened = (await opening).detail.request
+    await call(node.member.address, opened)
+    with pytest.raises(Refused, match="has had another epoch"):
+        await call(node.member.address, replace(opened, leader="a later one"))
+
+
+@scenario(machines=6, width=2)
+async def test_a_node_that_has_just_started_is_not_told_what_to_delete_from_its_parents_memory(world):
+    job = (await finished(world, await users.submit(world, grid=(6, 1, 1)))).id
+    await asyncio.sleep(10)
+    leaf = next(
+        place
+        for place in followers(world)
+        if place.node._following.parent not in (None, world.leader.member.address)
+        and not place.node._following.neighbours.children
+    )
+    backup, files = Backup(world), set(leaf.platter.files)
+    await world.control.delete(job)
+    await asyncio.sleep(5)
+    world.ledger.stranded += [place for place in world.places if place is not leaf]
+    await asyncio.sleep(2)
+    backup.restore_disk(leaf)
+    await asyncio.sleep(10)
+    assert files and set(leaf.platter.files) == files
+    world.ledger.stranded.clear()
 
 
 @scenario()

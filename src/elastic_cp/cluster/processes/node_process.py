@@ -55,7 +55,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         works=plan.works,
         on_ledger_host=plan.on_ledger_host,
         killed_for_memory=plan.killed_for_memory,
-        home=f"{plan.advertise} {Path(plan.data_dir).parent}",
+        home=f"{plan.advertise} {Path(plan.data_dir).parent.resolve()}",
     )
     disk.claim(Path(me.data_dir), me)
     _log_to(Path(me.data_dir, "node.log"))

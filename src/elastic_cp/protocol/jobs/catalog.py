@@ -138,7 +138,8 @@ class Catalog:
             for job, known in before.items():
                 if job not in self.unreadable and not (job in found and _follows(found[job], known)):
                     log.info("the ledger has gone back: it lacks a write to job %s", job)
-                    self.went_back.set_result(None)
+                    if not self.went_back.done():  # The lease may have shown it first.
+                        self.went_back.set_result(None)
                     await asyncio.Future()  # Until the leader has ended.
             for record in found.values():
                 try:

@@ -5,6 +5,7 @@ machine may hold a file of it that has too few copies elsewhere. The last is jud
 that began after the job could last write there, and only holders that are usable now are believed.
 """
 
+import functools
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
@@ -39,6 +40,8 @@ class Drains:
             catalog,
             nodes_of,
         )
+        self._drained_in: tuple[int, list[Member]] = -1, []
+        """A generation of the membership, and its drained nodes."""
         self._looked_at = -1
         """The `drain_serial` before the ledger was last read."""
         self._earlier: set[str] = set()
@@ -98,12 +101,15 @@ class Drains:
         usable = set(self._members.usable())
         copies, others = placement.copy_count(list(usable)), {node.machine for node in usable}
         jobs: dict[str, dict[str, list[str]]] = {node.machine: defaultdict(list) for node in drained}
+        nodes_of = functools.cache(self._nodes_of)
         for node in drained:
             for name, (until, lent) in self._loans.items():
                 if node.id in lent and now() < until:
                     jobs[node.machine]["is still using it"].append(name)
             for record in self._catalog.records.values():
-                reason = self._use_by(record, node, others) or self._files_on(record, node, usable, copies)
+                reason = self._use_by(record, node, nodes_of(record.id), others) or self._files_on(
+                    record, node, usable, copies
+                )
                 if reason:
                     jobs[node.machine][reason].append(record.id)
         return {
@@ -111,10 +117,10 @@ class Drains:
             for machine, reasons in jobs.items()
         }
 
-    def _use_by(self, record: JobRecord, node: Member, others: set[str]) -> str | None:
+    def _use_by(self, record: JobRecord, node: Member, used: Collection[str], others: set[str]) -> str | None:
         if record.ended:
             return None
-        if node.id in self._nodes_of(record.id):
+        if node.id in used:
             return "is still using it"
         if self._may_write_anywhere(record):
             return "is being uploaded" if record.uploading else "is being taken over"
@@ -146,7 +152,10 @@ class Drains:
         return record.id in self._earlier if record.uploading else 0 < record.term < self._cluster.term
 
     def _drained(self) -> list[Member]:
-        return list(filter(self._members.roster.is_drained, self._members.known()))
+        members = self._members
+        if self._drained_in[0] != members.generation:
+            self._drained_in = members.generation, list(filter(members.roster.is_drained, members.known()))
+        return self._drained_in[1]
 
 
 def _may_read_input(record: JobRecord) -> bool:
