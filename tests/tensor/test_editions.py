@@ -42,3 +42,11 @@ def test_stored_options_give_the_labels_that_they_gave(tmp_path, contents, optio
         schema = read_schemas(files, options, pool)
     batches = (b for piece in pieces_of(files) for b in read_whole(piece, schema, options, lambda _: None))
     assert [label for batch in batches for label in batch.labels[1].to_pylist()] == labels
+
+
+@pytest.mark.parametrize(("edition", "name"), [(1, "taps"), (1, "index"), (2, "count_per_hour")])
+def test_a_waiting_job_is_not_asked_what_its_release_did_not_ask(tmp_path, edition, name):
+    path = write(tmp_path / "a.csv", f"card,stop,{name}\n1,a,2\n1,b,2\n2,a,3\n")
+    options = replace(InputOptions.for_new_job({}), reader_edition=edition)
+    with ThreadPoolExecutor(1) as pool:
+        assert len(read_schemas(list_files([str(path)], None), options, pool).modes) == 3

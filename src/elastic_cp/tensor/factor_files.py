@@ -5,10 +5,12 @@ from urllib.parse import quote
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.spellings import loosely
 
@@ -31,7 +33,10 @@ def matched(labels: Labels, known: Labels) -> Array:
     A label also matches under another type or spelling, unless the known one has an exact match already. So
     `labels` must be all of a mode's, unless none `is_respelled`.
     """
-    exact, loose = _candidates(labels, known)
+    return _one_each(*_candidates(labels, known))
+
+
+def _one_each(exact: Array, loose: Array) -> Array:
     return np.where((loose < 0) | np.isin(loose, exact), exact, loose)
 
 
@@ -63,10 +68,17 @@ def require_a_match(mode: str, positions: Array) -> None:
 
 
 def earlier_rows(earlier: dict[str, EarlierRows], mode: str, labels: Labels, rank: int) -> Array:
-    """With a row of NaN for each new label."""
+    """With a row of NaN for each new label.
+
+    Two labels may share a row, so that each is treated as it would be alone; but not `07` and `7`.
+    """
     rows = np.full((len(labels), rank), np.nan, np.float32)
     if known := earlier.get(mode):
-        positions = matched(labels, known.labels)
+        exact, loose = _candidates(labels, known.labels)
+        positions = _one_each(exact, loose)
+        if len(second := np.flatnonzero((positions < 0) & (loose >= 0))):
+            is_number = as_numpy(pc.ascii_is_decimal(labels.take(second).to_arrow()))
+            positions[second[~is_number]] = loose[second[~is_number]]
         rows[positions >= 0] = known.rows[positions[positions >= 0]]
     return rows
 

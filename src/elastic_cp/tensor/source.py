@@ -196,6 +196,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The column of values. Without one, each row counts 1."""
     doubt: str | None = None
     """Why one file's defaults are probably not what the user means. `merge_schemas` refuses with it."""
+    may_be_price: bool = False
+    """The doubt about the value, which a result does not settle: one that had this column would name it."""
     opening: str | None = None
     """A hash of one file's first entries, which is the same in any format."""
     opening_is_long: bool = False

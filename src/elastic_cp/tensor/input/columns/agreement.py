@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import overlaps
-from elastic_cp.tensor.input.columns.doubts import advice
+from elastic_cp.tensor.input.columns.doubts import advice, of_price
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
 from elastic_cp.tensor.input.formats.delimited import NAME_THE_COLUMNS
@@ -41,6 +41,8 @@ def merge_schemas(
     for file, schema in found:
         if schema.doubt and fitted is None:
             raise InputError(schema.doubt)
+        if schema.value and schema.may_be_price and not is_refit:
+            raise InputError(f"{file.path}: {of_price(schema.value, is_later=True)}")
         if _columns(schema) != _columns(first):
             raise InputError(
                 f"{first_file.path} and {file.path} have different columns: "
@@ -67,7 +69,8 @@ def merge_schemas(
             f"the input has the modes {', '.join(names)}, but the result has {', '.join(fitted)}"
         )
     merged = Schema(modes=tuple(modes), value=first.value)
-    marks = () if is_refit or options.allow_overlap else overlaps.chosen([own for _, own in found], merged)
+    is_settled = is_refit or (fitted is None and options.reader_edition < 5)
+    marks = () if is_settled or options.allow_overlap else overlaps.chosen([own for _, own in found], merged)
     is_one_file = len(found) == 1 and all(mark.path == marks[0].path for mark in marks)
     return merged if is_one_file else replace(merged, landmarks=marks)
 

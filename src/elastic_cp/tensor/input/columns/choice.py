@@ -64,16 +64,22 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
         named = [name for name in named if not is_unnamed(name) or len(samples.filled(sample[name], options))]
         asked = list(map(_Asked, named))
 
+    may_be_price = bool(
+        value and unsure_value and not options.first_edition and doubts.may_be_price(value, sample)
+    )
+
     def all_doubts() -> Iterator[str]:
         yield from doubts.of_header(table, sample, options)
         if not options.modes:
             yield from doubts.of_modes(table, {name: sample[name] for name in named}, value, options)
-        if value and unsure_value:
-            yield from doubts.of_value(value, sample)
+        if value and may_be_price:
+            yield doubts.of_price(value)
 
     doubt = next((f"{table.path}: {doubt}" for doubt in all_doubts()), None)
     try:
-        schema = Schema(modes=_modes(table, asked, sample, options), value=value, doubt=doubt)
+        schema = Schema(
+            modes=_modes(table, asked, sample, options), value=value, doubt=doubt, may_be_price=may_be_price
+        )
     except InputError:
         if doubt:
             raise InputError(doubt) from None

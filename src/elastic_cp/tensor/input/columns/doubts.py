@@ -1,6 +1,7 @@
 """Where the default choice of modes and value is probably not what the user means, so that we ask instead.
 
-A doubt never changes how a file is read. Naming the columns settles it.
+A doubt never changes how a file is read. Naming the columns settles it. A job is asked only what the release
+that accepted it would have asked.
 """
 
 import math
@@ -56,26 +57,30 @@ def of_header(table: Table, sample: Sample, options: InputOptions) -> Iterator[s
         yield f"the first row holds {(plainly or alike)[0]!r}, which looks like data; {NAME_THE_COLUMNS}"
 
 
-def of_value(value: str, sample: Sample) -> Iterator[str]:
+def may_be_price(value: str, sample: Sample) -> bool:
     """On raw events, a column that happens to be named `value` may be a price. `sample` has all columns."""
     others = [cells for name, cells in sample.items() if name != value]
-    if any(map(_holds_clock_times, others)) or (_holds_prices(sample[value]) and _repeats(others)):
-        yield (
-            f"the rows look like single events, and {value!r} may be a price rather than a count. "
-            f"Say --count-rows to count each row as 1, or --value {value} to add that column up"
-        )
+    return any(map(_holds_clock_times, others)) or (_holds_prices(sample[value]) and _repeats(others))
+
+
+def of_price(value: str, *, is_later: bool = False) -> str:
+    """Input that is read as a result's was has no options of its own."""
+    advice = f"Say --count-rows to count each row as 1, or --value {value} to add that column up"
+    if is_later:
+        advice = "The result counted its rows: rename the column, to `count` if it is to be added up"
+    return f"the rows look like single events, and {value!r} may be a price rather than a count. {advice}"
 
 
 def of_modes(table: Table, sample: Sample, value: str | None, options: InputOptions) -> Iterator[str]:
     """`sample` has the columns that became modes by default."""
-    if table.doubt:
+    if table.doubt and not options.first_edition:
         yield table.doubt
     for name, cells in sample.items():
         without = advice([other for other in sample if other != name and not is_unnamed(other)])
         cells = samples.filled(cells, options)
         if is_unnamed(name):
             yield f"a column has no name; name it, or leave it out with {without}"
-        if _INDEX_NAME.fullmatch(name):
+        if _INDEX_NAME.fullmatch(name) and not options.first_edition:
             yield (
                 f"column {name!r} looks like a stored index, or a level of one without a name of its own. "
                 f"Leave it out with {without}; or name it in --modes to keep it"
@@ -92,7 +97,8 @@ def of_modes(table: Table, sample: Sample, value: str | None, options: InputOpti
                 f"column {name!r} holds raw timestamps, which make a poor mode. Take a part of them "
                 f"({', '.join(TIME_PARTS)}), as in {taken}; or name the column to keep it raw"
             )
-        if not value and not options.count_rows and _holds_counts(table, name, cells, sample):
+        is_spared = options.first_edition or (options.reader_edition == 2 and _TIME_NAME.fullmatch(name))
+        if not (value or options.count_rows or is_spared) and _holds_counts(table, name, cells, sample):
             yield (
                 f"column {name!r} looks like a count. Make it the value with --value {name} "
                 f"(value={name!r} in Python); or say --count-rows, if it holds labels"
