@@ -236,13 +236,18 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
         if attempt and left_s < 0:
             raise Stalled(f"{url}: the server is busy or away ({trouble})")
         time.sleep(random.uniform(0.5, 1) * min(_LONGEST_PAUSE_S, 0.1 * 2 ** min(attempt, 8)))
-        for number, check in enumerate(checks := _checks.get()):
-            token = _checks.set(checks[:number])  # A check may make requests too.
-            try:
-                with patience(left_s):
-                    check()
-            finally:
-                _checks.reset(token)
+        _check()
+
+
+def _check() -> None:
+    """A check may make requests of its own. If the server is too busy for those, it has no objection."""
+    checks, token = _checks.get(), _checks.set(())
+    try:
+        for check in reversed(checks):
+            with contextlib.suppress(Stalled), patience(0):
+                check()
+    finally:
+        _checks.reset(token)
 
 
 def _below(prefix: str) -> Iterator[Any]:

@@ -285,9 +285,11 @@ def test_nothing_else_is_replaced(bucket):
 
 
 @pytest.mark.parametrize("has_result", [False, True])
-@pytest.mark.parametrize("name", ["previous/taps-2024.parquet", "factors/b/part-000000.parquet"])
+@pytest.mark.parametrize(
+    "name", ["previous/taps-2024.parquet", "factors/b/part-000000.parquet", "factors/a/part-000000.parquet"]
+)
 def test_an_object_that_is_only_named_like_a_part_is_never_deleted(bucket, name, has_result):
-    prefix = f"alike/{name[0]}{has_result}"
+    prefix = f"alike/{name.replace('/', '-')}{has_result}"
     if has_result:
         publish(f"s3://lake/{prefix}", "old", 1)
     bucket.put(f"{prefix}/{name}", b"mine")

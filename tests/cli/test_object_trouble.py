@@ -77,17 +77,26 @@ def test_after_an_interrupt_no_request_is_repeated(bucket):
     objects.get(url := bucket.put("busy", b""))
     has_begun, outcomes = threading.Event(), []
 
+    def check():
+        """The interrupt comes while a check is making a request of its own."""
+        has_begun.set()
+        objects.get(url)
+
     def request(number):
         if number == 0:
             has_begun.wait()
             raise KeyboardInterrupt
-        has_begun.set()
         try:
             objects.get(url)
         except Exception as error:
             outcomes.append(error)
 
-    with proxy("throttle", "", for_s=math.inf), objects.patience(30), pytest.raises(KeyboardInterrupt):
+    with (
+        proxy("throttle", "", for_s=math.inf),
+        objects.patience(30),
+        objects.repeating_while(check),
+        pytest.raises(KeyboardInterrupt),
+    ):
         remote.each(request, range(2))
     assert len(outcomes) == 1 and not isinstance(outcomes[0], Stalled)
 

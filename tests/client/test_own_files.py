@@ -59,6 +59,9 @@ def test_the_draft_of_a_report_blocks_no_export(tmp_path):
     (left / "draft").write_text("page")
     publish(out, "second", overwrite=True)
     assert sorted(os.listdir(out)) == ["factors", "result.json"]
+    (out / scratch._new_name() / "aside/another-result").mkdir(parents=True)
+    with pytest.raises(InputError, match="would delete"):
+        publish(out, "third", overwrite=True)
 
 
 def test_a_report_is_synced_with_its_name(result, monkeypatch):

@@ -80,7 +80,7 @@ def ends_as_report(content: bytes) -> bool:
 def strangers(result: Path, stamp: Stamp, within: Path | None = None) -> Iterator[Path]:
     """Whatever the folder holds, at any depth, that neither an export nor `report` put there."""
     for path in sorted((within or result).iterdir()):
-        if is_scratch(path.name):  # The draft of a report.
+        if is_scratch(path.name) and not any(each.is_dir() for each in path.glob("*")):  # A report's draft.
             continue
         if path.is_symlink() or not _is_own(path, path.relative_to(result).parts, stamp):
             yield path
@@ -104,5 +104,6 @@ def is_own_file(names: tuple[str, ...], stamp: Stamp) -> bool:
             unquote(inner[0].removesuffix(".parquet"))
         )
     if top == FACTORS and len(inner) == 2:
-        return stamp.has_factor(unquote(inner[0])) and PART.fullmatch(inner[1]) is not None
+        part = PART.fullmatch(inner[1])
+        return bool(part and stamp.has_factor(unquote(inner[0])) and (part["series"] or not stamp.series))
     return names == (SUMMARY,)
