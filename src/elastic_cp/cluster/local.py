@@ -11,6 +11,7 @@ import os
 import secrets
 import shutil
 import signal
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -28,6 +29,8 @@ from elastic_cp.protocol.core.ports import Member
 
 MAX_NODES = 2048
 STOP_PATIENCE_S = 60.0
+UNSEEN_PATIENCE_S = 10.0
+"""A node that is ending has closed its files a moment before its lock is free."""
 SPARE = "spare"
 """The node that keeps the second copies when only one node works."""
 
@@ -67,15 +70,32 @@ def up(folder: Path, nodes: int | None = None, *, entry: Sequence[str] = DEFAULT
 def down(folder: Path) -> None:
     """Stops the nodes and keeps their data. All that counts is durable already, so they are just killed."""
     folder = _load(folder).path.parent
-    deadline = time.monotonic() + STOP_PATIENCE_S
+    began, killed = time.monotonic(), set()
     with _exclusively(folder):
         while members := running(folder):
-            if time.monotonic() > deadline:
-                raise ElasticError(f"{members[0].id} (process {members[0].pid}) does not stop")
             for member in members:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(member.pid, signal.SIGKILL)
+                if member.pid not in killed and _holds(member.pid, folder / "nodes" / member.id / "lock"):
+                    killed.add(member.pid)
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(member.pid, signal.SIGKILL)
+            waited_s = time.monotonic() - began
+            if waited_s > STOP_PATIENCE_S:
+                raise ElasticError(f"{members[0].id} (process {members[0].pid}) does not stop")
+            if waited_s > UNSEEN_PATIENCE_S and not killed:
+                raise InputError(f"{folder} runs in another container or as another user; stop it from there")
             time.sleep(0.02)
+
+
+def _holds(pid: int, lock: Path) -> bool:
+    """A node writes down the id that it has in its own container, which may be a stranger's in this one."""
+    if sys.platform != "linux":
+        return True
+    with contextlib.suppress(OSError):
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if descriptor.samefile(lock):
+                    return True
+    return False
 
 
 def running(folder: Path) -> list[Member]:

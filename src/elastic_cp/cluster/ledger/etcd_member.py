@@ -316,12 +316,12 @@ class EtcdMember:
                 f"{self._etcd.folder} holds another cluster's ledger, and is left alone;"
                 " start this host on its own data directory, or on an empty one"
             )
+        if len(sides) > 1:
+            return "waiting for the operator, since the hosts hold different ledgers"
         if mine.flaw:
             return f"this member cannot vote: {mine.flaw.value}"
         if silent := self._fellows.silent(reports):
             return f"waiting for all the ledger hosts, since one may have a newer log{silent}"
-        if len(sides) > 1:
-            return "waiting for the operator, since the hosts hold different ledgers"
         return "waiting for the hosts with newer logs to serve"
 
     async def _join(self, serving: Reports, reports: Reports) -> list[LedgerHost]:
