@@ -1,5 +1,6 @@
 """An interrupt ends a command with its own status, and names the job that it leaves."""
 
+import json
 import os
 import pty
 import signal
@@ -49,3 +50,11 @@ def test_a_terminal_that_closes_ends_the_command_with_129(cluster, taps_csv):
     os.close(terminal)
     assert waiting.wait() == 129
     job.delete()
+
+
+@pytest.mark.parametrize("redirection", ["2>&-", "2>/dev/full"])
+def test_progress_that_cannot_be_shown_costs_no_fit(cluster, taps_csv, tmp_path, redirection):
+    command = [*COMMAND, "fit", taps_csv, *MODES, "--rank", "2", "--cluster", cluster.config.path, "--json"]
+    shell = ["sh", "-c", f'exec "$@" --out out {redirection}', "sh"]
+    done = subprocess.run([*shell, *command], stdout=subprocess.PIPE, cwd=tmp_path, check=True)
+    assert json.loads(done.stdout) == json.loads((tmp_path / "out/result.json").read_text())

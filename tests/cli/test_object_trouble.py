@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from botocore.exceptions import ClientError
 
-from elastic_cp import ElasticError, Result, Stalled, assign, objects
+from elastic_cp import ElasticError, InputError, Result, Stalled, assign, objects
 from elastic_cp.client.pages import report
 from elastic_cp.client.results import remote
 from elastic_cp.errors import STALL_TIMEOUT_S
@@ -158,3 +158,13 @@ def test_a_report_after_a_failed_replacement_blocks_no_export(bucket, job, monke
     assert "result.json" not in bucket.keys("blocked") and Result(url).report()
     job.export(url, overwrite=True)
     assert {key.split("/")[0] for key in bucket.keys("blocked")} == {"factors", "result.json"}
+
+
+def test_keys_that_may_not_delete_are_refused_before_the_fit(bucket, monkeypatch):
+    def refuse(operation, url):
+        if operation == "delete_object":
+            raise OSError("access denied")
+
+    before_each_request(monkeypatch, refuse)
+    with pytest.raises(InputError, match="access denied"):
+        remote.check_writable("s3://lake/undeletable")

@@ -1,9 +1,7 @@
 """The `elastic-cp` command. Commands import what they need when they run, so that each starts quickly."""
 
-import errno
 import functools
 import io
-import os
 import signal
 import sys
 from collections.abc import Callable
@@ -13,7 +11,7 @@ from typing import Any
 import typer
 
 from elastic_cp.cli import assigning, clusters, data, fitting, jobs, results
-from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say
+from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say, spare_standard_error
 from elastic_cp.errors import ElasticError, InputError, Stalled, require_local, require_utf8
 from elastic_cp.version import __version__
 
@@ -78,22 +76,12 @@ def _root(
     """Generalized CP decompositions of huge sparse tensors, by elastic averaging on a cluster."""
 
 
-def _stop(number: int, _: object) -> None:
-    """A terminal that has closed refuses every write, which would fail the clean-up and change the status."""
-    for descriptor in (1, 2):
-        try:
-            os.write(descriptor, b"")
-        except OSError as error:
-            if error.errno == errno.EIO:
-                os.dup2(os.open(os.devnull, os.O_WRONLY), descriptor)
-    sys.exit(128 + number)
-
-
 def main() -> None:
+    spare_standard_error()
     # As an exception, a request to stop removes half-written results and temporary clusters on its way.
     for stop in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(stop) != signal.SIG_IGN:  # As under nohup.
-            signal.signal(stop, _stop)
+            signal.signal(stop, lambda number, _: sys.exit(128 + number))
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # A label may not be in the terminal's encoding.
     try:

@@ -1,10 +1,13 @@
 """Answers go to standard output. Progress and errors go to standard error."""
 
 import contextlib
+import io
+import os
 import re
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
 
 from elastic_cp.cluster.storage import json_files
 
@@ -15,6 +18,23 @@ STALLED = 4
 
 _PLAIN_LINE_EVERY_S = 10.0
 _CONTROL_CHARACTERS = re.compile(r"[\x00-\x09\x0b-\x1f\x7f-\x9f\ud800-\udfff]")
+
+
+class _Lossy(io.FileIO):
+    def write(self, data: Any, /) -> int:
+        with contextlib.suppress(OSError):
+            return super().write(data) or len(data)
+        return len(data)
+
+
+def spare_standard_error() -> None:
+    """One that is closed, full or a terminal that has gone neither ends a command nor changes its status."""
+    if sys.stderr is None:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 2)
+    if sys.stderr is sys.__stderr__:
+        file = io.BufferedWriter(_Lossy(2, "w", closefd=False))
+        encoding = getattr(sys.stderr, "encoding", None)
+        sys.stderr = io.TextIOWrapper(file, encoding, "backslashreplace", line_buffering=True)
 
 
 def harmless(text: str) -> str:

@@ -96,7 +96,7 @@ class Job:
                     on_status(status)
                 if status.ended:
                     return _outcome(status)
-                stall = status.reason if status.state == "stalled" or status.reason == _NO_NODES else None
+                stall = status.reason if status.state == "stalled" else None
             if stall is None:
                 patience.moved()
             elif patience.has_run_out:
@@ -255,7 +255,8 @@ async def status_of(
         down, place = await both(
             _no_node_runs(control, None if patient else _ROLL_CALL_S), _queue_place(control, record.id)
         )
-        return replace(status, reason=_NO_NODES if down else status.reason, queue_place=place)
+        status = replace(status, queue_place=place)
+        return replace(status, state="stalled", reason=_NO_NODES) if down else status
     due_at = now() + timeout_s
     if progress := await control.progress(record.id, timeout_s):
         if record.state == "running" and progress.failure:

@@ -67,8 +67,8 @@ def check_destination(url: str, overwrite: bool) -> Contents:
 
 
 def check_writable(url: str) -> None:
-    with explained(url, "cannot write the result", InputError), _opened(url, ""):
-        pass
+    with explained(url, "cannot write the result", InputError), _opened(url, "") as (_, hidden):
+        objects.delete(f"{hidden}/{drafts.OPEN}")
 
 
 @contextlib.contextmanager
