@@ -2,10 +2,15 @@
 
 import asyncio
 
+import pytest
+
+from elastic_cp.protocol.access.overview import unended_jobs
+from elastic_cp.protocol.jobs import upkeep
 from elastic_cp.protocol.storage.messages import Copy, Located
 from tests.simulation import users
 from tests.simulation.checkers.records import is_sound
-from tests.simulation.scenarios import finished, followers, holders, request, scenario
+from tests.simulation.scenarios import finished, followers, holders, play, request, scenario
+from tests.simulation.world import World
 
 
 async def a_shard_away_from_the_leader(world):
@@ -94,3 +99,62 @@ async def test_when_a_copy_is_lost_the_others_are_read_and_mended(world):
     await world.when(lambda seen: request("Get")(seen) and seen.detail.request.name == name, damage_the_other)
     await asyncio.sleep(5)
     assert sum(is_sound(place.platter.files.get(name), stored) for place in {*world.places} - {lost}) == 3
+
+
+async def all_are_up(world):
+    nodes = await world.control.nodes()
+    return all(node.alive and not node.catching_up for node in nodes) and {node.member for node in nodes} == {
+        place.member for place in world.places
+    }
+
+
+@scenario(machines=3)
+async def test_machines_that_are_wiped_in_turn_as_soon_as_all_are_up_lose_nothing(world):
+    jobs = [(await finished(world, await users.submit(world, exchanges=2))).id for _ in range(3)]
+    await asyncio.sleep(10)
+    world.wires.delays.append(lambda flight: flight.kind == "Get" and 3.0)
+    files = set(world.leader.platter.files)
+    for place in world.places:
+        place.kill()
+        place.platter.become({})
+        place.start()
+        while not await all_are_up(world):
+            await asyncio.sleep(0.1)
+        assert set(place.platter.files) == files
+    world.wires.delays.clear()
+    for job in jobs:
+        await users.export(world, job)
+
+
+@scenario(machines=3)
+async def test_a_node_that_cannot_catch_up_says_for_which_job(world):
+    job = (await finished(world, await users.submit(world, exchanges=2))).id
+    (wiped := followers(world)[0]).kill()
+    wiped.platter.become({})
+    wiped.platter.full = True
+    wiped.start()
+    await asyncio.sleep(20)
+    assert [node.member.id for node in await world.control.nodes() if node.catching_up] == [wiped.id]
+    assert (await unended_jobs(world.control))[1][0].startswith(f"job {job} has files with too few copies")
+    wiped.platter.full = False
+
+
+@pytest.mark.parametrize("machines", [3, 5])
+def test_a_node_that_missed_a_scrub_is_scrubbed_when_it_is_back(machines, monkeypatch):
+    """With five machines its copies have been replaced meanwhile, and the record no longer names it."""
+    monkeypatch.setattr(upkeep, "SCRUB_EVERY_S", 100.0)
+
+    async def story(world):
+        record = await finished(world, await users.submit(world, exchanges=2))
+        await asyncio.sleep(10)
+        (away := next(place for place in followers(world) if place.platter.files)).kill()
+        for file in away.platter.files.values():
+            file.damaged = True
+        await users.until(world, lambda: world.records[record.id].scrubbed_at)
+        (deposed := world.leader).kill()
+        deposed.start()
+        away.start()
+        await asyncio.sleep(20)
+        assert not any(file.damaged for file in away.platter.files.values())
+
+    play(story, World(0, machines))

@@ -72,12 +72,16 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     """Drained, and needed neither by a job nor by the ledger."""
     in_the_way: tuple[str, ...] = ()
     """Why a drained node's machine is not yet safe to stop."""
+    catching_up: bool = False
+    """It has lately started, and copies may still be missing. No other machine should be replaced yet."""
 
     @property
     def condition(self) -> str:
         if not self.alive:
             return "down"
-        return "safe to stop" if self.safe_to_stop else "draining" if self.drained else "up"
+        if self.drained:
+            return "safe to stop" if self.safe_to_stop else "draining"
+        return "catching up" if self.catching_up else "up"
 
 
 OnStatus: TypeAlias = Callable[[Status], None]

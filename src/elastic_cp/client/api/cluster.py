@@ -174,6 +174,7 @@ class Cluster:
                 drained=node.drained,
                 safe_to_stop=node.released,
                 in_the_way=node.in_the_way if node.drained else (),
+                catching_up=node.alive and node.catching_up,
             )
             for node in listed
         ]

@@ -308,6 +308,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Whether all copies are on one host."""
     scrubbed_at: float | None = None
     """When the holders last read all of the job's files, by the leader's wall clock."""
+    unscrubbed: tuple[str, ...] = ()
+    """The ids of the nodes that were away then, and have not been asked since."""
     serial: int = 0
     """Counts the writes."""
     writes: tuple[str, ...] = ()

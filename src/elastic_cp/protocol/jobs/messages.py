@@ -20,6 +20,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """If it is drained: why jobs cannot yet do without its machine."""
     expected: bool = False
     """In the roster, and neither heard from nor given up since this leader began."""
+    catching_up: bool = True
+    """Since it came, perhaps with an empty disk, some job's files have not been seen to have their copies."""
 
     @property
     def released(self) -> bool:

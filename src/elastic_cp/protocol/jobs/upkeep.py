@@ -8,14 +8,13 @@ import asyncio
 import math
 from collections import Counter
 
-from msgspec.structs import replace
-
 from elastic_cp.protocol.core.forwarding import Downward
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Stored
 from elastic_cp.protocol.core.tasks import Scope, every, first
 from elastic_cp.protocol.epochs.view import Cluster
+from elastic_cp.protocol.jobs import scrubbing
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.drains import Drains
 from elastic_cp.protocol.jobs.duties import Duties
@@ -43,6 +42,9 @@ class Upkeep:
         self._repairing: set[str] = set()
         self._repaired: dict[str, tuple[object, float]] = {}
         """By job: the occasion of its last repair, and when the next is due even without a new one."""
+        self._whole_in: dict[str, int] = {}
+        self.short_of_copies: set[str] = set()
+        """Jobs whose last repair could not make every copy."""
         self._audit = 0
         self._stock: Counter[str] = Counter()
         """By job, the sum of the nodes' answers at that audit."""
@@ -65,33 +67,38 @@ class Upkeep:
             scope.close()
 
     async def scrub(self) -> None:
-        """Files of finished or waiting jobs may lie unread for months, while damage to them adds up.
-
-        Each job's record says when it was last scrubbed, so a new leader goes on where the last one stopped.
-        """
-        cluster = self._cluster
-
-        def mark(record: JobRecord) -> JobRecord:
-            return record if record.deleted else replace(record, scrubbed_at=cluster.host.wall_clock())
-
-        async def scrub_job(job: str, files: dict[str, Stored]) -> None:
-            tried_at[job] = self._members.clock
-            await inventory.scrub(self._down(), files, self._members.alive())
-            cluster.learn(await cluster.registry.update_job(job, mark))
-            del tried_at[job]
-
+        cluster, members = self._cluster, self._members
         tried_at: dict[str, float] = {}
-        """By job, for a scrub that has failed."""
         while True:
             await asyncio.sleep(REPAIR_AFTER_S)
             for job in list(self._catalog.records):
-                if self._members.clock - tried_at.get(job, -math.inf) < SCRUB_EVERY_S:
-                    continue
                 record = self._catalog.records[job]
                 # A date in the future comes from a wrong clock, and must not put the scrub off until then.
                 age_s = abs(cluster.host.wall_clock() - (record.scrubbed_at or record.submitted_at))
-                if age_s >= SCRUB_EVERY_S and self._members.settled() and (files := record.files()):
-                    await self._duties.turn(f"the scrub of job {job}", scrub_job(job, files))
+                is_back = any(
+                    node in members.nodes and members.nodes[node].alive for node in record.unscrubbed
+                )
+                has_rested = members.clock - tried_at.get(job, -math.inf) >= min(AUDIT_EVERY_S, SCRUB_EVERY_S)
+                if (
+                    (age_s >= SCRUB_EVERY_S or is_back)
+                    and has_rested
+                    and members.settled()
+                    and record.files()
+                ):
+                    work = scrubbing.scrub(cluster, self._down(), record, only_late=age_s < SCRUB_EVERY_S)
+                    await self._duties.turn(f"the scrub of job {job}", work)
+                    if self._catalog.records[job] is record:  # It got nowhere.
+                        tried_at[job] = members.clock
+                    else:
+                        self._repaired.pop(job, None)
+
+    def note_new_job(self, job: str) -> None:
+        self._whole_in.setdefault(job, self._members.generation)
+
+    def whole_in(self) -> float:
+        """The latest generation of the membership in which every job's files have had all their copies."""
+        jobs = (job for job, record in self._catalog.records.items() if not record.deleted)
+        return min((self._whole_in.get(job, -1) for job in jobs), default=math.inf)
 
     def _down(self) -> Downward:
         return Downward(self._cluster.forwarder, self._root.tree)
@@ -127,7 +134,10 @@ class Upkeep:
     async def _repair_job(self, record: JobRecord, files: dict[str, Stored]) -> float:
         """Returns when to look again without a new occasion. It stops when one of its nodes is lost."""
         members, closed, down = self._members, self._drains.closed_to(record), self._down()
+        generation = members.generation
         if not files:
+            self._whole_in[record.id] = generation
+            self.short_of_copies.discard(record.id)
             self._drains.note_copies(record.id, closed, (), Inventory({}), [])
             return math.inf if record.ended else 0.0
         alive, usable = members.alive(), members.usable()
@@ -152,6 +162,12 @@ class Upkeep:
         if change(known := self._catalog.records[record.id]) is not known:
             self._cluster.learn(await self._cluster.registry.update_job(record.id, change))
         self._drains.note_copies(record.id, closed, files, found, alive)
+        kept = self._catalog.records[record.id].files() if wanting else {}
+        if any(name in kept and (found.of(name) or found.silent) for name in wanting):
+            self.short_of_copies.add(record.id)
+        else:
+            self._whole_in[record.id] = generation
+            self.short_of_copies.discard(record.id)
         if wanting and (has_tried or found.silent):
             return REPAIR_AGAIN_S
         # If a new copy is lost again, the nodes' answers are the same as before it was made.

@@ -64,6 +64,8 @@ class Presence:
     """The addresses of its silent neighbours."""
     voucher: str = ""
     """The address from which it was last heard of."""
+    joined_in: int = 0
+    """The generation that began when it last came or returned."""
     gone_at: float = -math.inf
     losses: list[float] = field(default_factory=list)
     aside_until: float = 0.0
@@ -189,6 +191,7 @@ class Membership:
             )
             presence.alive = True
             self._change()
+            presence.joined_in = self.generation
         return presence
 
     def gone(self, member: Member) -> None:

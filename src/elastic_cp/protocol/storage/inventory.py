@@ -16,9 +16,7 @@ from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Folder, JobRecord, Stored
 from elastic_cp.protocol.core.tasks import every
-from elastic_cp.protocol.storage.messages import Copy, ListFolders, Located, Scrub
-
-SCRUB_TIMEOUT_S = 300.0
+from elastic_cp.protocol.storage.messages import Copy, ListFolders, Located
 
 
 @dataclasses.dataclass(frozen=True)
@@ -167,17 +165,6 @@ def _wanting(names: Iterable[str], inventory: Inventory, usable: Sequence[Member
         for name in names
         if len({member.machine for member in inventory.of(name) if member in counted}) < copies
     ]
-
-
-async def scrub(caller: Caller, files: Mapping[str, Stored], alive: Sequence[Member]) -> None:
-    """Has the holders read their copies, so that the next repair finds the damaged ones missing."""
-    held: dict[str, dict[str, int]] = defaultdict(dict)
-    for name, file in files.items():
-        for holder in file.holders:
-            held[holder][name] = file.checksum
-    await every(
-        ask(caller, node.address, Scrub(held[node.id]), SCRUB_TIMEOUT_S) for node in alive if node.id in held
-    )
 
 
 def folders_of(names: Iterable[str]) -> list[str]:
