@@ -107,3 +107,18 @@ def test_a_file_that_differs_between_the_client_and_the_machines_is_refused(site
     write_part(site.disks[1] / "stale" / "day.parquet", 1)
     with contextlib.chdir(tmp_path), pytest.raises(InputError, match="differs between this machine and"):
         submit(site, OWN / "stale")
+
+
+def test_a_folder_that_the_nodes_are_barred_from_is_sent_only_if_it_is_the_clients_own(site, tmp_path):
+    write_part(private := tmp_path / "private.parquet", 5)
+    write_part(site.data / "barred" / "0.parquet", 0)
+    (site.data / "barred" / "1.parquet").symlink_to(private)
+    (site.data / "barred" / "inner").symlink_to(tmp_path / "empty")
+    (tmp_path / "empty").mkdir()
+    assert rows_fitted(submit(site, site.data / "barred"), tmp_path / "out") == 2 * ROWS
+
+    week = spread(site, "linked")
+    for disk in site.disks:
+        (disk / "linked" / "late.parquet").symlink_to(private)
+    with contextlib.chdir(site.disks[0]), pytest.raises(ElasticError, match="m1, m2 may hold more"):
+        submit(site, week)

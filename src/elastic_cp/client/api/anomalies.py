@@ -14,8 +14,8 @@ from elastic_cp.client.api.warm_start import require_lists
 from elastic_cp.client.options import Location, checked, several
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.tables import as_paths
-from elastic_cp.client.verify.entries import files_of
 from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.margins import Margin, schema_for
 from elastic_cp.tensor.source import InputFile, InputOptions
@@ -50,7 +50,7 @@ def anomalies(
     with contextlib.ExitStack() as stack:
         paths = stack.enter_context(as_paths(data))
         if cluster is None:
-            return findings(results, by, _sum_here(files_of(result, paths), options, result.modes, modes))
+            return findings(results, by, _sum_here(local_files(paths), options, result.modes, modes))
         connected = cluster if isinstance(cluster, Cluster) else stack.enter_context(Cluster(cluster))
         return findings(results, by, connected.margin(paths, options, result.modes, modes))
 

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
-from elastic_cp import resources
+from elastic_cp import objects, resources
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
@@ -23,6 +23,7 @@ from elastic_cp.tensor.arrays import is_text
 from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.reading import Piece, pieces_of, read_schemas, read_whole
+from elastic_cp.tensor.input.search import was_taken
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode
 
 _SHARE_OF_MEMORY = 0.25
@@ -50,7 +51,12 @@ class Input:
 
 def files_of(result: ResultFolder, paths: Sequence[str]) -> list[InputFile]:
     """Listed as the result's job listed them."""
-    return local_files(paths, by_suffix=msgspec.convert(result.summary.options, InputOptions).first_edition)
+    options, patterns = (
+        msgspec.convert(result.summary.options, InputOptions),
+        list(map(objects.absolute, paths)),
+    )
+    files = local_files(paths, by_suffix=options.first_edition)
+    return [file for file in files if was_taken(options.reader_edition, patterns, file.path)] or files
 
 
 def _as_fitted(mode: Mode, result: ResultFolder) -> Mode:

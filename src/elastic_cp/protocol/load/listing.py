@@ -14,7 +14,7 @@ from elastic_cp.protocol.epochs.view import Hindrance, Stall, Superseded, View, 
 from elastic_cp.protocol.load import census, hung_reads
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.object_listing import list_in_shares
-from elastic_cp.tensor.input import files, reading
+from elastic_cp.tensor.input import files, reading, search
 from elastic_cp.tensor.source import InputFile, Schema
 
 OUTSIDER_TIMEOUT_S = 30.0
@@ -28,7 +28,9 @@ async def fixed_inputs(view: View) -> Inputs:
             raise Superseded
         return inputs
     hung_reads.note_reported(view)
-    sources = [Source(upload.file, upload=upload) for upload in record.uploads] or await _list(view)
+    sources = [Source(upload.file, upload=upload) for upload in record.uploads] or _as_submitted(
+        view, await _list(view)
+    )
     while True:  # Not a new listing, which would leave out a file that has just gone missing.
         try:
             await refuse_twins(sources, lambda s: view.call(readers(view, s)[0], m.HashInput(s)))
@@ -162,6 +164,13 @@ async def _describe(view: View, sources: list[Source]) -> Schema:
     start = view.writer.record.warm_start
     fitted = start.modes if start and view.spec.assigns else None
     return reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path), view.spec.options, fitted)
+
+
+def _as_submitted(view: View, sources: list[Source]) -> list[Source]:
+    """A job of an earlier release keeps its choice of files. An assignment only borrows its edition."""
+    spec = view.spec
+    kept = [each for each in sources if search.was_taken(spec.options.reader_edition, spec.inputs, each.name)]
+    return kept if kept and not spec.assigns else sources
 
 
 async def _list(view: View) -> list[Source]:

@@ -31,7 +31,7 @@ class Trouble(msgspec.Struct, frozen=True):
     is_fault: bool = True
     """Of a disk or a mount, which may pass. Otherwise a permission or a link is in the way."""
     nearest: tuple[str, Whereabouts] | None = None
-    """For those: what the machine could still look at."""
+    """For those: the folder that was named, or the deepest above it that the machine could look at."""
 
 
 class Listing(msgspec.Struct, frozen=True):

@@ -3,7 +3,7 @@
 import contextlib
 import os
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -88,15 +88,15 @@ class Reader:
         except InputError as error:
             if not (cause := access.unreadable_behind(error, latest)):
                 raise
-            return m.Listing(trouble=self._trouble(cause), outside=outside)
+            return m.Listing(trouble=self._trouble(cause, roots.values()), outside=outside)
 
-    def _trouble(self, cause: access.Unreadable) -> m.Trouble:
+    def _trouble(self, cause: access.Unreadable, roots: Iterable[str]) -> m.Trouble:
         def plain(text: str) -> str:
             return text.encode(errors="backslashreplace").decode()  # A file's name need not be valid UTF-8.
 
         if cause.is_fault:
             return m.Trouble(plain(census.fault_text(cause, self._host.me.machine)), plain(cause.path))
-        near = whereabouts.nearest(cause.path)
+        near = whereabouts.nearest(min([cause.path, *filter(partial(access.is_within, cause.path), roots)]))
         return m.Trouble(plain(str(cause)), plain(cause.path), False, (plain(near), whereabouts.of([near])))
 
     async def list_share(self, request: ListShare) -> tuple[int, list[InputFile]]:

@@ -5,18 +5,24 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from fnmatch import fnmatchcase
 from functools import cache
 from itertools import takewhile
 from pathlib import Path
 
 from elastic_cp import objects
+from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import lakes
-from elastic_cp.tensor.input.access import check_allowed as check_allowed
-from elastic_cp.tensor.input.access import entries, exists, is_folder
-from elastic_cp.tensor.input.access import is_allowed as is_allowed
-from elastic_cp.tensor.input.access import readable as readable
+from elastic_cp.tensor.input.access import (
+    check_allowed,
+    entries,
+    exists,
+    is_allowed,
+    is_folder,
+    is_within,
+    readable,
+)
 from elastic_cp.tensor.input.formats import PLAIN_TEXT, TABLE_SUFFIXES, suffix_of
 
 _NOT_DATA = re.compile(
@@ -26,6 +32,10 @@ _NOT_DATA = re.compile(
     r"|.*\.(md|rst|pdf|docx?|html?|png|jpe?g|svg|py|ipynb|r|sql|sh|log|ya?ml|toml|ini|cfg|crc|md5|sha\d+)"
 )
 """Notes, scripts and checksums. Any other file in a folder is read or refused."""
+_NOT_DATA_IN_SECOND_EDITION = re.compile(
+    r"(?i).*[-_.]((read_?me|licen[cs]e|notes?|notice|changelog|changes|(md5|sha\d+)sums|checksums)(\.txt)?"
+    r"|manifest)"
+)
 
 
 class Search:
@@ -50,7 +60,7 @@ class Search:
                 if (real := self._refuse_superseded(path)) != path:
                     linked.append(real)
                 yield path
-            elif (suffix := suffix_of(path)) in TABLE_SUFFIXES or suffix == suffix_of(pattern) in PLAIN_TEXT:
+            elif _was_data(1, pattern, path):
                 yield path
         lakes.refuse_by_names(linked)
 
@@ -58,15 +68,16 @@ class Search:
         """With their sizes. One listing serves for the glob, the folders and the marks of a lake's table."""
         check_allowed(root := fixed_part(pattern), self._allowed)
         with readable(pattern):
-            listed = objects.sizes_under(root)
-            if not listed and root == pattern and objects.is_object(root):
-                listed = {root: objects.Object(root).size}
+            listed = _under_or_at(root) if root == pattern else objects.sizes_under(root)
         names: dict[str, set[str]] = defaultdict(set)
         for url in listed:
             while len(url) > len(root):
                 url, name = url.rsplit("/", 1)
                 names[url].add(name)
-        found = {url: size for url, size in listed.items() if matches(pattern, url)}
+        named = pattern  # As on a disk, the part that exists as it is written has no wildcard.
+        while len(named) > len(root) and named not in names and named not in listed:
+            named = os.path.dirname(named)
+        found = {url: size for url, size in listed.items() if is_within(url, named) and matches(pattern, url)}
         for folder in {os.path.dirname(url) for url in found}:
             while folder not in self._plain_folders and is_allowed(folder, self._allowed) and "/" in folder:
                 if folder in names:
@@ -169,6 +180,11 @@ def matches(pattern: str, path: str) -> bool:
     return pattern == path or (_is_data(path, pattern) and _is_reached(pattern, path))
 
 
+def was_taken(edition: int, patterns: Sequence[str], path: str) -> bool:
+    """Whether readers of that edition would have listed a file that today's do."""
+    return edition > 2 or any(matches(each, path) and _was_data(edition, each, path) for each in patterns)
+
+
 def unmatched(patterns: Iterable[str], paths: Collection[str]) -> list[str]:
     """The patterns that none of the paths can have come from."""
     searched = (pattern for pattern in patterns if pattern not in paths)
@@ -197,6 +213,24 @@ def _content(path: str) -> bytes:
         return objects.get(path) if objects.is_url(path) else Path(path).read_bytes()
 
 
+def _under_or_at(url: str) -> dict[str, int]:
+    """A key can name a file and a folder at once. An empty object only stands for the folder."""
+    below = objects.sizes_under(url)
+    has_data = any(matches(url, each) for each in below)
+    # The keys may allow listings below the prefix alone.
+    with suppress(OSError) if has_data else nullcontext():
+        if "/" in url.removeprefix(objects.SCHEME) and objects.is_object(url):
+            size = objects.Object(url).size
+            if not has_data:
+                return {url: size}
+            if size:
+                raise InputError(
+                    f"{url}: this is both an object and a prefix with objects of its own. "
+                    f"Delete the one that is out of date, or name the prefix as '{url}/*'"
+                )
+    return below
+
+
 def _objects_in(prefix: str) -> list[str]:
     return [url[len(prefix) + 1 :] for url in objects.sizes_under(prefix)]
 
@@ -218,6 +252,15 @@ def _is_data(path: str, pattern: str) -> bool:
     if suffix in TABLE_SUFFIXES or (suffix and suffix == suffix_of(pattern)):
         return True
     return not _NOT_DATA.fullmatch(os.path.basename(path))
+
+
+def _was_data(edition: int, pattern: str, path: str) -> bool:
+    suffix = suffix_of(path)
+    if suffix in TABLE_SUFFIXES or suffix == suffix_of(pattern) in PLAIN_TEXT:
+        return True
+    return edition > 1 and (
+        pattern == path or not _NOT_DATA_IN_SECOND_EDITION.fullmatch(os.path.basename(path))
+    )
 
 
 def _is_reached(pattern: str, path: str) -> bool:
