@@ -359,7 +359,8 @@ async def test_a_divergence_returns_to_the_latest_version(world):
 
 @scenario()
 async def test_a_fit_that_keeps_diverging_fails_after_eight_setbacks(world):
-    job = await users.submit(world, divergences=9)
+    """With no version to show, since it diverges in its first step."""
+    job = await users.submit(world, divergences=9, exchanges=1)
     await users.until(world, lambda: world.records[job].ended, 120)
     record = world.records[job]
     assert (record.state, record.setbacks) == ("failed", 8) and "keeps diverging" in record.reason

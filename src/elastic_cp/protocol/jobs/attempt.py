@@ -65,6 +65,10 @@ class Attempt:
         view, writer = self.view, self._writer
         if ranks.are_fitted(writer.record):
             return await ranks.conclude(writer)
+        if writer.record.setbacks > ranks.MOST_SETBACKS + 1 and writer.record.latest:
+            return await ranks.end_given_up(writer)
+        if writer.record.setbacks > ranks.MOST_SETBACKS:
+            earned = "stopped"
         async with self._past_blind_machines():
             if self.inputs:
                 await loading.load(view, self.inputs)

@@ -37,7 +37,6 @@ from elastic_cp.protocol.train.messages import Ready, Sealed
 from elastic_cp.protocol.train.steps import Diverged
 from elastic_cp.protocol.train.versions import Outdone
 
-MOST_SETBACKS = 8
 MOST_INTERNAL_ERRORS = 3
 FRUITLESS_REST_S = 5.0
 BRIEF_EPOCH_S = 1.0
@@ -324,10 +323,12 @@ class Coordinator:
                 record, "the fit diverged; going back to the latest version with a smaller step"
             )
 
-        if self._writer.record.setbacks >= MOST_SETBACKS:
-            await self._fail("the fit keeps diverging, even with the smallest step", bad_input=False)
-        else:
+        if self._writer.record.setbacks < ranks.MOST_SETBACKS:
             await self._writer.write(change)
+        elif ranks.has_something_to_show(self._writer.record):
+            await self._writer.write(lambda record: ranks.given_up(self._writer, record))
+        else:
+            await self._fail("the fit keeps diverging, even with the smallest step", bad_input=False)
 
     async def _fail(self, reason: str, *, bad_input: bool) -> None:
         def change(record: JobRecord) -> JobRecord:

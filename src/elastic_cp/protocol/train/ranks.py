@@ -6,6 +6,9 @@ Rules:
   the kept versions, so a new coordinator needs nothing else.
 - Each rank's final version is kept. After the last, the one that predicts best is committed again as the
   job's latest, once its files have been found on live nodes.
+- A fit that keeps diverging ends as stopped on its best version, unless that would leave the job with nothing
+  better than the null model. That version is made the latest, and the next epoch refits its private rows. If
+  even that diverges, the epoch after it ends on the version as it stands.
 - The job has converged only if every rank has, since one that was cut short might have won.
 """
 
@@ -13,6 +16,8 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.core.records import JobRecord, Manifest, State
 from elastic_cp.protocol.epochs.view import JobWriter
+
+MOST_SETBACKS = 8
 
 
 def with_final(writer: JobWriter, record: JobRecord, manifest: Manifest, outcome: State) -> JobRecord:
@@ -23,6 +28,44 @@ def with_final(writer: JobWriter, record: JobRecord, manifest: Manifest, outcome
     record = replace(record, setbacks=0, rolled_back_in=record.epoch, waited_in=record.epoch)
     text = f"rank {manifest.rank} {outcome} at version {manifest.version}"
     return writer.noted(record.pruned(), f"{text}, with a predictive fit of {manifest.predictive_fit:.4f}")
+
+
+def has_something_to_show(record: JobRecord) -> bool:
+    if record.best is None or record.layout is None:
+        return False
+    return bool(record.finals) or record.layout.baseline.fit(record.best.score.loss) > 0
+
+
+def given_up(writer: JobWriter, record: JobRecord) -> JobRecord:
+    """The record once the fit has diverged too often to be trained on."""
+    best = record.best
+    assert best is not None
+    if best is not record.latest:
+        record = record.with_version(_again(record, best)).pruned()
+    record = replace(record, setbacks=record.setbacks + 1, rolled_back_in=record.epoch)
+    return writer.noted(record, f"the fit keeps diverging; stopping with version {best.version}, its best")
+
+
+async def end_given_up(writer: JobWriter) -> None:
+    def change(record: JobRecord) -> JobRecord:
+        assert record.latest is not None
+        return with_final(writer, record, _again(record, record.latest), "stopped")
+
+    await writer.write(change)
+
+
+def _again(record: JobRecord, earlier: Manifest) -> Manifest:
+    latest = record.latest
+    assert latest is not None
+    return replace(
+        earlier,
+        version=(record.version or 0) + 1,
+        epoch=record.epoch,
+        step=latest.step,
+        bytes_exchanged=latest.bytes_exchanged,
+        repeats=earlier.version,
+        undone_exchanges=latest.exchanges - earlier.exchanges + earlier.undone_exchanges,
+    )
 
 
 def are_fitted(record: JobRecord) -> bool:
