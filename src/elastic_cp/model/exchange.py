@@ -137,6 +137,10 @@ class Baseline(msgspec.Struct, frozen=True):
     null: float
     saturated: float
 
+    def possible(self, score: Score) -> Score:
+        """The sum of the blocks' scores. No model beats the saturated one, though an estimate may."""
+        return Score(max(score.loss, self.saturated), score.variance) if score.variance else score
+
     def fit(self, loss: float) -> float:
         """The share of deviance explained. A tensor that the null model fits exactly has none to explain."""
         deviance = self.null - self.saturated

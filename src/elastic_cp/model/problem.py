@@ -10,6 +10,9 @@ Method = Literal["elastic", "tied", "average", "sync"]
 on slow links and skewed grids, so choose it there. See journal/comparing-the-methods.md."""
 EPSILON = 1e-10
 """Added to the model under a logarithm, for counts and binary data, unless the tensor needs a smaller one."""
+Sampling = Literal["margins", "model"]
+"""What the cells follow from which the absent ones' cost is estimated. New jobs follow the model. What was
+stored without saying followed the margins, and is scored and verified so."""
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -52,6 +55,7 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     warm: bool = False
     """Whether the first center holds an earlier result's rows, in every mode but the slice mode."""
     epsilon: float = EPSILON
+    sampling: Sampling = "margins"
     assigning: bool = False
     """Whether only the slice mode is fitted, and the earlier rows stay as they are."""
     threads: int = 1

@@ -144,6 +144,8 @@ class Versions:
             abandon(scoring)
         if not math.isfinite(score.loss):
             raise Diverged
+        if layout.problem.sampling == "model":
+            score = layout.baseline.possible(score)
         await view.confirm()
         latest, found = view.writer.record.latest, view.writer.record.searches.get(len(sums[0]), Found())
         return Manifest(
@@ -172,7 +174,7 @@ class Versions:
                 except Refused as refusal:
                     if refusal.code != "disk":
                         raise
-                    view.obstacle = f"a version cannot be saved on two machines ({refusal})"
+                    view.obstacle = view.obstacle or f"a version cannot be saved on two machines ({refusal})"
                 await asyncio.sleep(SAVE_AGAIN_S)
             raise AssertionError
 
