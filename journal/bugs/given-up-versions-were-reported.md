@@ -10,3 +10,5 @@ Found by the check of clients' histories and by independent testing of storage (
 **Fix.** The record has `restarted_after`, and clients read `JobRecord.versions`. Emptying the history would have needed a second counter in every writer. A job that an earlier release restarted has no such number, and shows as before.
 
 **Test.** `tests/simulation/test_restarted_history.py`. No cost.
+
+**It broke a rule of the fault checker,** which was seen only when the fault tests ran afterwards. "Versions never go back" read "no version" as 0, and so had required the bug: that a restarted job go on naming the version that it had given up. The rule was replaced. A numbered version still never goes back. "None" is allowed only while a restart that was sent, and not refused, can have given up all that had been seen. A new rule forbids a given-up version after the restart's answer. Each has forgeries that it must catch.

@@ -244,6 +244,39 @@ def an_earlier_version_in_a_status(story):
     story.repeat(story.answer("status"))["reply"]["version"] -= 1
 
 
+def _restart(story, **changes):
+    """An hour after the job's last status, which it returns."""
+    status = story.answer("status")
+    story.repeat(status | {"kind": "restart", "reply": status["reply"] | {"version": None}} | changes)
+    return status
+
+
+def _later(story, status, hours, version):
+    times = {key: status[key] + 3600 * hours for key in ("t", "began")}
+    story.repeat(status, reply=status["reply"] | {"version": version}, **times)
+
+
+@breaks("P3 versions never go back")
+def no_version_without_a_restart(story):
+    _later(story, story.answer("status"), 2, None)
+
+
+@breaks("P3 versions never go back")
+def no_version_after_a_refused_restart(story):
+    _later(story, _restart(story, reply=None, error="it has a result"), 2, None)
+
+
+@breaks("P3 versions never go back")
+def no_version_after_the_restarted_job_had_one(story):
+    _later(story, status := _restart(story), 2, 1000)
+    _later(story, status, 3, None)
+
+
+@breaks("a restart gives up its versions")
+def a_version_from_before_a_restart(story):
+    _later(story, status := _restart(story), 2, status["reply"]["version"])
+
+
 @breaks("P3 versions are listed in order")
 def a_version_listed_twice(story):
     story.answer("versions")["reply"] *= 2

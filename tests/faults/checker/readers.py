@@ -16,7 +16,9 @@ def check(record, ledger, findings):
         events.sort(key=lambda event: event["t"])
         answered = [event for event in events if event["reply"] is not None]
         told = [event for event in answered if event["kind"] != "delete"]
-        _check_order(job, told, findings)
+        restarts = [event for event in events if event["kind"] == "restart"]
+        _check_order(job, told, restarts, findings)
+        _check_given_up(job, told, restarts, findings)
         _check_losses(job, told, ledger, findings)
         _check_ending(job, events, ledger, findings)
     for submit in record["submit"]:
@@ -37,20 +39,46 @@ def _version(event):
     return reply["version"] or 0
 
 
-def _check_order(job, told, findings):
-    """Across all clients: a call that begins after another has ended sees its version or a later one."""
-    newest, ended = 0, 0
+def _check_order(job, told, restarts, findings):
+    """Across all clients: a call that begins after another has ended sees its version or a later one.
+
+    It may see none only if a restart can have given up all that had been seen.
+    """
+    newest, ended, last_seen = 0, 0, -math.inf
     for event in sorted(told, key=lambda event: event["began"]):
         while told[ended]["t"] < event["began"]:
+            if _version(told[ended]):
+                last_seen = max(last_seen, told[ended]["began"])
             newest, ended = max(newest, _version(told[ended])), ended + 1
         detail = f"job {job}: {event['kind']} at {event['t']:.3f} gave {_version(event)}"
         if event["kind"] == "export" and event["version"] is not None:
             findings.require(_version(event) == event["version"], "P3 an export is the version asked", detail)
         else:
-            findings.require(_version(event) >= newest, "P3 versions never go back", f"{detail} < {newest}")
+            is_anew = not _version(event) and any(
+                each["began"] < event["t"] and last_seen < _done_by(each) for each in restarts
+            )
+            is_in_order = is_anew or _version(event) >= newest
+            findings.require(is_in_order, "P3 versions never go back", f"{detail} < {newest}")
         if event["kind"] == "versions":
             pairs = itertools.pairwise(line["version"] for line in event["reply"])
             findings.require(all(old < new for old, new in pairs), "P3 versions are listed in order", detail)
+
+
+def _done_by(restart):
+    """One that the ledger did not answer may land at any time. One that was refused gave nothing up."""
+    if restart["reply"] is not None:
+        return restart["t"]
+    return math.inf if "ledger" in restart["error"] else -math.inf
+
+
+def _check_given_up(job, told, restarts, findings):
+    for restart in (each for each in restarts if each["reply"] is not None):
+        given_up = max((_version(event) for event in told if event["t"] < restart["began"]), default=0)
+        for event in (each for each in told if each["began"] > restart["t"]):
+            lines = event["reply"] if event["kind"] == "versions" else [event["reply"]]
+            is_new = all(line["version"] is None or line["version"] > given_up for line in lines)
+            detail = f"job {job}: {event['kind']} at {event['t']:.3f}"
+            findings.require(is_new, "a restart gives up its versions", detail)
 
 
 def _check_losses(job, told, ledger, findings):
