@@ -156,6 +156,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         epsilon=layout.problem.epsilon,
         loss=manifest.score.loss,
         standard_error=manifest.score.variance**0.5,
+        sampling=layout.problem.sampling,
         null_loss=layout.baseline.null,
         saturated_loss=layout.baseline.saturated,
         fit=layout.baseline.fit(manifest.score.loss),

@@ -13,7 +13,7 @@ from elastic_cp.client.results.layout import SUMMARY
 from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
-from elastic_cp.model.problem import EPSILON
+from elastic_cp.model.problem import EPSILON, Sampling
 from elastic_cp.tensor.source import DateOrder, InputOptions
 
 FORMAT = 1
@@ -111,6 +111,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     epsilon: float = EPSILON
     loss: float
     standard_error: float
+    sampling: Sampling = "margins"
     null_loss: float
     saturated_loss: float
     fit: float
