@@ -10,6 +10,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.solvers import steps
 from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.units import unit_of
+from tests.model.exported import renumbered
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import boxes, congruence, events, fitted, full, partitioned, planted, total_loss
 
@@ -112,7 +113,9 @@ def test_a_warm_start_keeps_the_components_in_order_and_fits_new_labels(name, gr
     job = fitted(data, grid, earlier=earlier, rank=3, loss=name)
     assert_as_good_as_the_truth(job, name, data, truth)
     for r in range(3):
-        assert congruence(*([rows[:, [r]] for rows in factors] for factors in (job.factors(), truth))) > 0.85
+        assert (
+            congruence(*([rows[:, [r]] for rows in factors] for factors in (renumbered(job), truth))) > 0.85
+        )
 
 
 @pytest.mark.parametrize("name", ["gaussian", "gamma", "bernoulli-odds", "bernoulli-logit"])

@@ -11,6 +11,7 @@ from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.training import budget
 from tests.model.counts import cosines, draw_counts, draw_factors, poisson_loss
+from tests.model.exported import renumbered
 from tests.model.inprocess import Job, Partitioned
 
 SHAPE, RANK = (3000, 60, 24, 5), 6
@@ -117,7 +118,7 @@ def test_a_warm_start_keeps_the_order(grid):
     coords, values = draw_counts([draw_factors(SHAPE, RANK, seed=3)[0], *TRUTH[1:]], 90_000, seed=4)
     warm = job(Partitioned(coords, values, SHAPE, grid), earlier=earlier, rank=RANK - 2).run()
     assert warm.verdict is Verdict.CONVERGED
-    for before, after in zip(cold.factors()[1:], warm.factors()[1:], strict=True):
+    for before, after in zip(cold.factors()[1:], renumbered(warm)[1:], strict=True):
         assert np.diag(cosines(before, after)).min() > 0.95
 
 
@@ -248,7 +249,7 @@ def test_a_warm_start_leaves_a_local_optimum_and_keeps_the_other_numbers():
     assert job(tensor(), earlier=trapped, searchers=0).run().fit() < 0.97 * best_fit()
     finished = job(tensor(), earlier=trapped).run()
     assert_converged(finished)
-    assert np.diag(cosines(TRUTH[1], finished.factors()[1]))[3:].min() > 0.98
+    assert np.diag(cosines(TRUTH[1], renumbered(finished)[1]))[3:].min() > 0.98
 
 
 def test_a_large_tensor_is_searched_on_samples(monkeypatch):

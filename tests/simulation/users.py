@@ -14,7 +14,8 @@ from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputOptions
 from tests.simulation import counting, inputs
 from tests.simulation.checkers import Violation, rest
-from tests.simulation.checkers.center import LABELS, MARKS, as_labels
+from tests.simulation.checkers.center import LABELS, as_labels
+from tests.simulation.checkers.numbers import earlier_rows
 from tests.simulation.checkers.records import FINISHED
 
 PATIENCE_S = 180.0
@@ -156,8 +157,6 @@ async def _export_result(world, record):
 def _earlier():
     """A result that knows every other label."""
     modes = {}
-    for name, labels, marks in zip(inputs.MODES, LABELS, MARKS, strict=True):
-        rows = np.full((len(labels[::2]), counting.RANK), counting.FIRST_SERIAL, np.float32)
-        rows[:, 0] = [marks[label] for label in labels[::2]]
-        modes[name] = EarlierRows(as_labels(labels[::2]), rows)
+    for mode, name in enumerate(inputs.MODES):
+        modes[name] = EarlierRows(as_labels(LABELS[mode][::2]), earlier_rows(mode))
     return inputs.MODES, modes

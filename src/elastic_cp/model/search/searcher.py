@@ -10,7 +10,6 @@ from elastic_cp.model.search.annealing import AnnealingSearcher
 from elastic_cp.model.search.overgrowing import OvergrowingSearcher
 from elastic_cp.model.search.restarting import RestartingSearcher
 from elastic_cp.model.search.samples import Sample, searches_as_poisson
-from elastic_cp.model.search.stability import matched
 from elastic_cp.model.search.tournament import Trial
 
 
@@ -27,20 +26,4 @@ class Searcher(Protocol):
 def make_searcher(problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> Searcher:
     general = OvergrowingSearcher if loss_of(problem).signed else RestartingSearcher
     kind = AnnealingSearcher if searches_as_poisson(problem) else general
-    searcher = kind(problem, training, validation, margins)
-    return _KeepingNumbers(searcher) if problem.warm else searcher
-
-
-class _KeepingNumbers:
-    """For a warm start: each component takes the number of the parent's that it is most like."""
-
-    def __init__(self, searcher: Searcher) -> None:
-        self._searcher = searcher
-
-    def run(
-        self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
-    ) -> tuple[float, list[Array]]:
-        assert parent is not None
-        score, rows = self._searcher.run(trial, parent, stopped)
-        order, _ = matched(parent, rows)
-        return score, [each[:, order] for each in rows]
+    return kind(problem, training, validation, margins)

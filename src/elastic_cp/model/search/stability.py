@@ -14,7 +14,12 @@ from elastic_cp.model.block import Array
 def matched(model: Sequence[Array], other: Sequence[Array]) -> tuple[Array, Array]:
     """For each component of `model`, its own one of `other` and their likeness. The most alike pair first."""
     pairs = zip(map(_of_length_one, model), map(_of_length_one, other), strict=True)
-    likeness = np.abs(np.prod([own.T @ others for own, others in pairs], axis=0))
+    return paired(np.abs(np.prod([own.T @ others for own, others in pairs], axis=0)))
+
+
+def paired(likeness: Array) -> tuple[Array, Array]:
+    """For each row of a square matrix, a column of its own and the entry there. The largest entry first."""
+    likeness = likeness.copy()
     partners, found = np.zeros(len(likeness), np.int64), np.zeros(len(likeness))
     for _ in partners:
         component, partner = divmod(int(likeness.argmax()), len(likeness))

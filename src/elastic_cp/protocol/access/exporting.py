@@ -7,12 +7,16 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 from functools import partial
+from typing import NoReturn
 
 from msgspec.structs import replace
 
-from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.fetching import INVENTORY_TIMEOUT_S
+from elastic_cp.protocol.access.fetching import ExportStalled as ExportStalled
+from elastic_cp.protocol.access.numbering import kept_order
 from elastic_cp.protocol.access.parts import Parts
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import placement
@@ -32,14 +36,9 @@ from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 
 SHARDS_AT_ONCE = 128
-INVENTORY_TIMEOUT_S = 5.0
 GREETINGS_AT_ONCE = 16
 GREET_EVERY_S = 45.0
 """Well within the time after which an idle connection is closed."""
-
-
-class ExportStalled(ElasticError):
-    """No copy of some shard of the version can be reached."""
 
 
 @dataclass(frozen=True)
@@ -91,7 +90,7 @@ async def _export(
 
         return await patience.with_ledger(partial(control.update, job, change))
 
-    async def keep_holding() -> None:
+    async def keep_holding() -> NoReturn:
         nonlocal version
         version = manifest.version
         while True:
@@ -112,21 +111,26 @@ async def _export(
     assert layout is not None
     outcome = record.state if manifest is record.manifests[-1] and not manifest.outcome else manifest.outcome
 
-    async def describe() -> None:
-        await rendering.until_short_modes_written()
-        await destination.describe(exported)
+    async def render() -> Exported:
+        async def describe() -> None:
+            await rendering.until_short_modes_written()
+            await destination.describe(exported)
 
-    try:
-        parts = Parts(control, layout, manifest.shards, manifest.norms, destination.omit, destination.staging)
+        order = await kept_order(control, record, manifest, patience)
+        parts = Parts(
+            control, layout, manifest.shards, manifest.norms, order, destination.omit, destination.staging
+        )
         exported = Exported(record, layout, manifest, parts.weights, outcome == "converged", parts.order)
         rendering = _Rendering(control, job, manifest.version, parts, destination, patience)
-        work: list[Awaitable[object]] = [both(rendering.run(), describe())]
-        await first(*work, *([keep_holding()] if needs_hold else []))
+        await both(rendering.run(), describe())
+        return exported
+
+    try:
+        return await first(render(), *([keep_holding()] if needs_hold else []))
     finally:
         if needs_hold:
             with contextlib.suppress(InputError, LedgerUnavailable):
                 await control.update(job, release)
-    return exported
 
 
 async def keep_connected(control: Control) -> None:

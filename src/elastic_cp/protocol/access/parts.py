@@ -27,15 +27,17 @@ class Parts:
         layout: Layout,
         shards: Folder,
         norms: Sequence[Norms],
+        order: Sequence[int] | None = None,
         omit: Collection[str] = (),
         staging: str | None = None,
     ) -> None:
+        """Without an `order` of the components, the largest comes first."""
         names = [mode.name for mode in layout.schema.modes]
         if unknown := [name for name in omit if name not in names]:
             raise InputError(f"there is no mode {unknown[0]}; the modes are {', '.join(names)}")
         self._control, self._layout, self._staging = control, layout, staging
         self.shards, self.sources = shards, (shards, layout.dictionaries)
-        self.weights, self._scales, self.order = _normalise(layout, norms)
+        self.weights, self._scales, self.order = _normalise(layout, norms, order)
         self.folders = {mode: mode_folder(name) for mode, name in enumerate(names) if name not in omit}
 
     def wanted(self) -> set[int]:
@@ -90,12 +92,14 @@ class Parts:
         return {path: data for path, data in found.items() if data is None or len(data)}
 
 
-def _normalise(layout: Layout, sums: Sequence[Norms]) -> tuple[Array, Array, tuple[int, ...]]:
+def _normalise(
+    layout: Layout, sums: Sequence[Norms], given: Sequence[int] | None
+) -> tuple[Array, Array, tuple[int, ...]]:
     """The weights in their exported order, each mode's column scales, and that order."""
     if loss_named(layout.problem.settings.loss).nonnegative:
         norms = np.array([each.sums for each in sums])
     else:
         norms = np.sqrt([each.squares for each in sums])
     weights = norms.prod(axis=0)
-    order = np.arange(len(weights)) if layout.problem.warm else np.argsort(-weights, kind="stable")
+    order = np.argsort(-weights, kind="stable") if given is None else np.array(given)
     return weights[order], 1 / np.where(norms > 0, norms, np.inf), tuple(order.tolist())
