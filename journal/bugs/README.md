@@ -1,0 +1,129 @@
+# Bugs
+
+One file for each bug, or for several with one cause: who found it, how it showed, its cause, the fix, its test, what failed and what it cost.
+A case such as `storage-2` is a numbered find of the first independent testing (model-run), on `b34adea`. Bugs without one come from the project's records or from later testing.
+[Independent checks of the fixes](../checking-the-fixes.md) has the testers' verdicts.
+
+## Open, wholly or in part
+
+| Bug | Cases |
+|---|---|
+| [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
+| [`to_ktensor` shifts the indices of a FROSTT file in which one is unused](ktensor-shifts-indices.md) |  |
+| [A card's assignment depended on how other cards spelled a station](row-depends-on-others-spelling.md) |  |
+
+## No fix exists
+
+| Bug | Cases |
+|---|---|
+| [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) |  |
+| [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
+| [The files of a machine that has never joined are left out](a-machine-that-never-joined-is-not-waited-for.md) |  |
+| [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
+
+## Fixed
+
+| Bug | Cases |
+|---|---|
+| [An `on_status` that asked the cluster anything hung the export, and so did closing a Cluster under another thread](a-callback-hung-the-export.md) | clients-6 |
+| [A clone of a ledger host voted under the original's id](a-clone-of-a-ledger-host-voted-under-its-id.md) | operator-13 |
+| [A copy of a running local cluster joined the original](a-copy-of-a-local-cluster-joined-the-original.md) | operator-5 |
+| [One dead data folder blocked reading from the others](a-dead-data-folder-blocked-the-others.md) | storage-13 |
+| [A deposed leader's handlers never returned](a-deposed-leaders-handlers-never-returned.md) |  |
+| [A drain stalled a job that was loading, and waited for the save that it was meant to cure](a-drain-stalled-the-job-that-it-was-to-move.md) | storage-5, storage-10, operator-10 |
+| [A failed `assign --cluster` left its job and the uploaded cards](a-failed-assign-left-its-cards.md) | restore-13 |
+| [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
+| [A forked child that exited deleted its parent's only copy of a fit, or hung](a-forked-child-deleted-its-parents-fit.md) | clients-5 |
+| [A full disk kept a new machine from starting, and a local cluster from deleting](a-full-disk-kept-machines-and-local-clusters-from-starting.md) |  |
+| [A read that hung below a relay was waited for twice](a-hung-read-was-waited-for-twice.md) |  |
+| [A job failed as bad input when only its own share of the machines lacked a file](a-jobs-share-was-taken-for-all-machines.md) |  |
+| [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
+| [One S3 request that landed late destroyed or mixed results, and the export ended with 0](a-late-s3-request-destroyed-results.md) | clients-1 |
+| [A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back](a-leader-outlived-a-ledger-that-went-back.md) | restore-4, operator-9, history-8 |
+| [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) | operator-11 |
+| [A node that was away at a scrub kept its damaged copies for 12 more hours](a-node-that-was-away-missed-its-scrub.md) |  |
+| [With `https_proxy` set, the ledger never served](a-proxy-setting-stopped-the-ledger.md) |  |
+| [With all nodes down, a queued job was not shown as `stalled`](a-queued-job-without-nodes-was-not-stalled.md) |  |
+| [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
+| [A rolling restart failed an upload](a-rolling-restart-failed-an-upload.md) | storage-8 |
+| [A small warm-started job never said `loaded`](a-small-warm-job-never-said-loaded.md) | history-11 |
+| [A sum left out the machines that a new leader had not yet heard of](a-sum-trusted-a-new-leaders-list-of-nodes.md) |  |
+| [A `fit` that was suspended took its own sleep for a stall, and an export gave up on the ledger after 30 s](a-suspended-client-threw-its-fit-away.md) |  |
+| [After an upgrade, a job that had not been listed took other files than its release would](a-waiting-job-took-other-files-after-an-upgrade.md) |  |
+| [A warm export said that no component had changed, because two nodes were down](a-warm-export-said-that-nothing-changed.md) | history-6, clients-14, analyst-18 |
+| [A warm start gave a pattern that was still there another component's number](a-warm-start-renumbered-patterns.md) | analyst-12, fits-8 |
+| [A wiped machine was `up` before its copies were back, so replacing the next one lost jobs](a-wiped-machine-was-up-before-its-copies-were-back.md) |  |
+| [One wrong bit in one member's database gave wrong answers, and then split the ledger](a-wrong-bit-in-one-database-split-the-ledger.md) |  |
+| [An etcd that confirms a write before it is on disk was accepted](an-early-etcd-confirmed-writes-too-soon.md) | restore-8 |
+| [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
+| [A dead disk or an unreadable folder listed as "no files"](an-error-of-the-disk-listed-as-no-files.md) | storage-1, restore-5, input-16 |
+| [An early interrupt left a job with neither its id nor advice, and a closed terminal gave status 1](an-interrupt-left-a-job-unnamed.md) | clients-23 |
+| [An interrupted export to S3 left the cards' rows in open uploads](an-interrupted-s3-export-left-cards.md) | clients-7 |
+| [An open result answered from its replacement, and a command with another job's result](an-open-result-answered-from-its-replacement.md) | clients-2, clients-19, clients-22 |
+| [`anomalies --since` filtered by another column than `fit` did](anomalies-filtered-by-another-column.md) | analyst-11 |
+| [Restored backups of running hosts split the ledger](backups-of-running-hosts-split-the-ledger.md) | restore-1 |
+| [Brackets in a folder's name were taken for a wildcard](brackets-in-a-folders-name-were-a-wildcard.md) | input-13 |
+| [`cluster down` from outside a cluster's container killed other processes](cluster-down-killed-strangers.md) |  |
+| [Commands replaced a user's files, opened a private folder, or kept the dates that were to be left out](commands-replaced-files-that-they-had-not-written.md) | clients-21, restore-11, storage-16 |
+| [Equal copies were taken for a shared folder, so an absent machine's files were left out](copies-were-taken-for-a-shared-folder.md) |  |
+| [The dashboard showed the inputs' paths, and said "Recovered" too soon](dashboard-showed-paths.md) | pages-7 |
+| [`delete` left column names in the ledger, and file names if it was interrupted or raced the listing](delete-left-names-in-the-ledger.md) | restore-14 |
+| [Nearly full disks refused a job, and small disks accepted one that could never end](disks-were-judged-by-what-was-free.md) | storage-18, storage-6 |
+| [`link/../name` was read as another file than the one that every other program opens](dotdot-after-a-link-read-another-file.md) | clients-20 |
+| [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
+| [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
+| [Machines with one host name were taken for one disk](equal-host-names-were-taken-for-one-disk.md) | storage-9, operator-6 |
+| [A component that three cards made was not marked](few-cards-unwarned.md) | pages-2 |
+| [A restart with fewer nodes hid every copy of some files](fewer-nodes-hid-every-copy.md) | operator-8, storage-14 |
+| [After the ledger went back, nothing could remove the files of the jobs that it had lost](files-of-jobs-that-the-ledger-lost-stayed-for-good.md) | restore-12 |
+| [`cluster forget` succeeded and was undone](forget-was-undone.md) | design-5 |
+| [After `restart`, `status` and `result.json` reported the versions that had been given up](given-up-versions-were-reported.md) | history-10, storage-15 |
+| [A signal during `--overwrite` left the replaced result hidden, and half of it came back later](half-of-a-replaced-result-came-back.md) | clients-15 |
+| [Hosts that were replaced "one at a time", as the manual said, lost converged jobs](hosts-replaced-in-turn-lost-jobs.md) |  |
+| [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
+| [Ids that had been through floating point were merged or split](ids-rounded-by-floating-point.md) | input-4 |
+| [A warm start, `assign` and `anomalies` dropped options that they were to inherit](inherited-options-dropped.md) | input-6, analyst-4, analyst-7, analyst-15 |
+| [Keys without the right to delete passed the check of `--out s3://`, and failed only after the fit](keys-that-could-not-delete-failed-after-the-fit.md) |  |
+| [A loaded job failed because the holders of a block were late](late-holders-failed-a-loaded-job.md) | storage-17 |
+| [`fit` ignored a `--leave-out` list that came from a pipe or a generator](list-from-a-pipe-ignored.md) | input-9 |
+| [A `--leave-out` list in another case matched only in part, and `inspect` accepted one that matched nothing](list-matched-in-part.md) | input-25, input-15 |
+| [The metrics said `up 0` when a job was deleted during a scrape](metrics-down-after-delete.md) |  |
+| [`--missing -1` did nothing to Parquet integers](missing-ignored-in-typed-columns.md) | restore-9 |
+| [A name in object storage could mean two things, and the wrong objects were fitted](names-in-object-storage-were-read-two-ways.md) |  |
+| [Coordinates with narrow indices were fitted and could never be exported](narrow-indices-lost-the-fit.md) | clients-11 |
+| [`assign` and `anomalies` added up a new column of prices](new-column-of-prices-added-up.md) |  |
+| [Python objects in a table became memory addresses, or times in the wrong zone](objects-in-memory-misread.md) | clients-3, input-7 |
+| [One folder that could not be removed stopped a node's deleting for all later jobs](one-bad-folder-stopped-all-deleting.md) |  |
+| [One job's record could end every leader in turn, and a failing coordinator was restarted without a word](one-jobs-record-could-end-every-leader.md) | design-2, design-4 |
+| [A column whose type differed between files had each label twice](one-label-in-two-types.md) | input-3, input-23 |
+| [A part of one line was taken for a header, and a line of sizes for an entry](one-line-taken-for-a-header.md) | restore-10 |
+| [An I/O error on one machine's mount failed the job as bad input](one-machines-io-error-failed-the-job.md) | storage-3 |
+| [`007` and `7`, or `4120.1` and `4120.10`, became two labels without a word](one-number-under-two-labels.md) | input-17, input-21 |
+| [One old or foreign disk replaced a serving ledger](one-old-or-foreign-disk-replaced-a-serving-ledger.md) | operator-3, restore-3 |
+| [Ordinary files were refused with a wrong cause](ordinary-files-refused.md) | input-13 |
+| [`predict` did not read labels as `fit` had](predict-missed-labels.md) | clients-10 |
+| [Rare Parquet column types ended a job with an internal error](rare-column-types-crashed.md) | input-14 |
+| [A job's record, its list of files and the roster outgrew the ledger on a large cluster](record-outgrew-the-ledger.md) | design-2, design-1 |
+| [Removing etcd's own folder on two hosts founded a second ledger](removing-etcds-own-folder-founded-a-second-ledger.md) | restore-2 |
+| [Fetches had fixed time limits: too long for a paused node, and too short for a slow link](repair-waited-for-a-paused-node-and-never-ended-on-a-slow-link.md) | history-3, history-9, storage-11 |
+| [`result.json` was synced by a descriptor that need not see the write's error](result-json-was-synced-by-another-descriptor.md) |  |
+| [`cluster resume` set the sound logs aside for an heir that could not start](resume-gave-up-sound-logs-for-an-heir-that-could-not-start.md) | operator-2 |
+| [A row number that restarted in each file became a mode](row-number-as-a-mode.md) | input-22 |
+| [Two stray quotes swallowed every row between them](rows-swallowed-by-stray-quotes.md) | input-1 |
+| [While S3 was throttling, `--stall-timeout` and signals were ignored, and renewed keys were never taken up](s3-throttling-ignored-timeouts-and-signals.md) | clients-8, clients-9 |
+| [`status` said "safe to stop" of machines that jobs or the ledger still needed](safe-to-stop-was-said-too-soon.md) | history-1, storage-2, operator-1, operator-10, design-6 |
+| [A second header that differed by a byte was fitted as a row](second-header-read-as-a-row.md) | input-5 |
+| [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
+| [`status` advised giving up the very host that it ran on](status-advised-giving-up-the-host-that-it-ran-on.md) | operator-4 |
+| [Superseded files were fitted through a link, and from Databricks' folders](superseded-files-behind-links-and-commits.md) | input-18 |
+| [The client sent only its own part of the input, or nothing](the-clients-files-were-not-compared.md) | history-2, storage-4, clients-12 |
+| [Run twice, the weekly script started from its own week and overwrote it](the-weekly-script-overwrote-its-own-week.md) | restore-6 |
+| [`1.200` beside `3,5` was read as 1.2, unless the delimiter was a semicolon](thousands-read-as-a-fraction.md) | input-19 |
+| [`--method tied --pull 0` ended with an internal error](tied-pull-of-zero.md) | fits-7 |
+| [Times were moved to another hour or day by the way that their format was matched](times-in-the-wrong-hour.md) | input-2, input-8, input-19 |
+| [Two running machines with one name were taken for one, and a partial tensor converged](two-running-machines-shared-a-name.md) | operator-6 |
+| [`drain --undo` and `forget` of a machine left its nodes drained](undoing-a-drain-left-nodes-drained.md) |  |
+| [`verify` failed untouched results that fit closely, or whose rows cancel](verify-failed-right-results.md) | clients-16, fits-3 |
+| [`verify` passed an infinite loss, and `--from-parts` a damaged result](verify-passed-damaged-results.md) | clients-4, restore-7 |
+| [A job that waited through an upgrade failed on a question that its release did not ask](waiting-job-asked-new-questions.md) |  |
+| [A stretch of zero bytes deep in a text file hid the rows that it had replaced](zero-bytes-hid-rows.md) | input-12 |
