@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 import socket
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -11,16 +10,18 @@ from typing import Any
 from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.connection import Connection
 from elastic_cp.cluster.network.frames import Kind, Message
-from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import codec
-from elastic_cp.protocol.core.ports import Refused, Request
+from elastic_cp.protocol.core.ports import Request
+from elastic_cp.protocol.core.refusals import refusal_of
 
 Handler = Callable[[Request[Any]], Awaitable[Any]]
 
 CALLER_SILENCE_S = 240.0
 """Callers judge silence. A server only has to free, some day, the connections of those that vanished."""
-
-log = logging.getLogger(__name__)
+MOST_REPEATS = 4
+"""Of a packet of a reply, which take 3 s or more. Its caller cannot judge that: a path that loses only large
+packets still answers its probes."""
+LOOK_EVERY_S = 0.5
 
 
 @contextlib.asynccontextmanager
@@ -61,10 +62,13 @@ class _Caller(Connection):
         self._handler = handler
         self._callers = callers
         self._tasks = tasks
+        self._is_watched = tls is None  # Loopback loses nothing.
+        self._replying = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._callers.add(self)
         super().connection_made(transport)
+        self._watch()  # A certificate takes a large packet too.
 
     def on_close(self, reason: BaseException) -> None:
         self._callers.discard(self)
@@ -80,17 +84,37 @@ class _Caller(Connection):
         method = message.method.decode(errors="replace")
         try:
             reply = await self._handler(codec.loads(message.body, Request.kinds[method]))
-            await self.send(message.call, Kind.REPLY, b"", codec.buffers(reply))
+            await self._reply(message.call, Kind.REPLY, reply)
             return
-        except Refused as error:
-            code, text = error.code, str(error)
-        except InputError as error:
-            code, text = "input", str(error)
         except (Exception, asyncio.CancelledError) as error:
             # A handler that awaited something cancelled must still answer, or its caller waits for ever.
             if isinstance(error, asyncio.CancelledError) and self.closed:
                 raise
-            log.exception("%s failed", method)
-            code, text = "internal", f"{method} failed: {type(error).__name__}: {error}"
-        text = text.encode(errors="backslashreplace").decode()  # A file's name need not be valid UTF-8.
-        await self.send(message.call, Kind.REFUSAL, b"", codec.buffers((code, text)))
+            refusal = refusal_of(error, method)
+        await self._reply(message.call, Kind.REFUSAL, (refusal.code, str(refusal)))
+
+    async def _reply(self, call: int, kind: Kind, value: object) -> None:
+        self._watch()
+        self._replying += 1
+        try:
+            await self.send(call, kind, b"", codec.buffers(value))
+        finally:
+            self._replying -= 1
+
+    def _watch(self) -> None:
+        if not self._is_watched:
+            self._is_watched = True
+            asyncio.get_running_loop().call_later(LOOK_EVERY_S, self._look)
+
+    def _look(self) -> None:
+        """Resets a connection whose replies do not get through, so that its calls fail."""
+        self._is_watched = False
+        if self.closed or self._stream is None or self._stream.is_closing():
+            return
+        sock = self._stream.get_extra_info("socket")
+        is_sending, repeats = sockets.sending(sock)
+        if repeats >= MOST_REPEATS:
+            sockets.reset_on_close(sock)
+            self.close(TimeoutError("a reply does not get through"))
+        elif is_sending or self._replying or self._handshake is not None:
+            self._watch()

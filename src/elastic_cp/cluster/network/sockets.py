@@ -1,12 +1,15 @@
 """Addresses, and the socket options that make the kernel notice a silent peer."""
 
 import socket
+import struct
 import sys
 
 from elastic_cp.errors import InputError
 
 BACKLOG = 4096
 """Every node of a large cluster may connect at the same moment."""
+_TCP_INFO = struct.Struct("2xB21xI116xI")
+"""`tcpi_retransmits`, `tcpi_unacked` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`."""
 
 
 def join_address(host: str, port: int) -> str:
@@ -40,3 +43,20 @@ def watch(sock: socket.socket, silence_s: float) -> None:
 
 def stop_probing(sock: socket.socket) -> None:
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
+
+
+def sending(sock: socket.socket) -> tuple[bool, int]:
+    """Whether data has yet to be acknowledged, and how often in a row the oldest has been sent again.
+
+    A peer that merely does not read is no cause of repeats.
+    """
+    if sys.platform != "linux":
+        return False, 0
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    repeats, unacknowledged, unsent = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+    return bool(unacknowledged or unsent), repeats
+
+
+def reset_on_close(sock: socket.socket) -> None:
+    """Otherwise the news of the end would wait behind the data that does not get through."""
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

@@ -6,6 +6,7 @@ import itertools
 import resource
 import socket
 import ssl
+import time
 from collections.abc import Callable
 from typing import TypeVar, cast
 
@@ -20,6 +21,8 @@ T = TypeVar("T")
 
 IDLE_S = 120.0
 SWEEP_S = 2.0
+PROMPT_RESET_S = 2.5
+"""A later one is the peer giving up on its reply."""
 SPARE_FILES = 256
 """Of the limit on open files, connections leave this many, or half. 1,024 is too few for two to 512 nodes."""
 
@@ -38,9 +41,10 @@ class TcpNetwork:
 
     async def call(self, address: str, request: Request[T]) -> T:
         body = codec.buffers(request)
-        was_open = (address, request.urgent) in self._lines
+        was_open, began = (address, request.urgent) in self._lines, time.monotonic()
         line, reply = await self._attempt(address, request, body)
-        if reply is None and was_open and isinstance(line.failure, ConnectionResetError | BrokenPipeError):
+        was_reset = reply is None and isinstance(line.failure, ConnectionResetError | BrokenPipeError)
+        if was_reset and was_open and time.monotonic() - began < PROMPT_RESET_S:
             # The connection was to the machine's earlier life, which says nothing of the present one.
             line, reply = await self._attempt(address, request, body)
         if reply is None:

@@ -1,7 +1,6 @@
 """The life of one node's process: claim the folder, listen, build the Host, run the Node."""
 
 import logging
-import logging.handlers
 import math
 import os
 import secrets
@@ -20,11 +19,11 @@ from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.server import serve
 from elastic_cp.cluster.processes.launch import NodePlan
+from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.cluster.storage import disk
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
 
-LOG_BYTES = 2 << 20
 SWITCH_INTERVAL_S = 0.0005
 """The loop gives up the interpreter lock for each TLS record, and may wait this long to get it back."""
 
@@ -58,7 +57,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         home=f"{plan.advertise} {Path(plan.data_dir).parent.resolve()}",
     )
     disk.claim(Path(me.data_dir), me)
-    _log_to(Path(me.data_dir, "node.log"))
+    log_to(Path(me.data_dir, "node.log"))
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     objects.usual_patience_s, objects.has_answered = math.inf, True
 
@@ -86,15 +85,3 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         release_memory=resources.release_memory,
         disk_bytes=shutil.disk_usage(me.data_dir).total,
     )
-
-
-def _log_to(path: Path) -> None:
-    handler = logging.handlers.RotatingFileHandler(path, maxBytes=LOG_BYTES, backupCount=1, encoding="utf-8")
-    logging.basicConfig(
-        level=logging.INFO,
-        format="%(asctime)s %(levelname)s %(name)s: %(message)s",
-        handlers=[handler],
-        force=True,
-    )
-    logging.captureWarnings(True)
-    logging.raiseExceptions = False  # A full disk must not turn every line into a traceback on stderr.
