@@ -128,8 +128,8 @@ class Disk:
         file = None if self._platter.broken else self._platter.files.get(name)
         return inputs.real_path(name, file.content() if file and not file.unreadable else None)
 
-    def free_bytes(self):
-        return self._platter.free_bytes()
+    async def free_bytes(self):
+        return await self._run(self._platter.free_bytes, share=0.02)
 
     def _run(self, work, share):
         self._process.check()

@@ -6,12 +6,11 @@ it reorders, repeats, and delivers to whoever has the address by then.
 """
 
 import asyncio
-import traceback
 from dataclasses import dataclass
 
-from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import codec
-from elastic_cp.protocol.core.ports import Refused, Request, Unreachable
+from elastic_cp.protocol.core.ports import Request, Unreachable
+from elastic_cp.protocol.core.refusals import refusal_of
 from tests.simulation.loop import settle
 
 RETRANSMIT_S = 0.3
@@ -112,14 +111,9 @@ class Wires:
         process.check()
         try:
             reply = codec.dumps(await node.handle(codec.loads(flight.body, type(request))))
-        except Refused as error:
-            reply = Refused(error.code, str(error))
-        except InputError as error:
-            reply = Refused("input", str(error))
         except (Exception, asyncio.CancelledError) as error:
             process.check()
-            self._world.complain(f"{process} failed at {flight.kind}:\n{traceback.format_exc()}")
-            reply = Refused("internal", repr(error))
+            reply = refusal_of(error, flight.kind)  # It logs a bug, which is a complaint.
         process.check()
         if not wanted:
             return

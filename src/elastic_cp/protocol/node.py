@@ -12,14 +12,14 @@ from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
 from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
-from elastic_cp.protocol.core.peers import Greet, GreetUrgently, Peers, ask
+from elastic_cp.protocol.core.peers import Greet, GreetUrgently, Peers, TryPath, ask
 from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import every, now
+from elastic_cp.protocol.core.tasks import both, every, now
 from elastic_cp.protocol.core.timeline import GetTimeline, NodeTimeline, Timelines, span
 from elastic_cp.protocol.core.watched_disk import WatchedDisk
-from elastic_cp.protocol.epochs.messages import Confirm, Open, Opened
+from elastic_cp.protocol.epochs.messages import Confirm, GetRoom, Open, Opened
 from elastic_cp.protocol.epochs.session import HeldBlock, KeptRows, Session
 from elastic_cp.protocol.jobs.election import Election
 from elastic_cp.protocol.jobs.leader import Leader
@@ -57,6 +57,10 @@ log = logging.getLogger(__name__)
 
 async def _acknowledge(_: Request[None]) -> None:
     pass
+
+
+async def _send_back(request: TryPath) -> bytes:
+    return request.padding
 
 
 class Roles:
@@ -163,7 +167,9 @@ class Node:
             storage.Sweep: self._pass_sweep_on,
             Greet: _acknowledge,
             GreetUrgently: _acknowledge,
+            TryPath: _send_back,
             Open: self._open,
+            GetRoom: self._room,
             train.StageAndRead: self._stage_and_read,
             storage.Put: self._store.put,
             storage.Get: self._store.get,
@@ -227,6 +233,13 @@ class Node:
     async def _probe(self, _: Probe) -> Member:
         return self._host.me
 
+    async def _room(self, _: GetRoom) -> int:
+        """A node whose disk has failed can still work, and others keep its files."""
+        try:
+            return await self._host.disk.free_bytes()
+        except OSError:
+            return 0
+
     async def _pass_sweep_on(self, request: storage.Sweep) -> dict[str, storage.Retention]:
         try:
             return await self._retentions.of(request)
@@ -262,12 +275,15 @@ class Node:
             )
             session = Session(request, self._host, self._peers, self._store, self._numerics, blocks, kept)
             roles = self._roles[job] = Roles(session, self._reader, drafts, searches)
-        files = await ask(self._peers, self._host.me.address, request.listing, request.listing_timeout_s)
+        me, timeout_s = self._host.me.address, request.listing_timeout_s
+        files, free_bytes = await both(
+            ask(self._peers, me, request.listing, timeout_s), ask(self._peers, me, GetRoom(), timeout_s)
+        )
         held, reader = tuple(roles.session.blocks), self._reader
         positions = {block: rows.position for block, rows in roles.session.kept.items()}
         return Opened(
             held,
-            self._store.free_bytes(),
+            free_bytes or 0,
             reader.hung(),
             reader.patience_s,
             roles.drafts.report(),

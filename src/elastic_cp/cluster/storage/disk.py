@@ -100,8 +100,8 @@ class FolderDisk:
     def path(self, name: str) -> str:
         return str(self._locate(name))
 
-    def free_bytes(self) -> int:
-        return shutil.disk_usage(self._root).free
+    async def free_bytes(self) -> int:
+        return (await self._off_loop(shutil.disk_usage, self._root)).free
 
     def _locate(self, name: str) -> Path:
         parts = name.removesuffix("/").split("/")

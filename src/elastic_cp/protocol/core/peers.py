@@ -12,6 +12,7 @@ from typing import Any, Protocol, TypeVar
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
+from elastic_cp.protocol.core.refusals import refusal_of
 from elastic_cp.protocol.core.tasks import abandon, now
 
 T = TypeVar("T")
@@ -19,6 +20,8 @@ T = TypeVar("T")
 FIRST_RETRY_S = 0.05
 LONGEST_RETRY_S = 0.5
 CUT_SILENCES = 4
+TRIAL_BYTES = 10_000
+"""More than a jumbo frame holds."""
 
 log = logging.getLogger(__name__)
 
@@ -31,6 +34,12 @@ class GreetUrgently(Request[None], frozen=True):
     """The same for the connection of urgent requests."""
 
     urgent = True
+
+
+class TryPath(Request[bytes], frozen=True):
+    """Shows that large packets get through both ways, which a greeting does not."""
+
+    padding: bytes = bytes(TRIAL_BYTES)
 
 
 class Caller(Protocol):
@@ -77,8 +86,8 @@ class Peers:
             return await self._host.network.call(address, request)
         try:
             reply: T = await self._handle(request)
-        except InputError as error:
-            raise Refused("input", str(error)) from None
+        except Exception as error:
+            raise refusal_of(error, type(request).__name__) from None
         return reply
 
     async def call_or_avoid(self, address: str, request: Request[T]) -> T:
@@ -124,13 +133,14 @@ class Peers:
 
     async def _avoid(self, address: str) -> None:
         with contextlib.suppress(Unreachable, Refused):
-            await self.press(address, Greet())
+            await self.press(address, TryPath())
         del self._avoided[address]
 
     async def _greet(self, key: object, address: str, *, urgent: bool) -> None:
         """A repeat may rightly wait long for its answer. A greeting after it shows that it got through."""
         with contextlib.suppress(Unreachable, Refused):
-            await self.call(address, GreetUrgently() if urgent else Greet())
+            greeting: Request[Any] = GreetUrgently() if urgent else TryPath()
+            await self.call(address, greeting)
             self._failing.pop(key, None)
 
     def unreachable(self) -> tuple[str, ...]:

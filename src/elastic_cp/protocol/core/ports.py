@@ -112,7 +112,7 @@ class Disk(Protocol):
     def path(self, name: str) -> str:
         """Where readers of input files find a file."""
 
-    def free_bytes(self) -> int: ...
+    async def free_bytes(self) -> int: ...
 
 
 class Threads(Protocol):

@@ -262,6 +262,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     submitted_at: float
     spec: Spec | None
     """None once the job is deleted. The record stays, so that a returning node learns of the deletion."""
+    turn: int = 0
+    """Its number among the ledger's submissions, since clients' clocks differ. 0 from an earlier release."""
     state: State = "queued"
     reason: str | None = None
     bad_input: bool = False

@@ -113,14 +113,15 @@ class Registry:
                 await asyncio.sleep(0)  # A leader must go on answering heartbeats.
         self._jobs = known
         records = [each for _, each in known.values() if isinstance(each, JobRecord)]
-        records.sort(key=lambda record: (record.submitted_at, record.id))
+        records.sort(key=lambda record: (record.turn, record.submitted_at, record.id))
         unreadable = {
             key.removeprefix("jobs/"): why for key, (_, why) in known.items() if isinstance(why, str)
         }
         return {record.id: record for record in records}, unreadable
 
     async def create_job(self, record: JobRecord) -> JobRecord:
-        return await self._swap(f"jobs/{record.id}", JobRecord, lambda found: found or record)
+        numbered = replace(record, turn=await self._swap("turn", int, lambda last: (last or 0) + 1))
+        return await self._swap(f"jobs/{record.id}", JobRecord, lambda found: found or numbered)
 
     async def update_job(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
         """Applies `change` to the current record exactly once. If it raises, nothing is written."""

@@ -1,15 +1,19 @@
 """Turns a disk that hangs into one that fails, which the rest of the protocol gets round."""
 
 import errno
+import math
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from elastic_cp.protocol.core.ports import Disk
+from elastic_cp.protocol.core.tasks import now
 from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, OnStep, Overdue, Watchdog
 
 T = TypeVar("T")
 
 FIRST_PATIENCE_S = 60.0
+DISTRUST_S = 60.0
+"""How long a failed write counts. A disk that is read-only or over its quota still reports free bytes."""
 
 
 class WatchedDisk:
@@ -19,9 +23,16 @@ class WatchedDisk:
         self._disk = disk
         self._watchdog = Watchdog(FIRST_PATIENCE_S)
         self._writing_bytes = 0
+        self._failed_at = -math.inf
 
     async def write(self, name: str, data: bytes | memoryview) -> None:
-        await self._watch(lambda: self._disk.write(name, data), len(data))
+        try:
+            await self._watch(lambda: self._disk.write(name, data), len(data))
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                self._failed_at = now()
+            raise
+        self._failed_at = -math.inf
 
     async def read(self, name: str) -> bytes | None:
         return await self._watch(lambda: self._disk.read(name))
@@ -35,9 +46,8 @@ class WatchedDisk:
     def path(self, name: str) -> str:
         return self._disk.path(name)
 
-    def free_bytes(self) -> int:
-        self._refuse_if_overdue()
-        return self._disk.free_bytes()
+    async def free_bytes(self) -> int:
+        return 0 if now() - self._failed_at < DISTRUST_S else await self._watch(self._disk.free_bytes)
 
     def _refuse_if_overdue(self) -> None:
         if self._watchdog.overdue():

@@ -5,6 +5,7 @@ busy nodes. Each kind starts in order: loaded jobs first, then the rest as they 
 """
 
 import asyncio
+import itertools
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -56,10 +57,18 @@ class Share:
     workers: list[Member]
     keepers: list[Member]
     """Not the mere readers, whose disks belong to other jobs."""
+    refuges: list[Member] = field(default_factory=list)
+    """Keepers that every node may turn to, since its usual ones have refused a file."""
 
     @classmethod
     def of_all(cls, usable: list[Member]) -> "Share":
         return cls(usable, [node for node in usable if node.works], usable)
+
+    def with_refuges(self, refuges: list[Member]) -> "Share":
+        members, keepers = (
+            sorted({*nodes, *refuges}, key=attrgetter("id")) for nodes in (self.members, self.keepers)
+        )
+        return Share(members, self.workers, keepers, refuges)
 
 
 @dataclass
@@ -70,6 +79,7 @@ class Claim:
     sources: Sequence[Source] = ()
     wants_all: bool = False
     """The job has stalled on a share."""
+    refuges: list[Member] = field(default_factory=list)
     share: Share | None = None
     waits: bool = False
     """It has asked for a share in vain, or an earlier leader had it. Only then does it hold up small jobs."""
@@ -77,10 +87,13 @@ class Claim:
     """Bytes by host, that it holds or waits for."""
     used: set[str] = field(default_factory=set)
     """The nodes of all its shares."""
+    loan: int = 0
+    """A loan's number, from 1. It comes after the jobs that the leader knew of when it was asked for."""
 
     @property
-    def order(self) -> tuple[bool, float, str]:
-        return self.record.layout is None, self.record.submitted_at, self.record.id
+    def order(self) -> tuple[bool, int, int, float, str]:
+        record = self.record
+        return record.layout is None, record.turn, self.loan, record.submitted_at, record.id
 
     @property
     def workers(self) -> set[str]:
@@ -100,6 +113,7 @@ class Allocation:
         self._members, self._leader = members, leader
         self._line: dict[str, Claim] = {}
         self._freed = Signal()
+        self._last_turn, self._loans = 0, itertools.count(1)
         self._loan_ends: dict[str, asyncio.TimerHandle] = {}
         self._crowds: list[tuple[float, int]] = []
         """When a job lately started beside others, and how many nodes the small ones then kept busy."""
@@ -108,6 +122,7 @@ class Allocation:
 
     def join(self, claim: Claim) -> None:
         self._line[claim.record.id] = claim
+        self._last_turn = max(self._last_turn, claim.record.turn)
         self._freed.notify()
 
     def leave(self, claim: Claim) -> None:
@@ -168,13 +183,15 @@ class Allocation:
                 self._crowds.append((now(), crowd))
             self._freed.notify()  # The next in line may fit too.
         claim.share = everyone if len(workers) == most else _around(workers, ranked, claim)
+        if refuges := list(filter(self._members.is_usable, claim.refuges)):
+            claim.share = claim.share.with_refuges(refuges)
         claim.used.update(node.id for node in claim.share.members)
         return claim.share
 
     def lend(self, request: Borrow) -> Loan:
         """The ledger knows nothing of a loan, so it ends by itself when its client has gone."""
-        record = JobRecord(id=request.name, submitted_at=request.asked_at, spec=None)
-        claim = self._line.setdefault(record.id, Claim(record, request.sources))
+        record = JobRecord(id=request.name, submitted_at=request.asked_at, spec=None, turn=self._last_turn)
+        claim = self._line.setdefault(record.id, Claim(record, request.sources, loan=next(self._loans)))
 
         def end() -> None:
             del self._loan_ends[record.id]

@@ -68,3 +68,7 @@ class Confirm(Request[None], frozen=True):
     """Answered only by the incarnation that opened the epoch, so its acknowledgements still stand."""
 
     epoch: Epoch
+
+
+class GetRoom(Request[int], frozen=True):
+    """The free bytes of a node's disk. None count as free on one that has just failed a write."""

@@ -2,24 +2,55 @@
 
 An epoch costs a write to the ledger, and may read all the input again. So a job that waits for a node or a
 file only watches for it, and one whose obstacle cannot be watched tries again ever more rarely.
+
+Such a try proves nothing until it gets further than the last. Until then a job that keeps meeting an obstacle
+goes on showing it, or each try would restart the clock of whoever waits for the stall to end.
 """
 
 import asyncio
+import math
 
+from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import first
-from elastic_cp.protocol.epochs.view import Hindrance, Stall, View
+from elastic_cp.protocol.epochs import refuges
+from elastic_cp.protocol.epochs.view import Hindrance, JobWriter, Stall, View
 
 LOOK_EVERY_S = 5.0
 FIRST_RETRY_S = 5.0
 LONGEST_RETRY_S = 60.0
+LEAST_DOUBT_S = 3.0
 
 
 class Stalls:
-    def __init__(self) -> None:
+    def __init__(self, writer: JobWriter) -> None:
+        self._writer = writer
         self._retry_s = FIRST_RETRY_S
+        self._reached: object = None
+        """How far the job had come when it was last hindered."""
+        self._reason = ""
+        self._tried_at = self._doubted_for_s = 0.0
+        """Of the latest try, by the job's own time."""
+        self._room_bytes = math.inf
 
-    def reset(self) -> None:
-        self._retry_s = FIRST_RETRY_S
+    def note(self, reason: str, room_bytes: float = math.inf) -> None:
+        """A try has been hindered. If by full disks, `room_bytes` is what two machines had left."""
+        reached, time = _reached(self._writer.record), self._writer.seconds()
+        if reached == self._reached:
+            self._doubted_for_s = LEAST_DOUBT_S + 2 * (time - self._tried_at)
+        else:
+            self._retry_s, self._doubted_for_s = FIRST_RETRY_S, 0.0
+        self._reached, self._reason, self._tried_at, self._room_bytes = reached, reason, time, room_bytes
+
+    def expected(self, view: View) -> str | None:
+        """The obstacle that the try in this view is likely to meet again."""
+        if (
+            not self._doubted_for_s
+            or _reached(self._writer.record) != self._reached
+            or self._writer.seconds() - self._tried_at >= self._doubted_for_s
+        ):
+            return None
+        room = refuges.on_two_machines({node: opened.free_bytes for node, opened in view.opened.items()})
+        return None if room > 2 * self._room_bytes + refuges.LEAST_ROOM_BYTES else self._reason
 
     async def wait_out(self, stall: Stall, view: View) -> None:
         """`view` is the one that met the stall."""
@@ -27,10 +58,19 @@ class Stalls:
         causes = [members.changed.until(lambda: members.generation != view.generation)]
         if view.opened:  # Otherwise there were too few nodes, and no file would help.
             causes.append(_until_a_copy_appears(view))
-        if isinstance(stall, Hindrance):
+        if not isinstance(stall, Hindrance):
+            self._reached = None
+        else:
             causes.append(asyncio.sleep(self._retry_s))
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
         await first(*causes)
+        self._tried_at = self._writer.seconds()
+
+
+def _reached(record: JobRecord) -> object:
+    """Changes with every piece of work that the ledger keeps."""
+    searched = [(found.standings.generations, found.standings.done) for found in record.searches.values()]
+    return record.layout is None, searched, record.version
 
 
 async def _until_a_copy_appears(view: View) -> None:

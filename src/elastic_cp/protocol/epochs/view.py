@@ -18,10 +18,12 @@ from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Epoch, Host, Member, Request
 from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Phase, Spec, State, Stored
+from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import Signal, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs import messages as m
+from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.allocation import Allocation, Claim, Share
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
@@ -100,6 +102,9 @@ class JobWriter:
     def record(self) -> JobRecord:
         return self._claim.record
 
+    def take_refuge(self, nodes: list[Member]) -> None:
+        self._claim.refuges = nodes
+
     def enter(self, phase: str) -> None:
         self._book()
         if phase != self.phase:
@@ -144,6 +149,8 @@ class JobWriter:
         self._cluster.learn(written)
 
     async def set_state(self, state: State, reason: str | None = None) -> None:
+        reason = reason and encodable(reason)
+
         def change(record: JobRecord) -> JobRecord:
             record = replace(record, state=state, reason=reason)
             return self.noted(record, f"{state}: {reason}" if reason else state, failure=reason is not None)
@@ -155,7 +162,7 @@ class JobWriter:
 
     def noted(self, record: JobRecord, text: str, *, failure: bool = False) -> JobRecord:
         return record.with_event(
-            Event(self._cluster.host.wall_clock(), "failure" if failure else "note", text)
+            Event(self._cluster.host.wall_clock(), "failure" if failure else "note", encodable(text))
         )
 
     def _book(self) -> None:
@@ -190,6 +197,7 @@ class View:
         self.down = Downward(cluster.forwarder, tree.grow(cluster.members.known(), self.members))
         self.mesh = arrange(cluster.members.known(), self.workers)
         self.by_id = {member.id: member for member in self.members}
+        self.keepers = refuges.keepers(share.keepers, cluster.members.known(), share.refuges)
         self.blind, self.hung = blind, blind.hung
         self.opened: dict[Member, m.Opened] = {}
         self.inventory = Inventory({})
@@ -208,7 +216,6 @@ class View:
         machines = {member.machine for member in self.members}
         if len(machines) < 2 or not self.workers:
             raise Stall(f"a job needs nodes on two machines, and {len(machines)} can be used")
-        keepers = placement.keepers(self.share.keepers, self.cluster.members.known())
         copies = placement.copy_count(self.members)
         layout_epoch = record.layout.epoch if record.layout else self.epoch.number
 
@@ -220,7 +227,7 @@ class View:
         searches = tuple(rank for rank in record.ranks if rank not in ended)
 
         def request(member: Member) -> m.Open:
-            its_keepers = tuple(map(Keeper.of, keepers.get(member.id, ())))
+            its_keepers = tuple(map(Keeper.of, self.keepers.get(member.id, ())))
             return m.Open(
                 self.epoch,
                 member.incarnation,
@@ -248,6 +255,18 @@ class View:
     async def take_inventory(self) -> Inventory:
         members, files = self.cluster.members, self.writer.record.files()
         return await Inventory.for_files(self.down, members.alive(), files, 2 * members.patience_s)
+
+    def turn_to(self, room: refuges.Room) -> bool:
+        """Gives the next epoch keepers that have room. False if no node would get a new one to try."""
+        chosen = refuges.choose(room, self.workers, self.share.refuges)
+        wider = self.share.with_refuges(chosen)
+        then = refuges.keepers(wider.keepers, self.cluster.members.known(), chosen)
+        roomy = {node.machine for node in chosen}
+        for node, tried in self.keepers.items():
+            if roomy.intersection(each.machine for each in then[node]) - {each.machine for each in tried}:
+                self.writer.take_refuge(chosen)
+                return True
+        return False
 
     def reserve(self, memory: Mapping[str, int]) -> None:
         """Bytes by host. Ends the epoch if the job must wait for other jobs to free them."""

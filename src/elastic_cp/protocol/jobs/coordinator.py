@@ -5,6 +5,8 @@ same: raise the epoch, and resume from the newest center that is left, at worst 
 """
 
 import asyncio
+import dataclasses
+import functools
 import logging
 import math
 
@@ -13,7 +15,9 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import JobRecord, Source, State
+from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.tasks import Signal, first, now
+from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.allocation import Claim, Share
 from elastic_cp.protocol.epochs.stalls import Stalls
 from elastic_cp.protocol.epochs.view import (
@@ -57,7 +61,8 @@ class Coordinator:
         self._newest = record
         self._learned = Signal()
         self._attempt: Attempt | None = None
-        self._watch = Watch()
+        self._stalls = Stalls(self._writer)
+        self._watch = Watch(self._stalls)
         self._failure = None if record.state == "queued" else COORDINATOR_LOST
         """Why the last epoch ended, unless that was planned."""
         self._earned: dict[int, State | None] = (
@@ -68,7 +73,6 @@ class Coordinator:
         self._stalled_in: int | None = None
         self._began_at = -math.inf
         """When the last view was chosen."""
-        self._stalls = Stalls()
         self._missed: set[str] = set()
         """Refusals for want of a readable file, since training last began."""
         self._blind = Blind()
@@ -175,7 +179,7 @@ class Coordinator:
 
         def change(record: JobRecord) -> JobRecord:
             record = upgraded(record, cluster.numerics)
-            why = reason or (COORDINATOR_LOST if record.term < cluster.term else None)
+            why = encodable(reason) if reason else (COORDINATOR_LOST if record.term < cluster.term else None)
             record = replace(
                 record, epoch=record.epoch + 1, coordinator=cluster.host.me.id, term=cluster.term
             )
@@ -223,9 +227,8 @@ class Coordinator:
     def _with_readers(self, share: Share) -> Share:
         if not (readers := self._drained_readers() if self._reads_on_drained else []):
             return share
-        return Share(
-            sorted({*share.members, *readers}, key=lambda node: node.id), share.workers, share.keepers
-        )
+        members = sorted({*share.members, *readers}, key=lambda node: node.id)
+        return dataclasses.replace(share, members=members)
 
     def _drained_readers(self) -> list[Member]:
         """They get no work and no copies. The watch leaves them once the blocks are stored."""
@@ -239,14 +242,19 @@ class Coordinator:
         return [node for node in drained if not sources or places & {node.id, node.machine}]
 
     async def _take_share(self) -> Share | None:
-        """The ledger learns of the jobs' turns in the order in which they were given."""
+        """The ledger learns of the jobs' turns in the order in which they were given.
+
+        Nodes come and go during a write, so the share is taken again after it. The caller must not wait
+        before it makes the view, which judges later changes by the nodes that are usable then.
+        """
         allocation, writer = self._cluster.allocation, self._writer
-        if share := allocation.take(self._claim):
+        while share := allocation.take(self._claim):
             workers = tuple(node.id for node in share.workers)
             machines = tuple(sorted({node.machine for node in share.members}))
-            if (workers, machines) != (writer.record.workers, writer.record.machines):
-                async with allocation.in_turn:
-                    await writer.write(lambda record: replace(record, workers=workers, machines=machines))
+            if (workers, machines) == (writer.record.workers, writer.record.machines):
+                break
+            async with allocation.in_turn:
+                await writer.write(functools.partial(replace, workers=workers, machines=machines))
         return share
 
     async def _queue(self) -> Share:
@@ -262,11 +270,10 @@ class Coordinator:
         return share
 
     def _on_running(self) -> None:
-        self._stalls.reset()
         self._missed.clear()
         self._blind = Blind()
 
-    async def _stall(self, stall: Stall) -> str | None:
+    async def _stall(self, stall: Stall, room_bytes: float = math.inf) -> str | None:
         """Lets other jobs have the cluster until it is worth trying again. Returns the reason."""
         assert self._attempt is not None
         view, self._attempt = self._attempt.view, None
@@ -279,6 +286,8 @@ class Coordinator:
         self._reads_on_drained = False
         await self._writer.set_state("stalled", str(stall))
         self._cluster.allocation.leave(self._claim)
+        if isinstance(stall, Hindrance):
+            self._stalls.note(str(stall), room_bytes)
         await self._stalls.wait_out(stall, view)
         self._stalled_in, self._blind = self._writer.record.epoch, Blind()
         return str(stall)
@@ -309,12 +318,22 @@ class Coordinator:
             if self._errors >= MOST_INTERNAL_ERRORS:
                 await self._fail(f"internal error: {refusal}", bad_input=False)
         elif refusal.code == "disk":
-            return await self._stall(Hindrance(f"files cannot be saved on two machines ({refusal})"))
+            return await self._look_for_room(f"files cannot be saved on two machines ({refusal})")
         elif refusal.code == "missing":
             if str(refusal) in self._missed:  # A new epoch did not help, so the next is in no hurry.
                 return await self._stall(Hindrance(str(refusal)))
             self._missed.add(str(refusal))
         return str(refusal)
+
+    async def _look_for_room(self, reason: str) -> str | None:
+        assert self._attempt is not None
+        view = self._attempt.view
+        await self._writer.set_state("stalled", reason)
+        room = await refuges.measure(view.down, self._cluster.members)
+        if not view.turn_to(room):
+            return await self._stall(Hindrance(reason), refuges.on_two_machines(room))
+        self._stalls.note(reason, refuges.on_two_machines(room))
+        return reason
 
     async def _set_back(self) -> None:
         def change(record: JobRecord) -> JobRecord:
@@ -333,7 +352,7 @@ class Coordinator:
     async def _fail(self, reason: str, *, bad_input: bool) -> None:
         def change(record: JobRecord) -> JobRecord:
             return self._writer.noted(
-                record.given_up("failed", reason, bad_input=bad_input), f"failed: {reason}"
+                record.given_up("failed", encodable(reason), bad_input=bad_input), f"failed: {reason}"
             )
 
         await self._writer.write(change)
