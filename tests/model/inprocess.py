@@ -14,6 +14,7 @@ from elastic_cp.model.block import Block
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Plan, Report, Verdict
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.search import samples, tournament
@@ -89,6 +90,8 @@ class Partitioned:
             slice_mode=self.slice_mode,
             totals=self.totals,
             warm=warm,
+            epsilon=loss_named(settings.loss).epsilon_for(self.shape, self.totals),
+            sampling="model",
         )
 
     def block_margins(self, index):

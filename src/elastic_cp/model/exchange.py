@@ -57,6 +57,8 @@ class Gauge(msgspec.Struct, frozen=True, eq=False):
     """Raised by what the gauge cannot resolve, so that rounding is never a large part of a gain."""
     groups: np.ndarray | None = None
     """What it gains on the null model in each group of slices."""
+    saturated: float = 0.0
+    """The part of both losses that no model changes, where it may be far larger than the rest."""
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):

@@ -58,6 +58,8 @@ class Loss:
     near_zero: NearZero | None = None
     null_near_zero: NearZero | None = None
     """As `near_zero`, in terms of the null model's mean."""
+    absent_powers: tuple[float, ...] = (0.5, 1.0)
+    """An absent cell's cost grows about as these powers of `abs(m)` do, unless `m` is a logarithm."""
     epsilon = EPSILON
     """The derivatives leave it out, since with it a model that starts below it would never be pulled up."""
 
@@ -93,6 +95,10 @@ class Loss:
     def saturated(self, x: Array) -> Array:
         """The least value that any `m` gives a nonzero `x`. For an absent cell it is 0."""
         return np.zeros_like(x) if self.binary else self.value(x, self.model_for(x))
+
+    def sensitivity(self, x: Array) -> Array:
+        """The size of the terms that balance where a cell is fitted, by which rounding moves its loss."""
+        return np.zeros_like(x)
 
     def first_bad(self, values: Array) -> tuple[int, str] | None:
         """The position of the first value that the loss does not allow, and why."""
@@ -178,6 +184,10 @@ class NonnegativeLoss(Loss):
     def derivative(self, x: Array, m: Array) -> Array:
         return np.asarray(self.rise(m) - self.fall(x, m))
 
+    def sensitivity(self, x: Array) -> Array:
+        m = self.model_for(x)
+        return np.asarray(m * self.fall(x, m))
+
 
 class FreeLoss(Loss):
     """A loss whose factors take either sign."""
@@ -234,7 +244,10 @@ class NegativeBinomial(Poisson):
         self.null_near_zero = NearZero(1.0, 1, failures)
 
     def value(self, x: Array, m: Array) -> Array:
-        return np.asarray((self.parameter + x) * np.log1p(m) - x * np.log(m + self.epsilon))
+        # Taken apart, the two terms in x cancel where counts are large.
+        return np.asarray(
+            self.parameter * np.log1p(m) + x * np.log1p((1 - self.epsilon) / (m + self.epsilon))
+        )
 
     def rise(self, m: Array) -> Array:
         return np.asarray(self.parameter / (1 + m))
@@ -294,6 +307,7 @@ class Beta(NonnegativeLoss):
                 "0 is the gamma loss and 1 is poisson"
             )
         self.parameter = self.degree = beta
+        self.absent_powers = (beta,)
 
     def value(self, x: Array, m: Array) -> Array:
         beta = self.parameter
@@ -329,6 +343,7 @@ class Huber(FreeLoss):
 
     name = "huber"
     signed = robust = True
+    absent_powers = (1.0, 2.0)
     degree = 2.0
 
     def __init__(self, threshold: float = 1.0) -> None:
@@ -367,6 +382,9 @@ class PoissonLog(FreeLoss):
 
     def curvature(self, x: Array, m: Array) -> Array:
         return self._rate(m)
+
+    def sensitivity(self, x: Array) -> Array:
+        return x
 
     def absent_terms(self, m: Array) -> tuple[Array, Array]:
         """The value and the derivative where `x` is 0, at less cost. Overwrites `m`, which is float32."""

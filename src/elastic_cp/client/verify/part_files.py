@@ -44,6 +44,8 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     terms: Terms = (0.0, 0.0, 0.0)
     margins: list[Margin] = []
     """By mode, unless the files have no entry."""
+    anchors: list[list[int]] = []
+    """Under a log link, the rows of a few of its cells, around which the absent cells are drawn."""
 
     def write(self, path: Path) -> None:
         write_whole(path, packing.pack(self).tobytes(), _is_part, "part")

@@ -13,7 +13,7 @@ from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.verify.entries import Entries, Input, OnStep, files_of
 from elastic_cp.errors import InputError
-from elastic_cp.model.exchange import Baseline
+from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.recompute import Recomputation
 
@@ -22,6 +22,8 @@ FIT_TOLERANCE = 1e-5
 """Of the fit itself, since the losses may be far larger than the deviance that it is a share of."""
 ROUNDING = 2.0**-24
 """Of an exported factor's entries, which are scaled and then rounded to float32 once more."""
+REDRAWN = 0.1
+"""Of the standard error. That rounding changes a few cells of a sample that follows the model."""
 
 
 class Verification(msgspec.Struct, frozen=True, kw_only=True):
@@ -62,7 +64,7 @@ def verify(
         if not recomputation.nnz:
             raise InputError("the input has no entries")
         score, baseline = recomputation.result(pool.map)
-    return judge(result.summary, score.loss, baseline.null, baseline.saturated, recomputation.nnz)
+    return judge(result.summary, score, baseline.null, baseline.saturated, recomputation.nnz)
 
 
 def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomputation:
@@ -76,20 +78,24 @@ def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomput
         summary.layer_sizes,
         summary.nnz,
         summary.epsilon,
+        summary.sampling,
     )
 
 
 def judge(
-    summary: Summary, loss: float, null: float | None, saturated: float | None, nnz: int | None
+    summary: Summary, score: Score, null: float | None, saturated: float | None, nnz: int | None
 ) -> Verification:
     """Compares the reported figures with those that were recomputed, which are the ones that are not None."""
+    loss, error = score.loss, math.sqrt(score.variance)
+    redrawn = REDRAWN * error if summary.sampling == "model" else 0.0
     null_size = abs(summary.null_loss if null is None else null)
     # A near-perfect fit has a loss near zero, which is only known to a share of the null loss.
-    scale = max(abs(loss), 1e-6 * null_size, math.ulp(0.0))
+    # And one whose terms cancel is only known to a share of its deviance.
+    scale = max(abs(loss), loss - (saturated or 0.0), 1e-6 * null_size, math.ulp(0.0))
     # The rounding moves the residuals by a share of the model, however small they are.
     rounding = len(summary.modes) * ROUNDING * math.sqrt(abs(loss)) * math.sqrt(null_size)
     checks: dict[str, tuple[float, float | None, float]] = {
-        "loss": (summary.loss, loss, max(TOLERANCE * scale, rounding)),
+        "loss": (summary.loss, loss, max(TOLERANCE * scale, rounding, redrawn)),
         "null loss": (summary.null_loss, null, TOLERANCE * null_size),
     }
     if null is None:
@@ -100,18 +106,24 @@ def judge(
         summary.saturated_loss if saturated is None else saturated,
     )
     fit = baseline.fit(loss)
-    checks["fit"] = (summary.fit, fit, FIT_TOLERANCE * max(1.0, abs(fit)))
+    checks["fit"] = (
+        summary.fit,
+        fit,
+        FIT_TOLERANCE * max(1.0, abs(fit)) + abs(baseline.fit(loss + redrawn) - fit),
+    )
     checks["number of nonzeros"] = (summary.nnz, nnz, 0)
     disagreements = [
         f"the {name} is reported as {reported:.12g}, but recomputes to {found:.12g}"
         for name, (reported, found, allowed) in checks.items()
         if found is not None and not abs(reported - found) <= allowed < math.inf
     ]
-    if baseline.fit(loss + 4 * summary.standard_error) > 1 + FIT_TOLERANCE:
-        disagreements.append(
-            f"a fit of {fit:.6g} is no share of deviance: an epsilon of {summary.epsilon:g} is too large "
-            "for these values"
+    if max(fit, summary.fit) > 1 + FIT_TOLERANCE:
+        cause = (
+            "its sample of the absent cells is too noisy for this tensor; fit it again"
+            if error
+            else f"an epsilon of {summary.epsilon:g} is too large for these values"
         )
+        disagreements.append(f"a fit of {max(fit, summary.fit):.6g} is no share of deviance: {cause}")
     return Verification(
         agrees=not disagreements,
         disagreements=disagreements,

@@ -33,6 +33,7 @@ from elastic_cp.client.verify.verification import Verification, judge, recomputa
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
+from elastic_cp.model.scoring.anchors import Anchors
 from elastic_cp.model.scoring.recompute import EntrySums
 from elastic_cp.tensor.input.reading import Piece
 from elastic_cp.tensor.source import Mode
@@ -87,7 +88,7 @@ def verify_parts(
                 )
             unbound |= part.model is None
             margins = [(np.cumsum(margin.gaps, dtype=np.int64), margin.sums) for margin in part.margins]
-            recomputation.add_sums(part.nnz, part.terms, margins)
+            recomputation.add_sums(part.nnz, part.terms, margins, part.anchors)
             nonzero_rows += part.nonzero_rows
             tell("adding the parts", (done + 1) / len(paths))
         if not recomputation.nnz:
@@ -106,7 +107,7 @@ def verify_parts(
     if split:
         unchecked.append("the fit and the number of nonzeros, since some cells have rows in several parts")
     saturated, nnz = (None, None) if split else (baseline.saturated, recomputation.nnz)
-    return msgspec.structs.replace(judge(summary, score.loss, null, saturated, nnz), unchecked=unchecked)
+    return msgspec.structs.replace(judge(summary, score, null, saturated, nnz), unchecked=unchecked)
 
 
 def _cells_are_split(summary: Summary, nnz: int, nonzero_rows: int) -> bool:
@@ -132,14 +133,20 @@ def _with_sums(
         return part
     tell("reading the factors", 0.0)
     found = [_rows_of(result, mode, each) for mode, each in zip(source.schema.modes, labels, strict=True)]
-    sums = EntrySums(source.loss, [rows for _, rows in found], result.weights)
+    anchors = Anchors(result.summary.layer_sizes, result.summary.nnz, [positions for positions, _ in found])
+    sums = EntrySums(source.loss, [rows for _, rows in found], result.weights, anchors)
     Entries(source, labels).add_to(sums, memory_bytes, tell)
     margins = []
     for (positions, _), margin in zip(found, sums.margins, strict=True):
         order = np.argsort(positions)
         margins.append(Margin(np.diff(positions[order], prepend=0), margin[order]))
     return msgspec.structs.replace(
-        part, nonzero_rows=nonzero_rows, nnz=sums.nnz, terms=sums.terms(), margins=margins
+        part,
+        nonzero_rows=nonzero_rows,
+        nnz=sums.nnz,
+        terms=sums.terms(),
+        margins=margins,
+        anchors=anchors.found().tolist(),
     )
 
 

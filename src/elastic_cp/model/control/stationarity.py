@@ -92,9 +92,13 @@ class Stationarity:
         return self._total.null
 
     @property
+    def _deviance(self) -> float:
+        return abs(self.null - self._total.saturated)
+
+    @property
     def explained(self) -> float:
         """The best gain over the null model so far. Never zero, also where that model is exact."""
-        return float(abs(self.null - self._least_loss) + 1e-5 * abs(self.null) + 1e-300)
+        return float(abs(self.null - self._least_loss) + 1e-5 * self._deviance + 1e-300)
 
     @property
     def gain(self) -> float:
@@ -124,7 +128,7 @@ class Stationarity:
     def diverged(self) -> bool:
         loss = self.rounds[-1].loss
         lost = loss - self._least_loss > DIVERGENCE * self.explained
-        return lost and loss > max(self._first_loss, self.null) + 0.01 * abs(self.null)
+        return lost and loss > max(self._first_loss, self.null) + 0.01 * self._deviance
 
     def _leading_to(self, first: Round) -> list[Round]:
         """The last epoch's rounds, as if its latest were this one's first."""

@@ -88,4 +88,5 @@ def _plus(one: Gauge, other: Gauge, sign: int = 1) -> Gauge:
     groups = one.groups
     if other.groups is not None:
         groups = sign * other.groups + (0 if groups is None else groups)
-    return Gauge(one.loss + sign * other.loss, one.null + sign * other.null, groups)
+    saturated = one.saturated + sign * other.saturated
+    return Gauge(one.loss + sign * other.loss, one.null + sign * other.null, groups, saturated)

@@ -28,7 +28,7 @@ def baseline(problem: Problem, index: int, block: Block, margins: Sequence[Array
     """One block's terms. They add up over the blocks."""
     loss = loss_of(problem)
     total = problem.totals.absolute
-    all_cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
+    all_cells = AllCells.of_block(problem, index, block, margins)
     saturated = saturated_loss(loss, block.values)
     if not null_needs_only_margins(loss, problem.shape, problem.totals.nnz):
         return Baseline(null_loss(loss, block, all_cells, margins, total), saturated)

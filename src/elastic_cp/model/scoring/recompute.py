@@ -15,9 +15,10 @@ from elastic_cp import libraries
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.losses import Loss, loss_named
-from elastic_cp.model.problem import EPSILON, Settings
+from elastic_cp.model.problem import EPSILON, Sampling, Settings
+from elastic_cp.model.scoring.anchors import Anchors
 from elastic_cp.model.scoring.baseline import null_needs_only_margins
-from elastic_cp.model.scoring.zeros import ZERO, AllCells, Cells, beyond_absent
+from elastic_cp.model.scoring.zeros import ZERO, AllCells, Cells, Guidance, beyond_absent
 
 MOST_MODES = 8
 Map = Callable[..., Iterable[Any]]
@@ -28,10 +29,12 @@ Terms = tuple[float, float, float]
 class EntrySums:
     """What a loss needs of the nonzeros. Takes them in one pass, in any order."""
 
-    def __init__(self, loss: Loss, factors: Sequence[Array], weights: Sequence[float] | Array) -> None:
+    def __init__(
+        self, loss: Loss, factors: Sequence[Array], weights: Sequence[float] | Array, anchors: Anchors
+    ) -> None:
         if len(factors) > MOST_MODES or any(rows.shape[1] != len(weights) for rows in factors):
             raise ValueError("the factors and the weights do not make a model")
-        self.nnz = 0
+        self.nnz, self.anchors = 0, anchors
         self.margins = [np.zeros(len(rows)) for rows in factors]
         self._loss = loss
         number = np.float32 if all(rows.dtype == np.float32 for rows in factors) else np.float64
@@ -53,6 +56,8 @@ class EntrySums:
         for mode, rows in enumerate(cells):
             self._add_to_margin(mode, rows, x)
         loss = self._loss
+        if loss.log_link:
+            self.anchors.offer(cells)
         m = _evaluate(self._factors, self._weights, cells)
         own = float(loss.value(x, m).sum())
         beyond = own if loss.positive else own - float(loss.value(ZERO, m).sum())
@@ -95,11 +100,14 @@ class Recomputation(EntrySums):
         layer_sizes: Sequence[Sequence[int]],
         expected_nnz: int = 0,
         epsilon: float = EPSILON,
+        sampling: Sampling = "model",
     ) -> None:
-        super().__init__(loss_named(settings.loss, epsilon), factors, weights)
+        super().__init__(
+            loss_named(settings.loss, epsilon), factors, weights, Anchors(layer_sizes, expected_nnz)
+        )
         self.knows_null = True
         """If not, the null loss in `result` means nothing."""
-        self._seed = settings.seed
+        self._seed, self._guided = settings.seed, sampling == "model"
         self._blocks = math.prod(grid)
         self._layers = [
             [slice(*ends) for ends in itertools.pairwise([0, *itertools.accumulate(sizes)])]
@@ -110,10 +118,13 @@ class Recomputation(EntrySums):
         if not (self._loss.signed or null_needs_only_margins(self._loss, shape, expected_nnz)):
             self._kept = _KeptEntries(shape)
 
-    def add_sums(self, nnz: int, terms: Terms, margins: Sequence[tuple[Array, Array]]) -> None:
+    def add_sums(
+        self, nnz: int, terms: Terms, margins: Sequence[tuple[Array, Array]], anchors: Sequence[Sequence[int]]
+    ) -> None:
         """Adds cells that were summed elsewhere. Each margin is some distinct rows, and their sums."""
         self.nnz += nnz
         self._terms.append(terms)
+        self.anchors.add(anchors)
         for margin, (rows, sums) in zip(self.margins, margins, strict=False):
             margin[rows] += sums
         self.knows_null = self._kept is None
@@ -122,14 +133,16 @@ class Recomputation(EntrySums):
         """Call it once, after the last `add`. `map_with` may be a thread pool's `map`."""
         loss = self._loss
         own, beyond, reference = self.terms()
-        dense = self.nnz == math.prod(len(rows) for rows in self._factors)
+        count = math.prod(len(rows) for rows in self._factors)
+        dense, fullness = self.nnz == count, self.nnz / count
         total = float(self.margins[0].sum())
 
         def of_all_cells(block: int, layers: tuple[slice, ...]) -> tuple[Score, float]:
             """What the model and the null model would cost if every cell of a block were absent."""
             margins = [margin[layer] for margin, layer in zip(self.margins, layers, strict=True)]
             rows = [factor[layer] for factor, layer in zip(self._factors, layers, strict=True)]
-            cells = AllCells(self._seed, block, self._blocks, margins)
+            guidance = Guidance(fullness, lambda: self.anchors.within(layers)) if self._guided else None
+            cells = AllCells(self._seed, block, self._blocks, margins, guidance=guidance)
             model = functools.partial(_evaluate, rows, self._weights)
             score = Score(0.0) if dense else cells.cost(loss, rows, self._weights, model)
             return score, 0.0 if loss.signed or loss.positive else cells.null_cost(loss, total)
@@ -139,8 +152,11 @@ class Recomputation(EntrySums):
             value, variance, null = value + score.loss, variance + score.variance, null + null_cost
 
         if loss.signed:
-            return Score(value, variance), Baseline(reference, 0.0)
-        return Score(value, variance), Baseline(null + self._null_at_nonzeros(total, map_with), reference)
+            baseline = Baseline(reference, 0.0)
+        else:
+            baseline = Baseline(null + self._null_at_nonzeros(total, map_with), reference)
+        score = Score(value, variance)
+        return baseline.possible(score) if self._guided else score, baseline
 
     def _null_at_nonzeros(self, total: float, map_with: Map) -> float:
         if (kept := self._kept) is None:

@@ -1,19 +1,22 @@
 """What a block would cost if all its cells were absent. A loss is that, plus a correction at each nonzero.
 
-The sum is exact where it has a closed form or the block is small. Otherwise it is estimated from a sample
-that depends on the seed, the block and the margins, and never on the model. So every version of a job is
-scored on the same cells, and a recomputation from the export finds them again.
+The sum is exact where it has a closed form, or the tensor is small or mostly nonzero. Otherwise it is
+estimated from a sample, which follows the margins for the null model, and the fitted model (`guides.py`) for
+that. A recomputation from the export finds the same cells, also from parts.
 """
 
 import functools
 import math
 from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from elastic_cp.model.block import Array
+from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Score
 from elastic_cp.model.losses import Loss, NearZero
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.scoring import anchors, guides
 
 Cells = list[Array]
 """Indices within a block's layers, one array a mode."""
@@ -22,6 +25,8 @@ TENSOR_SAMPLE = 1 << 20
 LEAST_BLOCK_SAMPLE = 1 << 15
 EXACT_TENSOR_CELLS = 1 << 23
 """A tensor with no more cells is summed cell by cell."""
+EXACT_CELLS_PER_ENTRY = 2
+"""Nor one so full. What its few absent cells cost would be lost in the noise of a sum over all cells."""
 EVEN_SHARE = 0.25
 """The share of each mode's draws that ignores the margins, so that quiet rows are seen too."""
 CHUNK = 1 << 15
@@ -42,6 +47,15 @@ def row_chances(margin: Array) -> Array:
     return np.asarray(EVEN_SHARE * even + (1 - EVEN_SHARE) * margin / total) if total > 0 else even
 
 
+class Guidance(NamedTuple):
+    """What a sample that follows the model needs to know of the entries."""
+
+    fullness: float
+    """The whole tensor's share of nonzeros."""
+    anchors: Callable[[], Array]
+    """The block's. Only a log link asks for them."""
+
+
 class AllCells:
     """Sums over every cell of one block."""
 
@@ -52,19 +66,42 @@ class AllCells:
         blocks: int,
         margins: Sequence[Array],
         least_draws: int = LEAST_BLOCK_SAMPLE,
+        *,
+        guidance: Guidance | None = None,
     ) -> None:
+        """Without `guidance`, the sample of any model follows the margins."""
+        self._guidance = guidance
         self._entropy = [seed % 2**64, index]
         self._margins = margins
         self._sizes = [len(margin) for margin in margins]
         self._count = math.prod(self._sizes)
         self._draws = max(TENSOR_SAMPLE // blocks, least_draws)
         self._small = self._count <= max(EXACT_TENSOR_CELLS // blocks, self._draws)
+        self._small |= guidance is not None and guidance.fullness * EXACT_CELLS_PER_ENTRY >= 1
+
+    @classmethod
+    def of_block(cls, problem: Problem, index: int, block: Block, margins: Sequence[Array]) -> "AllCells":
+        nnz, guidance = problem.totals.nnz, None
+        if problem.sampling == "model":
+            chance = anchors.chance(problem.shape, problem.grid, nnz)
+            guidance = Guidance(
+                nnz / math.prod(problem.shape), functools.cache(lambda: anchors.of_block(block, chance))
+            )
+        return cls(problem.settings.seed, index, problem.blocks, margins, guidance=guidance)
 
     def cost(
         self, loss: Loss, factors: Sequence[Array], weights: Array, model: Callable[[Cells], Array]
     ) -> Score:
         """Of the CP model with these rows and weights, which `model` evaluates in float64."""
-        return self._estimate(lambda m: loss.value(ZERO, m), loss.near_zero, factors, weights, model)
+
+        def sample() -> tuple[Cells, Array]:
+            if self._guidance is None:
+                return self._sample
+            chances = list(map(row_chances, self._margins))
+            near = anchors.ordered(self._guidance.anchors()) if loss.log_link else np.zeros(0)
+            return guides.sample(loss, factors, weights, chances, near, self._draws, self._entropy)
+
+        return self._estimate(lambda m: loss.value(ZERO, m), loss.near_zero, factors, weights, model, sample)
 
     def null_cost(self, loss: Loss, total: float) -> float:
         """Of the product of the margins, for a tensor whose values add up to `total`."""
@@ -77,7 +114,8 @@ class AllCells:
             return loss.value(ZERO, loss.model_for(means))
 
         columns = [share[:, None] for share in shares]
-        return self._estimate(cost, loss.null_near_zero, columns, np.array([total]), mean).loss
+        weights = np.array([total])
+        return self._estimate(cost, loss.null_near_zero, columns, weights, mean, lambda: self._sample).loss
 
     def _estimate(
         self,
@@ -86,7 +124,9 @@ class AllCells:
         factors: Sequence[Array],
         weights: Array,
         model: Callable[[Cells], Array],
+        sample: Callable[[], tuple[Cells, Array]],
     ) -> Score:
+        """A sample's weights have a column for each of its independent rounds."""
         if self._count == 0:
             return Score(0.0)
         if near_zero is not None and math.isinf(near_zero.reach):
@@ -94,16 +134,16 @@ class AllCells:
         if self._small:
             return Score(math.fsum(cost(model(cells)).sum() for cells in self._every_cell()))
 
-        cells, stands_for = self._sample
-        chunks = ([i[start : start + CHUNK] for i in cells] for start in range(0, self._draws, CHUNK))
+        cells, stands_for = sample()
+        chunks = ([i[start : start + CHUNK] for i in cells] for start in range(0, stands_for.size, CHUNK))
         m = np.concatenate([model(chunk) for chunk in chunks])
         terms, closed_form = cost(m), 0.0
         if near_zero is not None and typical_size(factors, weights, near_zero.power) < near_zero.reach:
             terms = terms - near_zero.coefficient * m**near_zero.power
             closed_form = near_zero.coefficient * sum_of_powers(factors, weights, near_zero.power)
-        terms = terms * stands_for
+        terms = (terms.reshape(stands_for.shape) * stands_for).mean(axis=0)
         with np.errstate(over="ignore"):
-            variance = min(float(terms.var(ddof=1)) / self._draws, 1e300)
+            variance = min(float(terms.var(ddof=1)) / len(terms), 1e300)
         return Score(closed_form + float(terms.mean()), variance)
 
     def _every_cell(self) -> Iterator[Cells]:
@@ -122,7 +162,7 @@ class AllCells:
             rows = random.permutation(rows.astype(np.uint32))
             cells.append(rows)
             stands_for /= chances[rows]
-        return cells, stands_for
+        return cells, stands_for[None]
 
 
 def sum_of_powers(factors: Sequence[Array], weights: Array, power: int) -> float:

@@ -17,9 +17,11 @@ from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.agglomeration import COMPARED_ROWS, merged_down
+from elastic_cp.model.search.alternating import AlternatingSearcher
 from elastic_cp.model.search.grouping import Grouping
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample
 from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.solvers.faint import FAINT
 from elastic_cp.model.training.slice_rows import slice_totals
 
 INNER = Inner(8, 0.05)
@@ -56,6 +58,9 @@ class AnnealingSearcher:
         self._common.contrast = self._contrast = float(np.clip(unexplained, 1e-9, 1))
         self._plain = _Oven(problem, Grouping(training, margins, None), self._contrast)
         self._scoring_memory = 2 * self._plain.memory
+        self._alternating = None
+        if len(x) and len(training.values) and unexplained < FAINT and not problem.settings.ridge:
+            self._alternating = AlternatingSearcher(problem.settings.rank, training, validation, margins)
 
     @functools.cached_property
     def _grouped(self) -> "_Oven":
@@ -67,6 +72,8 @@ class AnnealingSearcher:
         self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
     ) -> tuple[float, list[Array]]:
         """The gain over the null model on the common sample, and the rows, whose columns sum to 1."""
+        if self._alternating:
+            return self._alternating.run(trial, parent, stopped)
         oven = self._grouped if trial.grouped else self._plain
         random, rank = np.random.default_rng(trial.seed), self._problem.settings.rank
         cool, oven.effort = min(trial.heat or COOL, COOL), min(1 + trial.generation, MOST_EFFORT)

@@ -129,7 +129,9 @@ def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
     loss, totals, lengths = loss_of(problem), problem.totals, np.diff(block.starts)
     random = np.random.default_rng([cut.seed, _layer(problem, cut.block, problem.slice_mode)])
     mean, usual = totals.nnz / problem.shape[problem.slice_mode], margins * (totals.nnz / totals.absolute)
-    heavy, budgets = (usual > HEAVY * mean) & (loss.nonnegative and not cut.whole), cut.part * usual
+    # Pieces are as noisy as single events, which would drown the faint patterns of a dense table.
+    may_cut = loss.nonnegative and not cut.whole and 2 * totals.nnz < math.prod(problem.shape)
+    heavy, budgets = (usual > HEAVY * mean) & may_cut, cut.part * usual
     if cut.part >= 1 and not heavy.any():
         return Sample(block, np.ones(len(lengths)), _middles(usual))
     pieces = np.maximum(PIECE * mean, budgets / VISITS)

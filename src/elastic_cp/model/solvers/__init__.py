@@ -2,9 +2,10 @@
 
 Start at `steps.py`, which says what a replica asks of a kind of step.
 
-    the kinds of step    choice, multiplicative, newton, squares, log_link, pooled
+    the kinds of step    choice, multiplicative, large_odds, newton, squares, log_link, pooled
     what they walk over  chunks, cells, absent, pool
-    mathematics          arithmetic, linear, units
+    mathematics          arithmetic, linear, units, thresholds
+    for Poisson          faint
 
 Throughout, `rows` are rows of the slice mode, and `others` holds the rows of each other mode.
 """

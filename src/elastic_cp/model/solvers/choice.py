@@ -5,14 +5,16 @@ import math
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.losses import FreeLoss, NonnegativeLoss, loss_named
+from elastic_cp.model.losses import FreeLoss, Huber, NegativeBinomial, NonnegativeLoss, loss_named
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.solvers.large_odds import LARGE_ODDS, LargeOddsSteps
 from elastic_cp.model.solvers.log_link import LogLinkSteps, SampledLogLinkSteps
 from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
 from elastic_cp.model.solvers.newton import NewtonSteps
 from elastic_cp.model.solvers.pooled import PooledLogLinkSteps, TiltedLogLinkSteps
 from elastic_cp.model.solvers.squares import ExactGaussianSteps, GaussianSteps, SparseHuberSteps
 from elastic_cp.model.solvers.steps import JOINT_PACE, Steps, are_listed, lists_its_cells
+from elastic_cp.model.solvers.thresholds import Thresholds
 from elastic_cp.model.solvers.units import ridge_in_units, unit_of
 
 
@@ -34,7 +36,13 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
     random = np.random.default_rng([settings.seed % 2**64, index, 1])
     common = ridge_in_units(problem), block, problem.blocks, random
     if isinstance(loss, NonnegativeLoss):
-        return MultiplicativeSteps(loss, *common, replicated=not private)
+        odds = (
+            problem.totals.total / problem.totals.nnz / loss.parameter
+            if isinstance(loss, NegativeBinomial)
+            else 0
+        )
+        kind = LargeOddsSteps if odds > LARGE_ODDS else MultiplicativeSteps
+        return kind(loss, *common, replicated=not private)
     assert isinstance(loss, FreeLoss)
     if loss.quadratic and (
         settings.batch or settings.period or settings.method == "tied" or problem.blocks == 1
@@ -46,7 +54,10 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         return exact
     listed = lists_its_cells(block, problem.blocks)
     if loss.robust:
-        return NewtonSteps(loss, *common) if listed else SparseHuberSteps(loss, *common)
+        assert isinstance(loss, Huber)
+        robust = NewtonSteps(loss, *common) if listed else SparseHuberSteps(loss, *common)
+        robust.thresholds = Thresholds(loss, block, unit)
+        return robust
     if listed and not _shares_sparse_slices(problem):
         return LogLinkSteps(loss, *common)
     modes = sorted(range(len(margins)), key=lambda mode: mode != block.slice_mode)

@@ -93,6 +93,7 @@ class SampledLogLinkSteps(LogLinkSteps):
     ) -> None:
         """`margins` are those of the modes other than the slice mode."""
         super().__init__(loss, ridge, block, blocks, random)
+        self._tensor_slices = max(1, block.sizes[block.slice_mode] * blocks)
         self._chances = [row_chances(margin).astype(np.float32) for margin in margins]
         self._mean_value = float(block.values.mean(dtype=np.float64)) if len(block.values) else 1.0
 

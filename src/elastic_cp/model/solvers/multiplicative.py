@@ -29,7 +29,8 @@ MANY_DRAWS_PER_ENTRY = 0.2
 """Beyond this the zeros matter enough for shorter steps, and for taking the nonzeros out of their sample."""
 LEAST_SLICE_STEP = 0.4
 PRIOR = 0.01
-"""The weight of "no discount" against the sample, which decides where no drawn cell touches an entry."""
+"""The weight, against the sample, of the slope that a component would have alone. It decides where no drawn
+cell touches an entry."""
 LEAST_ABSENT = 1e-3
 """Of an entry's cells. Taking the nonzeros from a closed form in float32 cannot resolve much less."""
 MOST_GROWTH = 2.0
@@ -60,7 +61,8 @@ class MultiplicativeSteps(Steps):
         # A ridge makes the rise grow with the row, so the plain ratio would overshoot.
         self._damping = 1 / (1 / loss.damping + bool(ridge))
         self._power = loss.degree or 1.0
-        self._discounted = loss.near_zero is not None and not self.listed
+        self._grows_freely = self._power == self._damping == 1
+        self._discounted = loss.near_zero is not None and self.near_closed_form and not self.listed
         self._anchored = self._discounted or (self._power > 1 and not self.listed)
         """Whether only the rise's ratio to a closed form is sampled."""
         if self._power != 1 or self.listed:
@@ -75,9 +77,10 @@ class MultiplicativeSteps(Steps):
         super().begin(others)
         self._falls: list[Array] = []
         self._rises: list[Array] = []
-        self._other_guides = self._guides()
+        self._other_guides = list(map(self._guide, others))
         self._sums = [column_sums(guide) for guide in self._other_guides]
         self._squares = [column_sums(other * other) for other in others] if self._ridge else []
+        self._sizes = list(map(_typical, others)) if self._discounted else self._sums
         self._many_draws = self._draws_per_entry > MANY_DRAWS_PER_ENTRY and not self.listed
         # Large odds sit at the nonzeros. With their rise moved over to their fall, the rest varies little.
         self._absent_only = self._many_draws and self._loss.binary
@@ -90,7 +93,8 @@ class MultiplicativeSteps(Steps):
         if self._anchored:
             seen = self._drawn.sum_into_slices(self._stands_for, self._other_guides)
             present = chunk.nonzeros.sum_into_slices(chunk.x, self.others) if self._absent_only else None
-            rise = self._discount(rise, seen, rows, product, present)
+            alone = self._slope_alone(rows, np.prod(self._sizes, axis=0))
+            rise = self._discount(rise, seen, alone, product, present)
         elif not self.listed:
             fall, rise = self._steadied(fall, rise, rows, product)
         if self._ridge:
@@ -115,10 +119,10 @@ class MultiplicativeSteps(Steps):
             present: Sequence[Array | None] = [None] * len(seen)
             if self._absent_only:
                 present = chunk.nonzeros.sum_into_others(chunk.x, rows, self.others)
+            rests = all_but_each([_typical(rows), *self._sizes])[1:]
             for mode, product in enumerate(products):
-                rises[mode] = self._discount(
-                    rises[mode], seen[mode], self.others[mode], product, present[mode]
-                )
+                alone = self._slope_alone(self.others[mode], rests[mode])
+                rises[mode] = self._discount(rises[mode], seen[mode], alone, product, present[mode])
         elif not self.listed:
             for mode, other in enumerate(self.others):
                 falls[mode], rises[mode] = self._steadied(falls[mode], rises[mode], other, products[mode])
@@ -162,7 +166,7 @@ class MultiplicativeSteps(Steps):
 
     def _limited(self, ratio: Array, rise: Array) -> tuple[Array, Array]:
         """The ratio and its weight. A step that is cut short weighs as much more, which keeps its pull."""
-        if self._power == self._damping == 1:
+        if self._grows_freely:
             return ratio, rise
         return np.minimum(ratio, MOST_GROWTH), rise * np.maximum((ratio - 1) / (MOST_GROWTH - 1), 1)
 
@@ -195,11 +199,15 @@ class MultiplicativeSteps(Steps):
             wanted = float(np.clip(DRAWS_PER_DISCOUNT * discount, *DRAWS_PER_ENTRY))
             self._draws_per_entry += 0.2 * (wanted - self._draws_per_entry)
 
+    def _slope_alone(self, rows: Array, rest: Array) -> Array:
+        """For each entry, at a cell of its component where the other modes' rows multiply to `rest`."""
+        return self._loss.rise(rows * _narrow(rest)) if self._discounted else rows ** (self._power - 1)
+
     def _discount(
         self,
         sampled: Array,
         seen: Array,
-        rows: Array,
+        alone: Array,
         product: Array,
         present: Array | None,
     ) -> Array:
@@ -212,7 +220,7 @@ class MultiplicativeSteps(Steps):
         if present is not None:
             mass = np.maximum(mass - present, LEAST_ABSENT * mass)
         prior = PRIOR * mass + TINY
-        sampled += prior * (self._slope_at_zero if self._discounted else rows ** (self._power - 1))
+        sampled += prior * alone
         seen += prior
         sampled /= seen
         sampled *= mass
@@ -223,6 +231,11 @@ class MultiplicativeSteps(Steps):
         alone = _narrow(product) * np.maximum(rows, LEAST_MODEL) ** (self._power - 1)
         lift = np.maximum(LEAST_RISE * alone - rise, 0)
         return fall + lift, rise + lift
+
+
+def _typical(rows: Array) -> Array:
+    """Each column's size at the rows that make up most of its sum."""
+    return np.asarray(np.einsum("ij,ij->j", rows, rows, dtype=np.float64) / (column_sums(rows) + TINY))
 
 
 def _narrow(numbers: Array) -> Array:

@@ -17,6 +17,7 @@ from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.linear import Hessian
 from elastic_cp.model.solvers.steps import NO_VALUE, Steps
+from elastic_cp.model.solvers.thresholds import Thresholds
 
 LARGEST_DAMPING = 0.1
 
@@ -46,6 +47,7 @@ class NewtonSteps(Steps):
     damping = 1e-2
     draws_per_entry = 1.0
     largest_growth = 0.5
+    thresholds: Thresholds | None = None
 
     def __init__(
         self, loss: FreeLoss, ridge: float, block: Block, blocks: int, random: np.random.Generator
@@ -151,6 +153,12 @@ class NewtonSteps(Steps):
             found[1 + mode] = hessian.times(np.eye(rows.shape[1]), mean)
             self.other_weights[mode] = (curvatures / (mean + 1e-30))[:, None] if curvatures[1:].size else None
         return found
+
+    def soften(self, step: float) -> bool:
+        if self.thresholds is None:
+            return False
+        self._loss = self.thresholds.at(step)
+        return self._loss is not self.thresholds.own
 
     def adapt(self, worse: bool, caution: float) -> None:
         least = type(self).damping / caution**6

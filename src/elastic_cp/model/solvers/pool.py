@@ -17,12 +17,22 @@ KEY_MULTIPLIERS = np.random.default_rng(0).integers(0, 2**64, 7, dtype=np.uint64
 class Pool:
     """Distinct cells that stand for all the cells of any slice."""
 
-    def __init__(self, drawn: Cells, stands_for: Array, others: Sequence[Array], loss: PoissonLog) -> None:
-        keys = drawn.indices.astype(np.uint64) @ KEY_MULTIPLIERS[: len(others)]
+    def __init__(
+        self,
+        drawn: Cells,
+        stands_for: Array,
+        others: Sequence[Array],
+        loss: PoissonLog,
+        sure: Array | None = None,
+    ) -> None:
+        """`sure` has the indices of cells that it holds whether or not they were drawn."""
+        indices = drawn.indices if sure is None else np.vstack([sure, drawn.indices])
+        keys = indices.astype(np.uint64) @ KEY_MULTIPLIERS[: len(others)]
         kept = np.unique(keys, return_index=True)[1]
-        self._indices = drawn.indices[kept]
+        self._indices = indices[kept]
         # One over the chance of being drawn at all, so that a cell that is always drawn adds no noise.
-        self._weights = -1 / np.expm1(-1 / stands_for[kept])
+        weights = -1 / np.expm1(-1 / stands_for)
+        self._weights = np.concatenate([np.ones(len(indices) - len(weights), weights.dtype), weights])[kept]
         products = math.prod(other[rows] for other, rows in zip(others, self._indices.T, strict=True))
         self._columns = np.ascontiguousarray(np.transpose(products))
         self._weighted = products * self._weights[:, None]

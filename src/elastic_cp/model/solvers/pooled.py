@@ -24,7 +24,15 @@ from elastic_cp.model.solvers.steps import LEAST_STEP, NO_VALUE
 POOL_SLICES = 128
 POOL_DRAWS_PER_ENTRY = 48
 """Of the mean slice."""
-LEAST_POOL_DRAWS = 256
+LEAST_POOL_DRAWS = (256, 2048)
+"""In a tensor with many slices, and in one with few."""
+AFFORDABLE_CELLS = 1 << 23
+"""Slices times draws, which decides between those."""
+MOST_OWN_CELLS = 1024
+"""Nonzeros of its shortest slices that a pool always holds. Such a slice's rates gather on its own cells.
+Were they seldom drawn, every step between would raise them further."""
+MOST_CAUTIOUS_POOLS = 8
+"""When the loss has risen, the least pool grows up to so many times, since shorter steps leave its noise."""
 MOST_POOL_NUMBERS = 1 << 21
 """Bounds draws times rank."""
 ITERATIONS = 3
@@ -52,6 +60,11 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
     fine_step = LEAST_STEP
     damping = 1e-3
     change_per_pass = math.inf
+    _caution = 1.0
+
+    def adapt(self, worse: bool, caution: float) -> None:
+        super().adapt(worse, caution)
+        self._caution = caution
 
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
@@ -117,9 +130,11 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
     def _draw_pool(self, chunk: Chunk, rows: Array, run: range, scale: int) -> Pool:
         sampler = self._current_sampler(int(np.ptp(chunk.nonzeros.starts[[run.start, run.stop]])))
         guide = self._slice_guide(rows[run.start : run.stop], sampler.mass).mean(axis=0, keepdims=True)
-        draws = scale * max(POOL_DRAWS_PER_ENTRY * self._mean_entries, LEAST_POOL_DRAWS)
+        least = np.clip(AFFORDABLE_CELLS / self._tensor_slices, *LEAST_POOL_DRAWS)
+        cautious = LEAST_POOL_DRAWS[0] * min(1 / self._caution, MOST_CAUTIOUS_POOLS)
+        draws = scale * max(POOL_DRAWS_PER_ENTRY * self._mean_entries, least, cautious)
         drawn, stands_for = sampler.draw(guide, np.array([min(draws, MOST_POOL_NUMBERS // rows.shape[1])]))
-        return Pool(drawn, stands_for, self.others, self._loss)
+        return Pool(drawn, stands_for, self.others, self._loss, _of_shortest(chunk.nonzeros, run))
 
     def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array) -> Array:
         nonzeros, hessian, weights = chunk.nonzeros, self._slice_hessian, chunk.x
@@ -217,6 +232,16 @@ class TiltedLogLinkSteps(PooledLogLinkSteps):
         cells = len(self.mean_cells[0]) * math.prod(map(len, self.others)) / len(self.others[mode])
         own = super()._row_curvatures(mode, fraction, rate)
         return np.asarray(np.maximum(own, self.mean_cells[mode + 1] * cells), np.float32)
+
+
+def _of_shortest(nonzeros: Cells, run: range) -> Array:
+    """The indices of those slices' cells, as far as they fit a pool."""
+    starts = nonzeros.starts[run.start : run.stop + 1]
+    lengths = np.diff(starts)
+    order = np.argsort(lengths, kind="stable")
+    chosen = np.zeros(len(lengths), bool)
+    chosen[order[np.cumsum(lengths[order]) <= MOST_OWN_CELLS]] = True
+    return np.asarray(nonzeros.indices[starts[0] : starts[-1]][np.repeat(chosen, lengths)])
 
 
 def _whole_dot(first: Array, second: Array) -> Array:

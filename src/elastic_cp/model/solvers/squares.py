@@ -21,12 +21,14 @@ class GaussianSteps(NewtonSteps):
     momentum = 0.8
     fine_step = 0.0
     damping = 1e-5
+    _squared = 1.0
+    """The part of every cell's square that the gradient takes from the closed form."""
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
         terms = self._terms(chunk, rows)
         curvature = self._slice_curvatures(chunk, terms)
         gradient = self._slice_gradient(terms, rows)
-        gradient += rows @ (curvature * self._slice_hessian.moments).astype(np.float32)
+        gradient += rows @ (self._squared * curvature * self._slice_hessian.moments).astype(np.float32)
         return np.asarray(rows - self._slice_hessian.solve(gradient, curvature))
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
@@ -57,7 +59,7 @@ class GaussianSteps(NewtonSteps):
 
     def _gradient(self, mode: int, rest_moments: Array) -> Array:
         other = self.others[mode]
-        squares = other @ (self._slice_moment * rest_moments / len(other)).astype(np.float32)
+        squares = other @ (self._squared * self._slice_moment * rest_moments / len(other)).astype(np.float32)
         return np.asarray(self._gradients[mode] + squares)
 
     def _row_curvatures(self, mode: int, fraction: float, rate: float) -> Array:
@@ -86,7 +88,11 @@ class ExactGaussianSteps(GaussianSteps):
 
 
 class SparseHuberSteps(GaussianSteps):
-    """An absent cell costs its square, less a sampled amount where the model is beyond the threshold."""
+    """An absent cell costs a part of its square, and a sampled remainder.
+
+    The part is the one that leaves least to the sample. With the whole square, a model that is far beyond the
+    threshold would have a remainder, and so a noise, far above the gradient itself.
+    """
 
     full_refits = 8
     pace = 0.6
@@ -96,13 +102,24 @@ class SparseHuberSteps(GaussianSteps):
     damping = 1e-2
     noisy = True
     curvatures = NewtonSteps.curvatures
+    _slopes = _squares_seen = 0.0
+    """Sums over the absent cells since the mini-batch began: of the slope times `m`, and the square's."""
+
+    def begin(self, others: Sequence[Array]) -> None:
+        super().begin(others)
+        if self._squares_seen > 0:
+            self._squared = self._slopes / self._squares_seen
+        self._slopes = self._squares_seen = 0.0
+
+    def _guide(self, rows: Array) -> Array:
+        return np.asarray(np.abs(rows))
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
         return np.asarray(rows + step * (super().refit(chunk, rows, step) - rows))
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
         loss, m = self._loss, chunk.nonzeros.predict(rows, self.others)
-        present = loss.derivative(chunk.x, m) - 2 * m
+        present = loss.derivative(chunk.x, m) - 2 * self._squared * m
         absent = self.absent_cells(chunk, rows, self.draws_per_entry)
         assert absent
         cells, stands_for = absent
@@ -112,5 +129,8 @@ class SparseHuberSteps(GaussianSteps):
         # A slice whose sample overstates its squares would otherwise seem to gain by growing without end.
         correction = np.minimum(squares / (cells.per_slice(stands_for * m * m) + 1e-30), 2)
         stands_for *= np.repeat(correction, np.diff(cells.starts))
-        beyond = stands_for * (loss.derivative(NO_VALUE, m) - 2 * m)
+        slopes, weighed = loss.derivative(NO_VALUE, m), (stands_for * m).astype(np.float64)
+        self._slopes += float(weighed @ slopes)
+        self._squares_seen += 2 * float(weighed @ m)
+        beyond = stands_for * (slopes - 2 * self._squared * m)
         return [Term(chunk.nonzeros, present, NO_VALUE), Term(cells, beyond, NO_VALUE)]

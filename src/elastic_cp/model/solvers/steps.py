@@ -32,6 +32,8 @@ class Steps:
     """The same for the slice mode, where blocks share its rows and it moves at once with the rest."""
     noisy = False
     """Whether sampled zeros make even a whole pass's gradient so noisy that steps must keep shrinking."""
+    near_closed_form = True
+    """Whether the loss's `near_zero`, if it has one, says anything of what the absent cells cost."""
     exact = False
     """Whether it takes whole passes with no bias and little noise, so that its step need never shrink."""
     momentum = 0.8
@@ -116,6 +118,10 @@ class Steps:
 
     def adapt(self, worse: bool, caution: float) -> None:
         """Called before each period, with whether the center has become markedly worse."""
+
+    def soften(self, step: float) -> bool:
+        """Before a period at this step, takes an easier loss if it needs one. Returns whether it has."""
+        return False
 
     def forget_sampler(self) -> None:
         self._sampler = None

@@ -21,6 +21,9 @@ from elastic_cp.model.solvers.steps import Steps
 from elastic_cp.model.solvers.units import ridge_in_units, unit_of
 from elastic_cp.model.training.groups import Groups
 
+LEAST_LOG_DRAWS = 1 << 19
+"""Over the whole tensor. Under a log link, one cell of a smaller sample can outweigh all the rest."""
+
 
 class Gauger:
     """Works in the steps' units."""
@@ -31,12 +34,12 @@ class Gauger:
         self._groups = Groups(problem, index, block, margins)
         self._steps, self._chunker, self._private = steps, chunker, problem.has_private_slices
         unit, mode = unit_of(problem), block.slice_mode
-        self._unit = unit
         self._loss, self._ridge = loss_of(problem).in_units(unit), ridge_in_units(problem)
+        self._draws_per_entry = max(1.0, LEAST_LOG_DRAWS * self._loss.log_link / problem.totals.nnz)
         shares = [margin[:, None] / problem.totals.absolute for margin in margins]
         level = 0.0 if self._loss.signed else problem.totals.absolute / unit
         self._means = [level * shares.pop(mode), *shares]
-        self._null = np.zeros(self._groups.slices)
+        self._null, self._saturated, self._sizes = np.zeros((3, self._groups.slices))
         self._absent: dict[int, tuple[Cells, Array] | None] = {}
         """By a chunk's first slice."""
 
@@ -51,20 +54,26 @@ class Gauger:
                 # They were fitted to this replica's own rows, and that would hide the center's progress.
                 rows[run] = self._steps.refit(chunk, rows[run], step)
             if run.start not in self._absent:
-                absent = self._steps.absent_cells(chunk, rows[run])
+                absent = self._steps.absent_cells(chunk, rows[run], self._draws_per_entry)
                 of_null = self._slice_losses(self._means[1:], loss.null_near_zero, loss.model_for)
                 self._absent[run.start], self._null[run] = absent, of_null(chunk, self._means[0][run], absent)
+                x = chunk.x.astype(np.float64)
+                self._saturated[run] = chunk.nonzeros.per_slice(loss.saturated(x))
+                self._sizes[run] = chunk.nonzeros.per_slice(loss.sensitivity(x))
             losses[run] = of_model(chunk, rows[run], self._absent[run.start])
         total = float(losses.sum())
         if self._ridge:
             total += self._ridge * float(np.prod([column_sums(x * x) for x in (rows, *others)], axis=0).sum())
-        nulls = self._groups.raised(self._null, self._unit)
-        return Gauge(total, float(nulls.sum()), self._groups.sums(nulls - losses, rows))
+        nulls = self._groups.raised_exactly(self._null - self._saturated, self._sizes) + self._saturated
+        return Gauge(
+            total, float(nulls.sum()), self._groups.sums(nulls - losses, rows), float(self._saturated.sum())
+        )
 
     def _slice_losses(
         self, others: Sequence[Array], near_zero: NearZero | None, link: Callable[[Array], Array]
     ) -> Callable[[Chunk, Array, tuple[Cells, Array] | None], Array]:
         loss, others = self._loss, [padded(other) for other in others]
+        near_zero = near_zero if self._steps.near_closed_form else None
         wide = [other.astype(np.float64) for other in others]
         squared = near_zero is not None and near_zero.power == 2
         sums = np.asarray(math.prod(x.T @ x if squared else x.sum(axis=0) for x in wide))

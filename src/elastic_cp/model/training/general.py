@@ -45,7 +45,7 @@ class GeneralReplica:
         self._block = block
         self._margins = margins
         self._loss = loss_of(problem)
-        self._all_cells = AllCells(problem.settings.seed, index, problem.blocks, margins)
+        self._all_cells = AllCells.of_block(problem, index, block, margins)
         self._modes = [block.slice_mode, *(n for n in range(len(block.sizes)) if n != block.slice_mode)]
         self._private = problem.is_private(block.slice_mode)
 
@@ -91,7 +91,8 @@ class GeneralReplica:
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
         entries, least_step = len(self._block.values), self._least_step()
-        precise = self._steps.exact or plan.step <= least_step
+        softened = self._steps.soften(plan.step)
+        precise = (self._steps.exact or plan.step <= least_step) and not softened
         plan = replace(plan, step=plan.caution * (1.0 if self._steps.exact else max(plan.step, least_step)))
         budget = Budget(self._problem.settings, plan, entries, self._default_batch(plan, entries), stopped)
         proposals: list[Proposal | None] = [None] * len(factors)

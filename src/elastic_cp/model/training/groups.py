@@ -20,6 +20,8 @@ LEAST_GAUGED = {False: 1 << 20, True: 1 << 22}
 FAINTEST = {False: 1e-4, True: 1e-9}
 """The least gain that is told from none, as a part of a slice's size, by whether the loss is signed. The
 others change in proportion to the rounding of float32 rows, and a hundredth of this is ten times that."""
+ROUNDED = 1e-10
+"""Of a slice's size. A loss below it is mostly the rounding of the rows."""
 GROUPS = (32, 512)
 """The least and the most."""
 REPORTED_GROUPS = 1 << 14
@@ -50,9 +52,19 @@ class Groups:
         self._groups = (places * self._count).astype(np.int64)
         self._orders: list[Array] = []
 
-    def raised(self, nulls: Array, unit: float) -> Array:
-        """The slices' losses under the null model, and the faintest gain on top."""
-        return np.asarray(nulls + self._faintest * (np.abs(nulls) + self._activity / unit / self._parts))
+    def raised(self, nulls: Array, sizes: Array) -> Array:
+        """The slices' losses under the null model, and the faintest gain on top. `sizes` are in that unit."""
+        return np.asarray(nulls + self._faintest * (np.abs(nulls) + sizes))
+
+    def raised_exactly(self, nulls: Array, sizes: Array) -> Array:
+        """The same for float64 losses that count from the saturated model. Rounded rows change such a loss
+        by their error times its slope, which is about the root of the loss times its size.
+        """
+        return self.raised(nulls, np.sqrt(sizes * (np.abs(nulls) + ROUNDED * sizes)))
+
+    def activity(self, unit: float) -> Array:
+        """This block's share of the slices' totals."""
+        return np.asarray(self._activity / unit / self._parts)
 
     def sums(self, by_slice: Array, rows: Array) -> Array:
         """A row of groups by activity, and one by the likeness of the first `rows` that are given."""

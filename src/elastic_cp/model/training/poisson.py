@@ -6,6 +6,7 @@ step may leave out any blocks, and the fit still comes to rest exactly where syn
 Hinton, "A view of the EM algorithm that justifies incremental, sparse, and other variants", 1998).
 """
 
+import functools
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -15,7 +16,10 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Gauge, Plan, Proposal, Report, Score
 from elastic_cp.model.kernel import Inner, Kernel, Term, column_sums, mixed
+from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.scoring.baseline import saturated_loss
+from elastic_cp.model.solvers import faint
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
@@ -25,6 +29,7 @@ INNER = Inner(30, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
 REPLICATED_INNER = Inner(1, floor=1e-3)
 """Solved to its own block's optimum, a row that blocks share would stall the fit."""
+FAINT_STEPS = 3
 MEMORY = 0.25
 """The time constant of a replica's running average, in passes, at a step of 1."""
 PRECISE = 0.3
@@ -71,7 +76,6 @@ class PoissonReplica:
         self._kernel = Kernel(block, self._settings.rank, self._unit, threads=problem.threads)
         self._total = float(block.values.sum(dtype=np.float64))
         self._groups = Groups(problem, index, block, margins)
-        self._nulls: Array | None = None
         self._tolerance = 1.0
         self.momentum, self._turn = Momentum(), 0
         self._held: dict[int, Array] = {}
@@ -106,6 +110,7 @@ class PoissonReplica:
         is_late, self._turn = plan.turn > self._turn + 1, plan.turn
         if plan.refit:
             self._refit(center, own, budget, plan.final, stopped)
+            self._solve_faint(center, own)
             finite = bool(np.isfinite(column_sums(own)).all())
             refitted = [Proposal(own) if each == mode else None for each in range(len(factors))]
             return refitted, Report(
@@ -119,6 +124,7 @@ class PoissonReplica:
         if plan.share < 1:
             self._kernel.seek(first_slice)
         start = self._start(ahead)
+        self._solve_faint(start, own)
         counts, looseness, weight = self._run_period(plan, budget, start, own)
         self._started = _sampled(start.shared)
         weight *= SHARE_WEIGHT if plan.share < 1 else 1
@@ -169,13 +175,11 @@ class PoissonReplica:
         slices = self._groups.slices
         if not self._total:
             return Gauge(float(center.own[:slices].sum(axis=0) @ center.exposure) / self._unit, 0.0)
-        if self._nulls is None:
-            self._nulls = self._groups.raised(
-                poisson_null_losses(
-                    self._block, self._margins, slices, self._problem.totals.total, self._unit
-                ),
-                self._unit,
-            )
+        if self._is_faint:
+            rows = (own if self._private else center.own)[:slices]
+            _, losses = self._refitted_exactly(center, rows, FAINT_STEPS * self._private)
+            groups = self._groups.sums(self._nulls - losses, rows)
+            return Gauge(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
         # Private rows were fitted to other shared rows than these, which would hide the center's progress.
         self._load_slices(center, own if self._private else None, REFIT_INNER)
         self._kernel.set_shared(center.shared)
@@ -187,6 +191,37 @@ class PoissonReplica:
         losses = self._kernel.gauge(slices)
         groups = self._groups.sums(self._nulls - losses, own if self._private else center.own)
         return Gauge(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
+
+    @functools.cached_property
+    def _rough_nulls(self) -> Array:
+        total = self._problem.totals.total
+        return poisson_null_losses(self._block, self._margins, self._groups.slices, total, self._unit)
+
+    @functools.cached_property
+    def _is_faint(self) -> bool:
+        """Whether the gauged slices differ too little from the null model for the kernel."""
+        values = self._block.values[: self._block.starts[self._groups.slices]]
+        if self._settings.ridge or not len(values):
+            return False
+        total = float(values.sum(dtype=np.float64))
+        saturated = saturated_loss(loss_of(self._problem), values) + total * math.log(self._unit)
+        return bool(self._rough_nulls.sum() * self._unit - saturated < faint.FAINT * total)
+
+    @functools.cached_property
+    def _nulls(self) -> Array:
+        sizes, total = self._groups.activity(self._unit), self._problem.totals.total
+        if not self._is_faint:
+            return self._groups.raised(self._rough_nulls, sizes)
+        rows = self._margins[self._block.slice_mode][: self._groups.slices, None] / self._unit
+        shares = [(self._margins[mode][:, None] / total).astype(np.float32) for mode in self._shared_modes]
+        return self._groups.raised_exactly(faint.refitted(self._block, self._unit, rows, shares, 0)[1], sizes)
+
+    def _refitted_exactly(self, start: Start, rows: Array, steps: int) -> tuple[Array, Array]:
+        return faint.refitted(self._block, self._unit, rows / np.float64(self._unit), start.shared, steps)
+
+    def _solve_faint(self, start: Start, own: Array) -> None:
+        if self._private and self._is_faint:
+            own[:] = self._refitted_exactly(start, own, FAINT_STEPS)[0] * np.float64(self._unit)
 
     def _chunk(self, batch: int) -> int:
         """Nonzeros between looks at `stopped`. The end of a mini-batch costs about a nonzero a row."""

@@ -1,0 +1,40 @@
+"""The thresholds that Huber's steps work with.
+
+A step moves a cell by about the threshold, so it cannot fit values that are far above it. The steps therefore
+begin with a threshold of the values' own size, and lower it at each plateau until it is the user's. That is
+Madsen and Nielsen's continuation ("A finite smoothing algorithm for linear l1 estimation", 1993).
+"""
+
+import numpy as np
+
+from elastic_cp.model.block import Block
+from elastic_cp.model.losses import Huber
+
+SAMPLED_VALUES = 1 << 16
+USUAL = 0.75
+"""The quantile of the magnitudes that stands for their size. Outliers do not move it."""
+LEAST_ENTRIES = 8
+"""Of a slice whose median counts as a size too, since it may be in a unit of its own."""
+POWER = 2
+"""Of the controller's step, which is halved at a plateau."""
+
+
+class Thresholds:
+    def __init__(self, own: Huber, block: Block, unit: float) -> None:
+        """`own` is the user's loss, for values that have been divided by `unit`."""
+        self.own, self._first = own, _size(block) / unit
+
+    def at(self, step: float) -> Huber:
+        threshold = self._first * step**POWER
+        return Huber(threshold) if threshold > self.own.parameter else self.own
+
+
+def _size(block: Block) -> float:
+    if not len(block.values):
+        return 0.0
+    some = np.abs(block.values[:: len(block.values) // SAMPLED_VALUES + 1], dtype=np.float64)
+    lengths = np.diff(block.starts)
+    firsts, lengths = block.starts[:-1][lengths >= LEAST_ENTRIES], lengths[lengths >= LEAST_ENTRIES]
+    spread = firsts[:, None] + lengths[:, None] * np.arange(LEAST_ENTRIES) // LEAST_ENTRIES
+    medians = np.sort(np.abs(block.values[spread], dtype=np.float64), axis=1)[:, LEAST_ENTRIES // 2 - 1]
+    return float(max(np.quantile(some, USUAL), medians.max(initial=0)))

@@ -1,0 +1,91 @@
+"""A fit reaches its optimum whatever the unit, and however faint the patterns are beside the margins."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.scoring.baseline import baseline
+from tests.model.inprocess import Job, Partitioned
+from tests.model.planted import events, fitted, full
+
+
+def boxes(random, sides):
+    """Four components that share no label."""
+    return full([np.eye(4).repeat(side, axis=0) * random.gamma(8, 1 / 8, (4 * side, 1)) for side in sides])
+
+
+def faint_table(random, mean, contrast, shape=(40, 10, 4), rank=3, skew=0.0):
+    factors = [random.gamma(2, 1, (size, 1)) * random.lognormal(0, contrast, (size, rank)) for size in shape]
+    factors[0] *= random.lognormal(0, skew, (shape[0], 1))
+    return full(factors) * (mean / full(factors).mean())
+
+
+def fit_of(job, data, means):
+    tensor, loss = job.tensor, loss_named(job.settings.loss, job.problem.epsilon)
+    terms = [
+        baseline(job.problem, i, block, tensor.block_margins(i)) for i, block in enumerate(tensor.blocks)
+    ]
+    null, saturated = sum(each.null for each in terms), sum(each.saturated for each in terms)
+    return (null - loss.value(data, loss.model_for(means)).sum()) / (null - saturated)
+
+
+def assert_as_good_as_planted(data, means, grid=(3, 1, 1), **settings):
+    job = fitted(data, grid, most_exchanges=150, **settings)
+    assert job.verdict is Verdict.CONVERGED and not job.setbacks
+    assert job.fit() > 0.99 * fit_of(job, data, means)
+
+
+SIDES = pytest.mark.parametrize("sides", [(50, 10, 6), (20, 5, 4)], ids=["sampled", "listed"])
+
+
+@SIDES
+@pytest.mark.parametrize("unit", [300, 1e9, 1e30, "mixed"])
+def test_huber_fits_values_far_above_its_threshold(unit, sides):
+    random = np.random.default_rng(0)
+    means = boxes(random, sides)
+    means *= 10 ** random.uniform(0, 7, (len(means), 1, 1)) if unit == "mixed" else unit
+    assert_as_good_as_planted(means * random.normal(1, 0.1, means.shape), means, loss="huber", rank=4)
+
+
+@pytest.mark.parametrize("mean", [1e3, 1e5, 1e15])
+def test_the_negative_binomial_loss_fits_large_counts(mean):
+    random = np.random.default_rng(0)
+    means = mean * boxes(random, (50, 10, 6))
+    data = random.negative_binomial(1, 1 / (1 + means)).astype(float)
+    assert_as_good_as_planted(data, means, loss="negative-binomial", rank=4)
+
+
+@pytest.mark.parametrize(
+    ("mean", "contrast", "table"),
+    [(1e7, 0.05, {}), (1e6, 0.07, {}), (1e7, 0.05, {"shape": (400, 10, 4), "skew": 2.0})],
+)
+@pytest.mark.parametrize("unit", [1, 1e-15])
+def test_poisson_finds_faint_patterns(mean, contrast, table, unit):
+    random = np.random.default_rng(0)
+    means = faint_table(random, mean, contrast, **table)
+    assert_as_good_as_planted(unit * random.poisson(means).astype(float), unit * means, rank=3)
+
+
+def test_a_faint_table_under_another_loss_is_not_called_converged_far_from_its_optimum():
+    random = np.random.default_rng(0)
+    means = faint_table(random, 1e7, 0.05)
+    data = random.poisson(means).astype(float)
+    job = fitted(data, (3, 1, 1), most_exchanges=40, loss="beta", rank=3)
+    assert job.verdict is Verdict.STOPPED or job.fit() > 0.99 * fit_of(job, data, means)
+
+
+def test_a_log_link_keeps_gaining_on_slices_of_a_few_entries():
+    cells, values = events((1000, 500, 48), [400] * 8, spread=0.05)
+    used = [np.unique(each, return_inverse=True) for each in cells.T]
+    riders = np.random.default_rng(0).integers(0, 125, len(values)) * 8 + used[0][1] % 8
+    cells = np.column_stack([riders, used[1][1], used[2][1]])
+    cells, firsts = np.unique(cells, axis=0, return_index=True)
+    tensor = Partitioned(cells, values[firsts], cells.max(axis=0) + 1, (2, 1, 1))
+    job, fits = Job(tensor, Settings(rank=16, loss="poisson-log"), entry_s=1e-5, searchers=0), []
+    for _ in range(2):
+        for _ in range(25):
+            job.step()
+        fits.append(job.fit(refit=True))
+    assert not job.setbacks and fits[1] > fits[0] > 0.5
