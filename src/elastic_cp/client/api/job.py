@@ -1,9 +1,11 @@
 """One job on a cluster: watching it, ending it, and exporting its versions."""
 
 import asyncio
-from collections.abc import Collection
+import threading
+from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
+from typing import Never
 
 import msgspec
 from msgspec.structs import replace
@@ -25,12 +27,14 @@ from elastic_cp.protocol.access.exporting import keep_connected
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
-from elastic_cp.protocol.core.tasks import both, now
+from elastic_cp.protocol.core.tasks import both, first, now
 
 _POLL_S = 0.25
 """The job's end cuts the pause short."""
 _NO_NODES = "no node of the cluster is running"
 _NO_COORDINATOR = "no answer from the coordinator"
+_NO_ANSWER = "no answer from the ledger or the nodes"
+_SILENCE_S = PROGRESS_TIMEOUT_S + 0.5
 _ROLL_CALL_S = 0.5
 """Dead nodes refuse at once. Waiting for silent ones would delay the news of the stall."""
 
@@ -81,27 +85,60 @@ class Job:
             return self._wait(patience, on_status)
 
     def _wait(self, patience: Patience, on_status: OnStatus | None) -> Status:
-        was_there = False
+        last: Status | None = None
+        silence = _NO_ANSWER
+
+        def stalled(reason: str | None) -> None:
+            if patience.has_run_out:
+                raise Stalled(f"job {self.id} has been stalled for {duration(patience.waited_s)}: {reason}")
+
+        def on_silence() -> None:
+            if last is not None:
+                if on_status:
+                    on_status(replace(last, state="stalled", reason=silence))
+                stalled(silence)
+
         while True:
             record = None
             try:
-                record, status = self._run(look_at(self._control, self.id, patient=True))
+                record, last = self._look(on_silence)
             except LedgerUnavailable as error:
-                stall: str | None = str(error)
+                stalled(silence := str(error))
             except InputError as error:  # It has been deleted, which is no fault of the input.
-                raise (JobFailed(str(error)) if was_there else error) from None
+                raise (JobFailed(str(error)) if last else error) from None
             else:
-                was_there = True
+                silence = _NO_ANSWER
                 if on_status:
-                    on_status(status)
-                if status.ended:
-                    return _outcome(status)
-                stall = status.reason if status.state == "stalled" else None
-            if stall is None:
-                patience.moved()
-            elif patience.has_run_out:
-                raise Stalled(f"job {self.id} has been stalled for {duration(patience.waited_s)}: {stall}")
+                    on_status(last)
+                if last.ended:
+                    return _outcome(last)
+                if last.state == "stalled":
+                    stalled(last.reason)
+                else:
+                    patience.moved()
             self._run(self._control.await_change(record, _POLL_S) if record else asyncio.sleep(_POLL_S))
+
+    def _look(self, on_silence: Callable[[], None]) -> tuple[JobRecord, Status]:
+        """Without the ledger's majority no stall can be written or read, so its silence counts as one."""
+        errands, is_told = Errands(), threading.Event()
+
+        def tell() -> None:
+            on_silence()
+            is_told.set()
+
+        async def keep_telling() -> Never:
+            await asyncio.sleep(_SILENCE_S)
+            is_told.set()
+            while True:
+                if is_told.is_set():
+                    is_told.clear()
+                    errands.put(tell)
+                await asyncio.sleep(_POLL_S)
+
+        async def look() -> tuple[JobRecord, Status]:
+            return await first(look_at(self._control, self.id, patient=True), keep_telling())
+
+        return self._run(look(), errands)
 
     def finish(
         self,
