@@ -254,6 +254,14 @@ class Kernel:
         scales = [math.sqrt(len(rows)) / (column_sums(rows, self._state.threads) + 1e-30) for rows in shared]
         self._put("rows", zip(shared, scales, strict=True), ROW_FLOOR)
 
+    def set_chances(self, shared: Sequence[Array]) -> None:
+        """As `set_shared`, with the rows as they are. `refit` takes each column for shares of a whole."""
+        self._put("rows", [(rows, 1) for rows in shared])
+
+    def borrow_shared(self, other: "Kernel") -> None:
+        """Refits against the very replica of a kernel for other slices."""
+        self._attach(rows=other._arrays["rows"])
+
     def start(self, shared: Sequence[Array], scales: Sequence[Array]) -> None:
         """Begins a period. The block's expected counts by the center are `shared[m] * scales[m]`."""
         self.set_shared(shared)

@@ -6,24 +6,29 @@ It is a warm Poisson job with private slices, whose one step is the final refit.
 from collections.abc import Callable
 
 import numpy as np
-from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.training.dividing import divided
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.model.training.scoring import poisson_score
-from elastic_cp.model.training.slice_rows import expected_counts
 
 UNKNOWN = 1e-7
 """The entry of a new label in every component, so that it speaks for none of them."""
+FLOOR = 1e-6
+"""Of a row's largest entry. Without it, labels that share no component would leave a count with none."""
+HEADROOM_BITS = 64
+"""The modes' product is scaled up by so many, or that of a few rare labels would not fit float32."""
 
 
 def fixed_rows(problem: Problem, margins: Array, earlier: Array | None) -> Array:
     """The first center. `earlier` has a row of NaN for each new label, and is None for the slice mode."""
     if earlier is None:
         return np.zeros((len(margins), problem.settings.rank), np.float32)
-    return np.fmax(earlier, np.float32(UNKNOWN))
+    largest = earlier.max(axis=1, keepdims=True)
+    rows = np.where(largest > 1e-30, np.maximum(earlier, largest * np.float32(FLOOR)), np.float32(UNKNOWN))
+    return rows * np.float32(2 ** (HEADROOM_BITS // (len(problem.shape) - 1)))
 
 
 class AssigningReplica:
@@ -36,18 +41,12 @@ class AssigningReplica:
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
-        block, rank = self._block, self._problem.settings.rank
+        block = self._block
         shared = [rows for mode, rows in enumerate(factors) if mode != block.slice_mode]
-        sums = [rows.sum(axis=0, dtype=np.float64) for rows in shared]
-        # One more row stands for the labels that the input lacks, so that a slice's row does not depend on
-        # which other slices come with it.
-        whole = [
-            np.vstack([rows, np.maximum(1 - total, 0)]) for rows, total in zip(shared, sums, strict=True)
-        ]
-        sizes = tuple(size + (mode != block.slice_mode) for mode, size in enumerate(block.sizes))
-        counts = expected_counts(replace(block, sizes=sizes), whole, np.full(rank, 1 / rank), stopped=stopped)
+        counts = divided(block, shared, stopped)
         # An export moves each column's sum into the weights.
-        counts *= (1 / np.maximum(np.prod(sums, axis=0), 1e-25)).astype(np.float32)
+        sums = np.prod([rows.sum(axis=0, dtype=np.float64) for rows in shared], axis=0)
+        counts *= (1 / np.maximum(sums, 1e-35)).astype(np.float32)
         proposals: list[Proposal | None] = [None] * len(factors)
         proposals[block.slice_mode] = Proposal(counts)
         return proposals, Report(entries=len(block.values))

@@ -1,0 +1,76 @@
+"""Divides each slice's total among fixed patterns, so that the outcome depends on that slice alone.
+
+EM stops short of the optimum, which need not be unique, so it can turn a rounding into 1% of a count. Hence
+nothing of the block enters a slice's sums: not its mean value, its columns' sums, or its order of labels.
+"""
+
+import itertools
+from collections.abc import Callable, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.model.block import Array, Block, run_of_slices
+from elastic_cp.model.kernel import Inner, Kernel
+from elastic_cp.model.training.slice_rows import CHUNK_ENTRIES, INNER, slice_of_entries, slice_totals
+
+LONG = 1 << 20
+"""Entries. A longer slice would take too much memory to sort, so it is fitted until its order is no matter."""
+THOROUGH = Inner(200, 1e-5)
+LARGEST_PRODUCT_BITS = 40
+_MIXER = np.uint64(0x9E3779B97F4A7C15)
+
+
+def divided(block: Block, shared: Sequence[Array], stopped: Callable[[], bool]) -> Array:
+    """By Poisson EM. `shared` has positive rows of columns that sum to 1 over all labels, here or not."""
+    rank, lengths = shared[0].shape[1], np.diff(block.starts)
+    counts = np.zeros((len(lengths), rank), np.float32)
+    # Only the ratios within a row matter, and at this scale no product underflows.
+    largest = np.float32(2 ** (LARGEST_PRODUCT_BITS // len(shared)))
+    chances = [rows / rows.max(axis=1, keepdims=True) * largest for rows in shared]
+    keys = [_keys(rows) for rows in chances]
+    lender = Kernel(run_of_slices(block, 0, 0), rank)
+    lender.set_chances(chances)
+    del chances
+    long = np.flatnonzero(lengths > LONG)
+    evenly = np.searchsorted(block.starts, np.arange(0, len(block.values), CHUNK_ENTRIES))
+    for first, end in itertools.pairwise(np.unique([*evenly, *long, *(long + 1), len(lengths)])):
+        run = run_of_slices(block, first, end)
+        if stopped() or not len(run.values):
+            continue
+        totals, is_long = slice_totals(run), lengths[first] > LONG
+        own = np.full((end - first, rank), (totals[0] if is_long else 1) / rank, np.float32)
+        kernel = Kernel(run, rank, totals[0]) if is_long else Kernel(_canonical(run, keys), rank)
+        kernel.borrow_shared(lender)
+        kernel.set_slices(own, np.ones(rank), own)
+        kernel.set_inner(THOROUGH if is_long else INNER)
+        kernel.refit(len(run.values), drop_negligible=True)
+        counts[first:end] = own * (totals / np.maximum(own.sum(axis=1, dtype=np.float64), 1e-300))[:, None]
+    return counts
+
+
+def _keys(rows: Array) -> Array:
+    """A hash of each row's numbers."""
+    keys = np.zeros(len(rows), np.uint64)
+    for column in rows.T:
+        keys = _stirred(keys, column.view(np.uint32))
+    return keys
+
+
+def _stirred(keys: Array, more: Array) -> Array:
+    keys = (keys ^ more) * _MIXER
+    return np.asarray(keys ^ (keys >> np.uint64(32)))
+
+
+def _canonical(run: Block, keys: list[Array]) -> Block:
+    """Each slice's entries in an order that their rows and values decide, and as parts of its total."""
+    values, slices = run.values.astype(np.float64), slice_of_entries(run)
+    hashes = _stirred(np.zeros(len(values), np.uint64), values.view(np.uint64))
+    for of_rows, indices in zip(keys, run.indices.T, strict=True):
+        hashes = _stirred(hashes, of_rows.take(indices))
+    # Empty slices are not counted, so the rest take at most 20 bits.
+    places = np.cumsum(np.diff(run.starts) > 0, dtype=np.uint64).take(slices)
+    order = np.argsort(places << np.uint64(44) | hashes >> np.uint64(20))
+    # With narrow indices the kernel may multiply in another order.
+    run = replace(run, indices=run.indices.take(order, axis=0).astype(np.uint32), values=values.take(order))
+    return replace(run, values=(run.values / slice_totals(run).take(slices)).astype(np.float32))
