@@ -7,10 +7,14 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.annealing import AnnealingSearcher
+from elastic_cp.model.search.newcomers import has_newcomers
 from elastic_cp.model.search.overgrowing import OvergrowingSearcher
 from elastic_cp.model.search.restarting import RestartingSearcher
 from elastic_cp.model.search.samples import Sample, searches_as_poisson
-from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.search.tournament import RENAMING_GAIN, Trial
+
+HANDICAP = 1.5 * RENAMING_GAIN
+"""It undoes the earlier rows' head start, and allows for a first trial that is well below a whole search."""
 
 
 class Searcher(Protocol):
@@ -26,4 +30,22 @@ class Searcher(Protocol):
 def make_searcher(problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> Searcher:
     general = OvergrowingSearcher if loss_of(problem).signed else RestartingSearcher
     kind = AnnealingSearcher if searches_as_poisson(problem) else general
-    return kind(problem, training, validation, margins)
+    searcher = kind(problem, training, validation, margins)
+    return _MakingRoom(searcher, margins, loss_of(problem).nonnegative) if problem.warm else searcher
+
+
+class _MakingRoom:
+    """For a warm start: where there are newcomers, the earlier rows yield to any trial that is near them."""
+
+    def __init__(self, searcher: Searcher, margins: list[Array], nonnegative: bool) -> None:
+        self._searcher, self._margins, self._nonnegative = searcher, margins, nonnegative
+
+    def run(
+        self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
+    ) -> tuple[float, list[Array]]:
+        assert parent is not None
+        score, rows = self._searcher.run(trial, parent, stopped)
+        pairs = zip(parent, self._margins, strict=True)
+        if not trial.heat and any(has_newcomers(*pair, self._nonnegative) for pair in pairs):
+            score -= HANDICAP * abs(score)
+        return score, rows

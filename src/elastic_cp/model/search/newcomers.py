@@ -1,0 +1,26 @@
+"""Whether new data have labels that an earlier result's patterns have no place for, such as a new fare.
+
+Training only adds such a label to the patterns that there are, for all their riders alike. A search parts it
+out, but gains too little by that to beat the earlier result. Labels that take the place of others, as dates
+do, need no new pattern.
+"""
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+
+LEAST_SHARE = 0.005
+"""Of a mode's values."""
+GROWTH = 2
+"""Newcomers hold this many times what has gone. A label with this many times its largest entry is one too."""
+
+
+def has_newcomers(rows: Array, margins: Array, nonnegative: bool) -> bool:
+    """`rows` are the earlier result's for today's labels, and NaN for a new one."""
+    shares, is_new = margins / margins.sum(), np.isnan(rows[:, 0])
+    # A whole column sums to 1, or else its squares do.
+    kept = np.nansum(rows if nonnegative else np.square(rows), axis=0, dtype=np.float64)
+    gone = max(0.0, 1 - float(kept.mean()))
+    if nonnegative:
+        is_new |= shares > np.maximum(GROWTH * rows.max(axis=1), LEAST_SHARE)
+    return bool(shares[is_new].sum() > GROWTH * gone + LEAST_SHARE)
