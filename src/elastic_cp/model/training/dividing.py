@@ -15,7 +15,7 @@ from elastic_cp.model.kernel import Inner, Kernel
 from elastic_cp.model.training.slice_rows import CHUNK_ENTRIES, INNER, slice_of_entries, slice_totals
 
 LONG = 1 << 20
-"""Entries. A longer slice would take too much memory to sort, so it is fitted until its order is no matter."""
+"""Entries. Sorting a longer slice would take too much memory, so it is fitted thoroughly instead."""
 THOROUGH = Inner(200, 1e-5)
 LARGEST_PRODUCT_BITS = 40
 _MIXER = np.uint64(0x9E3779B97F4A7C15)
