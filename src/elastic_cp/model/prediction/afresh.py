@@ -36,7 +36,8 @@ def fitted(
     replica, controller = make_replica(problem, 0, block, margins), Controller(problem, None, 0)
     plan, tally = controller.plan, Tallier()
     for step in itertools.count(1):
-        proposals, report = replica.train(plan, factors, bool)
+        # Out of time, a refit makes one round, as a job's does. If it were stopped it would make none.
+        proposals, report = replica.train(replace(plan, seconds=0.0) if stopped() else plan, factors, bool)
         if step == (MORE_EXCHANGES if start else EXCHANGES) or stopped():
             controller.stop()
         decision = controller.step(tally({0: replace(report, seconds=1.0)}), float(step))

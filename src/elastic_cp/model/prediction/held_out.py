@@ -109,8 +109,10 @@ def held_out(
     return HeldOut(-float(mean) * problem.blocks * block.sizes[own] / slices, deviance, beyond_fit=True)
 
 
-def predictive_fit(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> float:
+def predictive_fit(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> float | None:
     """Of a version with this loss. It lies between -1 and `fit`, and is 0 with nothing to explain."""
+    if not terms:
+        return None
     explained, deviance = np.sum([(term.explained, term.deviance) for term in terms], axis=0).tolist()
     if not deviance > 0 or not baseline.fit(baseline.saturated):
         return 0.0

@@ -45,6 +45,8 @@ class Budget:
             self.batch = max(1, min(settings.batch or batch, entries))
             self.planned = settings.period * self.batch if settings.period else planned
         self.done = 0
+        # The job's own periods are short, but one that the user gave may be of any length.
+        self._longest_s = plan.seconds if settings.period and plan.seconds is not None else math.inf
         self._plan = plan
         self._entries = entries
         self._stopped = stopped
@@ -74,4 +76,4 @@ class Budget:
         """Whether to run another mini-batch. A block with entries always runs one."""
         if self._entries == 0 or self.done >= self.planned:
             return False
-        return self.done == 0 or not self._stopped()
+        return self.done == 0 or not (self._stopped() or self.seconds >= self._longest_s)

@@ -1,6 +1,7 @@
 """Has the nodes measure a version's predictive fit.
 
 A fit afresh needs nothing of the job's model, so it begins with the search, and a version only collects it.
+Under a time limit it may be given up, unless ranks are chosen by it.
 """
 
 import asyncio
@@ -10,21 +11,39 @@ from elastic_cp.model.prediction import held_out
 from elastic_cp.model.prediction.held_out import HeldOut
 from elastic_cp.model.search import samples
 from elastic_cp.protocol.core.records import Layout
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search.messages import GetExcerpt
 from elastic_cp.protocol.search.searching import time_left_s
 from elastic_cp.protocol.train import messages as m
 
+GRACE_S = 3.0
+"""How long a version waits for a fit afresh once the time limit has passed."""
+
 
 async def terms(view: View, layout: Layout, step: int, sums: Array) -> list[HeldOut]:
-    """For the version of a pinned step, whose factors have these column sums."""
+    """For the version of a pinned step, whose factors have these column sums. Empty if time ran out."""
     if held_out.is_fitted_afresh(layout.problem):
-        return await fit_afresh(view, layout)
+        return await first(fit_afresh(view, layout), _given_up(view)) or await _without_a_figure(view)
     whole = held_out.HoldingOut(sums, layout.baseline, layout.schema.value is None)
     blocks = held_out.validated_blocks(layout.problem)
     return await view.calls([(view.blocks[b], m.CrossValidate(view.epoch, step, b, whole)) for b in blocks])
+
+
+async def _given_up(view: View) -> list[HeldOut]:
+    limit_s = view.spec.time_limit_s
+    if limit_s is None or len(view.writer.record.ranks) > 1:
+        await asyncio.Future()
+    else:
+        await asyncio.sleep(max(0.0, limit_s - view.writer.seconds()) + GRACE_S)
+    return []
+
+
+async def _without_a_figure(view: View) -> list[HeldOut]:
+    text = "no predictive fit: the time limit came before the fit that measures it had ended"
+    await view.writer.write(lambda record: view.writer.noted(record, text))
+    return []
 
 
 async def fit_afresh(view: View, layout: Layout) -> list[HeldOut]:

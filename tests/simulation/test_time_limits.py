@@ -1,0 +1,52 @@
+"""What a time limit counts, and what it does not wait for."""
+
+import asyncio
+
+import pytest
+
+from elastic_cp.protocol.train.predicting import GRACE_S
+from tests.simulation import users
+from tests.simulation.scenarios import finished, followers, request, scenario, stalled
+
+ENDLESS = 10**6
+
+
+@pytest.mark.xfail(strict=True, reason="the wait of a stalled job counts against its time limit")
+@scenario()
+async def test_a_job_that_waits_for_a_machine_keeps_its_time(world):
+    absent = followers(world)[0]
+    world.input_holders = [[place.machine] for place in world.places]
+    world.when(request("Shuffle", at=absent), lambda _: absent.lose_power())
+    job = await users.submit(world, time_limit_s=60)
+    await stalled(world, job, ".parquet")
+    await asyncio.sleep(100)
+    absent.start()
+    record = await finished(world, job)
+    assert record.state == "converged" and sum(record.seconds.values()) < 60
+
+
+@pytest.fixture(autouse=True)
+def fitted_afresh(monkeypatch):
+    monkeypatch.setattr("elastic_cp.model.prediction.held_out.is_fitted_afresh", lambda problem: True)
+
+
+async def seconds_with_a_slow_fit_afresh(world, ranks):
+    world.wires.delays.append(lambda flight: flight.kind == "FitAfresh" and 15.0)
+    began, job = world.now, await users.submit(world, exchanges=ENDLESS, ranks=ranks, time_limit_s=5)
+    record = await finished(world, job)
+    world.wires.delays.clear()
+    return world.now - began, record
+
+
+@scenario()
+async def test_the_result_does_not_wait_long_for_the_fit_behind_the_predictive_fit(world):
+    seconds, record = await seconds_with_a_slow_fit_afresh(world, ranks=1)
+    assert seconds < 5 + GRACE_S + 4 and record.state == "stopped" and record.latest.predictive_fit is None
+    assert any("no predictive fit" in event.text for event in record.events)
+
+
+@pytest.mark.xfail(strict=True, reason="ranks are chosen by that fit, so a job of several waits for it")
+@scenario()
+async def test_nor_does_that_of_several_ranks(world):
+    seconds, _ = await seconds_with_a_slow_fit_afresh(world, ranks=2)
+    assert seconds < 5 + 2 * (GRACE_S + 4)
