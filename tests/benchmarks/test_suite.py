@@ -46,3 +46,7 @@ def test_the_suite_notices_a_fit_that_stops_early(monkeypatch):
     monkeypatch.setattr(stationarity.Stationarity, "_residual", lambda _: 0.0)
     monkeypatch.setattr("elastic_cp.model.search.samples.is_searched", lambda _: False)
     assert {"shortfall", "gain"} <= set(suite.judged("overlap, few riders", seed=0)["faults"])
+
+
+def test_the_search_finds_a_weak_district_that_every_random_start_misses():
+    assert suite.judged("districts, gaussian, 8x1", seed=302)["faults"] == []

@@ -8,7 +8,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.baseline import baseline
 from tests.model.inprocess import Job, Partitioned
-from tests.model.planted import events, fitted, full
+from tests.model.planted import events, fitted, full, partitioned, planted
 
 
 def boxes(random, sides):
@@ -89,3 +89,51 @@ def test_a_log_link_keeps_gaining_on_slices_of_a_few_entries():
             job.step()
         fits.append(job.fit(refit=True))
     assert not job.setbacks and fits[1] > fits[0] > 0.5
+
+
+def fitted_visits(unit, most_exchanges, **settings):
+    cells, values = events((400, 40, 24), [6000] * 4, spread=0.3)
+    cells = np.column_stack([np.unique(each, return_inverse=True)[1] for each in cells.T])
+    tensor = Partitioned(cells, values * unit, cells.max(axis=0) + 1, (3, 1, 1))
+    job = Job(tensor, Settings(rank=4, **settings), entry_s=1e-5, searchers=1)
+    while job.verdict is Verdict.CONTINUE:
+        assert not job.setbacks
+        if job.exchanges >= most_exchanges:
+            job.controller.stop()
+        job.step()
+    data = np.zeros(tensor.shape)
+    data[tuple(cells.T)] = values * unit
+    return job, data
+
+
+@pytest.mark.parametrize("unit", [1e-18, 1e-12, 1e15])
+def test_poisson_log_fits_sparse_counts_in_any_unit(unit):
+    found, usual = (fitted_visits(each, 20, loss="poisson-log")[0].fit() for each in (unit, 1e3))
+    assert found > 0.9 * usual > 0.2
+
+
+@pytest.mark.parametrize("unit", [1e6, 1e9, 1e17])
+def test_the_negative_binomial_loss_fits_counts_in_a_large_unit(unit):
+    job, data = fitted_visits(unit, 150, loss="negative-binomial")
+    factors = [rows.astype(float) for rows in job.factors()]
+    for mode in [0, 1, 2] * 30:
+        first, second = factors[:mode] + factors[mode + 1 :]
+        rest = (first[:, None] * second).reshape(-1, 4)
+        x, m = np.moveaxis(data, mode, 0).reshape(-1, len(rest)), factors[mode] @ rest.T + 1e-100
+        factors[mode] = factors[mode] * np.sqrt((x / m / (1 + m)) @ rest / (1 / (1 + m) @ rest))
+    # At the top of the range the optimum's entries span more than float32 does, and the job must say so.
+    is_cut_short = unit > 1e15 and job.verdict is Verdict.STOPPED
+    assert job.fit() > (0.9 if is_cut_short else 0.99) * fit_of(job, data, full(factors)) > 0
+
+
+@pytest.mark.parametrize("loss", ["poisson", "gaussian"])
+def test_the_largest_ridge_gives_a_result(loss):
+    assert fitted_visits(1, 60, loss=loss, ridge=1e100)[0].fit() <= 1e-9
+
+
+@pytest.mark.parametrize("seed", [0, 10])
+def test_poisson_log_leaves_the_optimum_that_most_starts_lead_to(seed):
+    factors, data = planted("poisson-log", (200, 20, 12), 3, seed)
+    tensor = partitioned(data, (2, 2, 1), ranges=True)
+    job = Job(tensor, Settings(rank=3, loss="poisson-log", seed=seed), entry_s=1e-5, searchers=1).run()
+    assert job.fit() > 0.99 * fit_of(job, data, np.exp(full(factors)))

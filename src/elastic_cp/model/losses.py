@@ -374,6 +374,13 @@ class PoissonLog(FreeLoss):
     log_linear = log_link = True
     null_near_zero = NearZero(1.0, 1, math.inf)
 
+    def __init__(self, unit: float = 1.0) -> None:
+        """Values and rates are in the `unit`. The model is not, since that would take a component."""
+        self.unit, self._shift = unit, math.log(unit)
+
+    def in_units(self, unit: float) -> Loss:
+        return type(self)(unit)
+
     def value(self, x: Array, m: Array) -> Array:
         return np.asarray(self._rate(m) - x * m)
 
@@ -389,16 +396,17 @@ class PoissonLog(FreeLoss):
     def absent_terms(self, m: Array) -> tuple[Array, Array]:
         """The value and the derivative where `x` is 0, at less cost. Overwrites `m`, which is float32."""
         # Rates that are lower still would make denormal products, which are slow.
+        if self._shift:
+            m -= self._shift
         rate = np.exp(np.clip(m, -40, 35, out=m), out=m)
         return rate, rate
 
     def model_for(self, mean: Array) -> Array:
-        return np.asarray(np.log(np.maximum(mean, np.finfo(mean.dtype).tiny)))
+        return np.asarray(np.log(np.maximum(mean, np.finfo(mean.dtype).tiny)) + self._shift)
 
-    @staticmethod
-    def _rate(m: Array) -> Array:
+    def _rate(self, m: Array) -> Array:
         """Capped far above any count, so that sums of rates and of their squares stay finite."""
-        return np.asarray(np.exp(np.minimum(m, 0.4 * math.log(np.finfo(m.dtype).max))))
+        return np.asarray(np.exp(np.minimum(m - self._shift, 0.4 * math.log(np.finfo(m.dtype).max))))
 
 
 class BernoulliLogit(PoissonLog):

@@ -17,6 +17,7 @@ from elastic_cp.model.exchange import Score
 from elastic_cp.model.losses import Loss, NearZero
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring import anchors, guides
+from elastic_cp.model.solvers.arithmetic import row_chances
 
 Cells = list[Array]
 """Indices within a block's layers, one array a mode."""
@@ -27,8 +28,6 @@ EXACT_TENSOR_CELLS = 1 << 23
 """A tensor with no more cells is summed cell by cell."""
 EXACT_CELLS_PER_ENTRY = 2
 """Nor one so full. What its few absent cells cost would be lost in the noise of a sum over all cells."""
-EVEN_SHARE = 0.25
-"""The share of each mode's draws that ignores the margins, so that quiet rows are seen too."""
 CHUNK = 1 << 15
 """Entries handled at a time, so that the temporary arrays stay in the cache."""
 ZERO = np.zeros(1)
@@ -38,13 +37,6 @@ def beyond_absent(loss: Loss, x: Array, m: Array, dense: bool = False) -> float:
     """The nonzeros' part of a loss. Where no cell is absent, that is the whole of it."""
     whole = dense or loss.positive
     return float((loss.value(x, m) if whole else loss.value(x, m) - loss.value(ZERO, m)).sum())
-
-
-def row_chances(margin: Array) -> Array:
-    """The chance of drawing each row of a layer: mostly by its margin, since the model is large there."""
-    even = np.full(len(margin), 1 / max(len(margin), 1))
-    total = margin.sum()
-    return np.asarray(EVEN_SHARE * even + (1 - EVEN_SHARE) * margin / total) if total > 0 else even
 
 
 class Guidance(NamedTuple):

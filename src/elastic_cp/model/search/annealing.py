@@ -22,6 +22,7 @@ from elastic_cp.model.search.grouping import Grouping
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.solvers.faint import FAINT
+from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.slice_rows import slice_totals
 
 INNER = Inner(8, 0.05)
@@ -124,7 +125,9 @@ class _Oven:
         self.precision = contrast
         """Of a slice's row, as a part of the usual tolerance."""
         self.rows, self._sample, self._cursor, self._threads = rows, sample, 0, problem.threads
-        self._ridge = settings.ridge * problem.totals.absolute / problem.totals.nnz * settings.is_poisson
+        self._ridge = (
+            ridge_for_counts(problem) * problem.totals.absolute / problem.totals.nnz * settings.is_poisson
+        )
         self.shares = [(margin / margin.sum()).astype(np.float32)[:, None] for margin in rows.margins]
         self._sizes = sizes = np.array([len(margin) for margin in rows.margins])
         # A mode with few rows has many counts for each, and softening it only blurs what it tells apart.

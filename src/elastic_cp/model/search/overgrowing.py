@@ -14,10 +14,11 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.search import sparing
 from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.solvers.arithmetic import row_dots
 from elastic_cp.model.solvers.cells import MOST_RANK, Cells, aligned
 from elastic_cp.model.solvers.chunks import other_sizes
 from elastic_cp.model.solvers.linear import Hessian
-from elastic_cp.model.solvers.units import unit_of
+from elastic_cp.model.solvers.units import ridge_in_units, unit_of
 
 LEAST_FRESH = 8
 """Components. At the highest ranks, old ones make room for so many."""
@@ -38,10 +39,13 @@ class OvergrowingSearcher:
         sample, random = self._training, np.random.default_rng(trial.seed)
         shared = [np.nan_to_num(rows) for rows in parent] if parent else self._fresh(0, random)
         width = min(self._rank + max(self._rank, LEAST_FRESH), MOST_RANK)
-        if trial.heat:
+        # Random starts often miss the same weak pattern, so a first trial also looks at what it has left.
+        for _ in range((1 if parent else 2) if trial.heat else 0):
             if shared[0].shape[1] > width - LEAST_FRESH:
                 shared = self._validation.pruned(shared, width - LEAST_FRESH)
             fresh = self._fresh(width - shared[0].shape[1], random)
+            if shared[0].any():
+                sample.seed_from_misfits(fresh, shared, random)
             shared = sample.swept(
                 list(map(np.hstack, zip(shared, fresh, strict=True))), GROWN_SWEEPS, stopped
             )
@@ -59,7 +63,7 @@ class _Sample:
         block = sample.block
         x, unit = block.values.astype(np.float64), unit_of(problem)
         roots = np.sqrt(loss_of(problem).in_units(unit).value(x / unit, np.zeros(1)))
-        self._block, self._ridge = block, problem.settings.ridge
+        self._block, self._ridge = block, ridge_in_units(problem)
         self._by_mode = [
             (
                 Cells.of_slices(block, 0, len(block.starts) - 1),
@@ -79,6 +83,23 @@ class _Sample:
         grams = [(rows.T @ rows).astype(np.float64) for rows in (self._solved(0, shared)[0], *shared)]
         pairs = zip(shared, sparing.mixtures_down_to(grams, rank)[1:], strict=True)
         return [rows @ mixture.astype(np.float32) for rows, mixture in pairs]
+
+    def seed_from_misfits(self, fresh: list[Array], shared: list[Array], random: np.random.Generator) -> None:
+        """Turns half of the fresh components to the largest cells of slices, drawn by what they have left."""
+        (cells, x), (rows, target) = self._by_mode[0], self._solved(0, shared)
+        squares = cells.per_slice(np.square(x, dtype=np.float64))
+        left = np.maximum(squares - row_dots(rows, target), 0)
+        # Every slice has some noise left. One of a missed pattern has all of its squares.
+        chances = left * (left / (squares + 1e-300)) ** 2
+        if not chances.sum() > 0:
+            return
+        residuals = np.abs(x - cells.predict(rows, shared))
+        drawn = random.choice(len(chances), fresh[0].shape[1] // 2, p=chances / chances.sum())
+        for column, each in enumerate(drawn):
+            entry = cells.starts[each] + residuals[cells.starts[each] : cells.starts[each + 1]].argmax()
+            for new, index in zip(fresh, cells.indices[entry], strict=True):
+                new[:, column] *= 0.1
+                new[index, column] = 1
 
     def gain(self, shared: list[Array]) -> float:
         rows, target = self._solved(0, shared)

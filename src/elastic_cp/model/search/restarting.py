@@ -1,7 +1,8 @@
 """A trial for the log links: a short fit from a start of its own.
 
-Their components cannot be split or pruned one by one. But at a low rank some starts lead to a poor optimum,
-which a few passes over a few slices show. All trials train on the same slices, so their losses compare.
+At a low rank some starts lead to a poor optimum, which a few passes over a few slices show. On some tensors
+most do, and a start that is pruned back from a higher rank does not. On others pruning loses more than a
+short fit regains, so trials of both kinds compete. All train on the same slices, so their losses compare.
 """
 
 import math
@@ -13,8 +14,11 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array, run_of_slices
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.model.search import sparing
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample, wanted_entries
 from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.solvers.arithmetic import moment
+from elastic_cp.model.solvers.cells import MOST_RANK
 from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
 from elastic_cp.model.training.center import initial_rows
 from elastic_cp.model.training.general import GeneralReplica
@@ -23,6 +27,8 @@ ENTRIES = (15, 50_000, 1_000_000)
 """As in `samples.py`."""
 STEPS = (1, 1, 1, 1, 1, 1 / 2, 1 / 4, 1 / 8)
 MOMENTUM = 0.5
+SPARE = 6
+"""Components beyond the rank, in a start that is to be pruned."""
 GENERATIONS = 2
 """Later ones would have nothing to learn from the earlier, so their trials pass."""
 
@@ -53,8 +59,30 @@ class RestartingSearcher:
         """The gain over the null model, and the rows. Only a trial without heat starts from its parent."""
         if parent and trial.generation >= GENERATIONS:
             return -math.inf, parent
-        factors = self._first_rows(None if trial.heat else parent, np.random.default_rng(trial.seed))
-        replica, gain = GeneralReplica(self._problem, 0, self._block, self._margins), -math.inf
+        random = np.random.default_rng(trial.seed)
+        if trial.heat and trial.grouped:
+            factors = self._pruned_start(random, stopped)
+        else:
+            factors = self._first_rows(self._problem, None if trial.heat else parent, random)
+        gain, factors = self._fitted(self._problem, factors, stopped)
+        del factors[self._block.slice_mode]
+        return gain, [rows / (np.linalg.norm(rows, axis=0) + np.float32(1e-30)) for rows in factors]
+
+    def _pruned_start(self, random: np.random.Generator, stopped: Callable[[], bool]) -> list[Array]:
+        settings = self._problem.settings
+        wide = replace(self._problem, settings=replace(settings, rank=min(settings.rank + SPARE, MOST_RANK)))
+        gain, factors = self._fitted(wide, self._first_rows(wide, None, random), stopped)
+        if not math.isfinite(gain) or stopped():
+            return self._first_rows(self._problem, None, random)
+        # The loss's curvature is the rate, which is about the product of the margins.
+        grams = [moment(rows, margin) for rows, margin in zip(factors, self._margins, strict=True)]
+        pairs = zip(factors, sparing.mixtures_down_to(grams, settings.rank), strict=True)
+        return [rows @ mixture.astype(np.float32) for rows, mixture in pairs]
+
+    def _fitted(
+        self, problem: Problem, factors: list[Array], stopped: Callable[[], bool]
+    ) -> tuple[float, list[Array]]:
+        replica, gain = GeneralReplica(problem, 0, self._block, self._margins), -math.inf
         for count, step in enumerate(STEPS, 1):
             is_late = stopped()  # Then it is only gauged, since a refit that is stopped does nothing.
             is_last = is_late or count == len(STEPS)
@@ -68,11 +96,12 @@ class RestartingSearcher:
             if report.gauge:
                 gain = report.gauge.null - report.gauge.loss
                 break
-        del factors[self._block.slice_mode]
-        return gain, [rows / (np.linalg.norm(rows, axis=0) + np.float32(1e-30)) for rows in factors]
+        return gain, factors
 
-    def _first_rows(self, shared: list[Array] | None, random: np.random.Generator) -> list[Array]:
-        problem, earlier, factors = replace(self._problem, warm=shared is not None), iter(shared or ()), []
+    def _first_rows(
+        self, problem: Problem, shared: list[Array] | None, random: np.random.Generator
+    ) -> list[Array]:
+        problem, earlier, factors = replace(problem, warm=shared is not None), iter(shared or ()), []
         for mode, margins in enumerate(self._margins):
             given = None if mode == problem.slice_mode else next(earlier, None)
             hashes = random.integers(0, 2**64, len(margins), np.uint64)

@@ -7,6 +7,9 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 
+EVEN_SHARE = 0.25
+"""The share of each mode's draws that ignores the margins, so that quiet rows are seen too."""
+
 
 def all_but_each(parts: Sequence[Array]) -> list[Array]:
     """For each part, the elementwise product of the rest."""
@@ -30,6 +33,13 @@ def moment(rows: Array, weights: Array | None) -> Array:
     if weights is not None:
         rows = rows * np.sqrt(weights / (weights.mean() + 1e-30))[:, None].astype(np.float32)
     return np.asarray((rows.T @ rows).astype(np.float64) / max(len(rows), 1))
+
+
+def row_chances(margin: Array) -> Array:
+    """The chance of drawing each row of a layer: mostly by its margin, since the model is large there."""
+    even = np.full(len(margin), 1 / max(len(margin), 1))
+    total = margin.sum()
+    return np.asarray(EVEN_SHARE * even + (1 - EVEN_SHARE) * margin / total) if total > 0 else even
 
 
 def row_dots(first: Array, second: Array) -> Array:

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.losses import FreeLoss, Huber, NegativeBinomial, NonnegativeLoss, loss_named
+from elastic_cp.model.losses import FreeLoss, Huber, NegativeBinomial, NonnegativeLoss, PoissonLog, loss_named
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.large_odds import LARGE_ODDS, LargeOddsSteps
 from elastic_cp.model.solvers.log_link import LogLinkSteps, SampledLogLinkSteps
@@ -15,7 +15,7 @@ from elastic_cp.model.solvers.pooled import PooledLogLinkSteps, TiltedLogLinkSte
 from elastic_cp.model.solvers.squares import ExactGaussianSteps, GaussianSteps, SparseHuberSteps
 from elastic_cp.model.solvers.steps import JOINT_PACE, Steps, are_listed, lists_its_cells
 from elastic_cp.model.solvers.thresholds import Thresholds
-from elastic_cp.model.solvers.units import ridge_in_units, unit_of
+from elastic_cp.model.solvers.units import ridge_in_units, values_unit
 
 
 def can_converge(problem: Problem) -> bool:
@@ -30,7 +30,7 @@ def _shares_sparse_slices(problem: Problem) -> bool:
 
 def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) -> Steps:
     """They work on values that have been divided by the data's unit."""
-    settings, unit = problem.settings, unit_of(problem)
+    settings, unit = problem.settings, values_unit(problem)
     loss = loss_named(settings.loss).in_units(unit)
     private = problem.is_private(block.slice_mode)
     random = np.random.default_rng([settings.seed % 2**64, index, 1])
@@ -58,6 +58,7 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         robust = NewtonSteps(loss, *common) if listed else SparseHuberSteps(loss, *common)
         robust.thresholds = Thresholds(loss, block, unit)
         return robust
+    assert isinstance(loss, PoissonLog)
     if listed and not _shares_sparse_slices(problem):
         return LogLinkSteps(loss, *common)
     modes = sorted(range(len(margins)), key=lambda mode: mode != block.slice_mode)
@@ -68,5 +69,5 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         return SampledLogLinkSteps(loss, *common, others)
     tilted = TiltedLogLinkSteps(loss, *common, others)
     cells, mean = math.prod(problem.shape), problem.totals.total / problem.totals.nnz
-    tilted.mean_cells = [(margins[mode] + mean) * (problem.shape[mode] / cells) for mode in modes]
+    tilted.mean_cells = [(margins[mode] + mean) * (problem.shape[mode] / cells / unit) for mode in modes]
     return tilted

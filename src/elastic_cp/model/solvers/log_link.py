@@ -10,9 +10,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.losses import FreeLoss
-from elastic_cp.model.scoring.zeros import row_chances
-from elastic_cp.model.solvers.arithmetic import all_but_each
+from elastic_cp.model.losses import PoissonLog
+from elastic_cp.model.solvers.arithmetic import all_but_each, row_chances
 from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.newton import NewtonSteps, Term
 
@@ -54,7 +53,9 @@ class LogLinkSteps(NewtonSteps):
 
     def _level_rows(self, chunk: Chunk) -> Array:
         """Rows that give each slice about its mean value everywhere. Rows of zeros would give it 1."""
-        levels = np.log(chunk.nonzeros.per_slice(chunk.x) + 0.1) - math.log(math.prod(map(len, self.others)))
+        levels = self._loss.model_for(chunk.nonzeros.per_slice(chunk.x) + 0.1) - math.log(
+            math.prod(map(len, self.others))
+        )
         means = [
             np.average(other, axis=0, weights=self._row_weights(n)) for n, other in enumerate(self.others)
         ]
@@ -84,7 +85,7 @@ class SampledLogLinkSteps(LogLinkSteps):
 
     def __init__(
         self,
-        loss: FreeLoss,
+        loss: PoissonLog,
         ridge: float,
         block: Block,
         blocks: int,
@@ -95,7 +96,9 @@ class SampledLogLinkSteps(LogLinkSteps):
         super().__init__(loss, ridge, block, blocks, random)
         self._tensor_slices = max(1, block.sizes[block.slice_mode] * blocks)
         self._chances = [row_chances(margin).astype(np.float32) for margin in margins]
-        self._mean_value = float(block.values.mean(dtype=np.float64)) if len(block.values) else 1.0
+        self._mean_value = (
+            float(block.values.mean(dtype=np.float64)) / loss.unit if len(block.values) else 1.0
+        )
 
     def _terms_for_others(self, chunk: Chunk, rows: Array) -> list[Term]:
         entries, absent = self._terms(chunk, rows)

@@ -8,12 +8,23 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
 
+LOG_UNITS = 256.0
+"""A log link's unit is a power of this, so that ordinary counts stay as they are."""
+
 
 def unit_of(problem: Problem) -> float:
     """The size of a typical value, or 1 if the loss takes the values as they are."""
     if loss_named(problem.settings.loss).degree is None:
         return 1.0
     return math.sqrt(problem.totals.squares / problem.totals.nnz)
+
+
+def values_unit(problem: Problem) -> float:
+    """What the steps divide the values by. A log link's rows stay as they are, and its rates are divided."""
+    if not loss_named(problem.settings.loss).log_link:
+        return unit_of(problem)
+    mean = problem.totals.absolute / problem.totals.nnz if problem.totals.absolute else 1.0
+    return float(LOG_UNITS ** round(math.log(mean, LOG_UNITS)))
 
 
 def scaled(numbers: Array, scale: float) -> Array:
@@ -32,4 +43,10 @@ def rescaled(problem: Problem, mode: int, rows: Array) -> Array:
 
 def ridge_in_units(problem: Problem) -> float:
     degree = loss_named(problem.settings.loss).degree or 0
-    return min(problem.settings.ridge * unit_of(problem) ** (2 - degree), 1e20)
+    unit = unit_of(problem)
+    return min(problem.settings.ridge * unit ** (2 - degree) * (unit / values_unit(problem)), 1e20)
+
+
+def ridge_for_counts(problem: Problem) -> float:
+    """Poisson's, as far as float32 rows can follow it. At this much, the model is 1e-15 of the values."""
+    return min(problem.settings.ridge, 1e30 * problem.totals.nnz / problem.totals.absolute)

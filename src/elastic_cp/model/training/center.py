@@ -93,6 +93,6 @@ def _merge_counts(problem: Problem, rule: Rule, mode: int, center: Array, added:
         kept = None if rule.anew else (center, before / after)
         return mixed((added, 1 / after), kept, least=0, threads=problem.threads)
     # With a ridge, a row of the slice mode stands for more counts than it holds.
-    ridge = problem.settings.ridge
+    ridge = units.ridge_for_counts(problem)
     counts = added if rule.anew else np.maximum(added + center * (1 + 2 * ridge * center if ridge else 1), 0)
     return np.asarray(counts * (2 / (1 + np.sqrt(1 + 8 * ridge * counts)))) if ridge else counts

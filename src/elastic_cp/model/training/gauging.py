@@ -18,7 +18,7 @@ from elastic_cp.model.solvers.arithmetic import column_sums, row_dots
 from elastic_cp.model.solvers.cells import Cells, padded
 from elastic_cp.model.solvers.chunks import Chunk, Chunker
 from elastic_cp.model.solvers.steps import Steps
-from elastic_cp.model.solvers.units import ridge_in_units, unit_of
+from elastic_cp.model.solvers.units import ridge_in_units, values_unit
 from elastic_cp.model.training.groups import Groups
 
 LEAST_LOG_DRAWS = 1 << 19
@@ -33,7 +33,7 @@ class Gauger:
     ) -> None:
         self._groups = Groups(problem, index, block, margins)
         self._steps, self._chunker, self._private = steps, chunker, problem.has_private_slices
-        unit, mode = unit_of(problem), block.slice_mode
+        unit, mode = values_unit(problem), block.slice_mode
         self._loss, self._ridge = loss_of(problem).in_units(unit), ridge_in_units(problem)
         self._draws_per_entry = max(1.0, LEAST_LOG_DRAWS * self._loss.log_link / problem.totals.nnz)
         shares = [margin[:, None] / problem.totals.absolute for margin in margins]

@@ -17,7 +17,7 @@ from elastic_cp.model.solvers.cells import aligned
 from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.chunks import Chunker, other_sizes
 from elastic_cp.model.solvers.steps import LEAST_STEP
-from elastic_cp.model.solvers.units import scaled, unit_of
+from elastic_cp.model.solvers.units import scaled, unit_of, values_unit
 from elastic_cp.model.training import scoring
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.consensus import Consensus
@@ -53,7 +53,7 @@ class GeneralReplica:
         self._scales: list[float] = []
         """What each of `_modes` is divided by. Their product is the unit."""
         self._steps = steps_for(problem, index, block, margins)
-        self._chunker = Chunker(block, problem.settings.rank, self._unit, self._steps.listed)
+        self._chunker = Chunker(block, problem.settings.rank, values_unit(problem), self._steps.listed)
         self._slice_weights: Array | None = None
         """As `Steps.other_weights`, where blocks share the slice mode's rows."""
 

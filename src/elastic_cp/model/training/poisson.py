@@ -20,6 +20,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint
+from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
@@ -68,7 +69,7 @@ class Start(NamedTuple):
 class PoissonReplica:
     def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
         self._problem, self._block, self._margins = problem, block, margins
-        self._settings = problem.settings
+        self._settings, self._ridge = problem.settings, ridge_for_counts(problem)
         self._private = problem.has_private_slices
         self._shared_modes = [mode for mode in range(len(block.sizes)) if mode != block.slice_mode]
         self._shared_rows = sum(block.sizes[mode] for mode in self._shared_modes)
@@ -166,7 +167,7 @@ class PoissonReplica:
         if self._private:
             self._kernel.set_slices(start.own if own is None else own, np.ones(self._settings.rank), own)
             inner = inner._replace(tolerance=inner.tolerance * self._tolerance)
-            self._kernel.set_inner(inner, self._settings.ridge)
+            self._kernel.set_inner(inner, self._ridge)
         else:
             self._kernel.set_slices(start.own, start.exposure, own)
             self._kernel.set_inner(REPLICATED_INNER)
@@ -186,7 +187,7 @@ class PoissonReplica:
         if not self._private:
             self._kernel.set_inner(
                 Inner(0),
-                self._settings.ridge * self._problem.grid[self._block.slice_mode] / self._problem.blocks,
+                self._ridge * self._problem.grid[self._block.slice_mode] / self._problem.blocks,
             )
         losses = self._kernel.gauge(slices)
         groups = self._groups.sums(self._nulls - losses, own if self._private else center.own)
@@ -201,7 +202,7 @@ class PoissonReplica:
     def _is_faint(self) -> bool:
         """Whether the gauged slices differ too little from the null model for the kernel."""
         values = self._block.values[: self._block.starts[self._groups.slices]]
-        if self._settings.ridge or not len(values):
+        if self._ridge or not len(values):
             return False
         total = float(values.sum(dtype=np.float64))
         saturated = saturated_loss(loss_of(self._problem), values) + total * math.log(self._unit)

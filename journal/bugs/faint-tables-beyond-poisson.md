@@ -1,0 +1,14 @@
+# A faint table can still converge short: with a ridge, under `gamma`, or at float32's limit
+
+Status: open.
+Cases: fits-12 (other forms)
+
+**Found** while [mending it for `poisson`](faint-tables-converged-at-the-null-model.md), by trying other losses and scales.
+
+- `gamma` and `rayleigh` have no search. On the same table `gamma` rests at 0.22, where the planted model has 0.90.
+- With a ridge the Newton steps and the least squares are not used, since neither has the penalty yet.
+- With a mean of 1e13 and a contrast of 0.002, the loss is 2e-12 for each count, and the fit rests at 0.39 of 0.98. The sweeps' float32 sums are then as large an error as the patterns. At 1.4e-9 it is within 0.2%.
+
+`beta` and `negative-binomial` get the search, train too slowly, and end as `stopped`, which is true.
+
+**Test.** `test_a_faint_table_is_never_called_converged_far_from_its_optimum` in tests/model/test_open_optima.py, expected to fail.

@@ -1,0 +1,16 @@
+# `huber` said "converged" at the null model where values were far above its threshold
+
+Status: fixed.
+Cases: fits-2
+
+**Found by** independent testing of the fits (model-run). Four blocks with values near 1e9: status 0 and a fit of 0.000000, where the planted model has 0.920.
+
+**Cause.** There were three. A step divides a slope that is clipped at `δ` by the squares' curvature, so it moves a cell by about `δ`. The stopping rule's floor was a part of the slice's sum of values, while the loss is only `δ` times that sum. And the zeros' gradient was the squares' closed form less a sampled remainder, so far beyond `δ` its noise was that of the squares.
+
+**Fix.** The steps' threshold starts at the size of the values and is quartered at each plateau (`solvers/thresholds.py`). They are not precise, so the fit cannot end, until it is the user's. The size is a quantile, or the largest median of a slice, since outliers would lift a mean until the first steps were least squares. The floor is in the loss's own unit. And the closed form is weighed by the share of the slope that it predicts.
+
+**What failed.** The continuation alone mended the blocks, and left sparse counts times 1,000 at 0.058, drifting down from 0.195. Weighing the closed form gave 0.219, and drawing the zeros by the model's size instead of its square 0.226. With every cell listed it is 0.231, so 2 to 3% stay lost to the sample. A slower continuation changed nothing.
+
+**Test.** `test_huber_fits_values_far_above_its_threshold` in tests/model/test_magnitudes.py: sampled and listed, up to 1e30, and rows in mixed units.
+
+**Cost.** One or two exchanges for each factor of 4 between the values and `δ`: 25 at 1e9, against 10 at 1.

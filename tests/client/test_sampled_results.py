@@ -1,0 +1,48 @@
+"""`verify` on results whose absent cells were sampled."""
+
+import json
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import elastic_cp
+from elastic_cp import save_part, verify, verify_parts
+from elastic_cp.client.verify.verification import judge
+from elastic_cp.model.exchange import Score
+from tests.client.test_verification import case
+
+
+@pytest.mark.parametrize("loss", ["poisson-log", "huber"])
+def test_parts_find_the_same_sample(tmp_path, loss):
+    random, sides = np.random.default_rng(0), np.array([20, 10, 10, 8])
+    cells = np.unique(
+        random.integers(sides, size=(6000, 4)) + sides * random.integers(6, size=(6000, 1)), axis=0
+    )
+    table = pa.table(dict(zip("abcd", cells.T, strict=True)))
+    files = [tmp_path / f"{number}.parquet" for number in range(2)]
+    for number, path in enumerate(files):
+        pq.write_table(table.filter(np.arange(len(table)) % 2 == number), path)
+    options = {"modes": list("abcd"), "grid": (2, 1, 1, 1), "nodes": 2, "time_limit": 2}
+    result = elastic_cp.fit(files, 6, tmp_path / "out", loss=loss, **options)
+    assert result.summary.standard_error and result.summary.sampling == "model"
+    for path in files:
+        save_part(result, path, path.with_suffix(".part"))
+    whole, in_parts = (
+        verify(result, files),
+        verify_parts(result, [path.with_suffix(".part") for path in files]),
+    )
+    assert whole.agrees and in_parts.agrees and in_parts.loss == pytest.approx(whole.loss, rel=1e-9)
+
+    path = tmp_path / "out/result.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"sampling": "margins"}))
+    assert not verify(tmp_path / "out", files).agrees
+
+
+def test_a_fit_above_one_fails_whatever_its_standard_error(tmp_path):
+    figures = {"loss": -5.0, "standard_error": 50.0, "null_loss": 100.0, "saturated_loss": 0.0, "fit": 1.05}
+    summary = msgspec.structs.replace(case(tmp_path).summary, **figures)
+    (complaint,) = judge(summary, Score(-5.0, 2500.0), 100.0, 0.0, None).disagreements
+    assert "no share of deviance" in complaint
