@@ -11,4 +11,6 @@ Cases: fits-13
 
 **Test.** `test_poisson_log_leaves_the_optimum_that_most_starts_lead_to` in tests/model/test_magnitudes.py.
 
-**Cost.** Such a trial is two short fits instead of one.
+With one short fit before the pruning, the pooled steps found the better optimum of a binary tensor on two seeds of four, the listed ones on all, and `test_pooled_steps_keep_up_with_exact_gradients` failed. With two it is within 1.6% on six of six.
+
+**Cost.** Such a trial is three short fits instead of one.

@@ -29,6 +29,8 @@ STEPS = (1, 1, 1, 1, 1, 1 / 2, 1 / 4, 1 / 8)
 MOMENTUM = 0.5
 SPARE = 6
 """Components beyond the rank, in a start that is to be pruned."""
+WIDE_FITS = 2
+"""Of that start. After one, the pooled steps have often not yet found the weaker patterns."""
 GENERATIONS = 2
 """Later ones would have nothing to learn from the earlier, so their trials pass."""
 
@@ -71,7 +73,9 @@ class RestartingSearcher:
     def _pruned_start(self, random: np.random.Generator, stopped: Callable[[], bool]) -> list[Array]:
         settings = self._problem.settings
         wide = replace(self._problem, settings=replace(settings, rank=min(settings.rank + SPARE, MOST_RANK)))
-        gain, factors = self._fitted(wide, self._first_rows(wide, None, random), stopped)
+        factors = self._first_rows(wide, None, random)
+        for _ in range(WIDE_FITS):
+            gain, factors = self._fitted(wide, factors, stopped)
         if not math.isfinite(gain) or stopped():
             return self._first_rows(self._problem, None, random)
         # The loss's curvature is the rate, which is about the product of the margins.
