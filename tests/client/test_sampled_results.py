@@ -15,7 +15,7 @@ from elastic_cp.model.exchange import Score
 from tests.client.test_verification import case
 
 
-@pytest.mark.parametrize("loss", ["poisson-log", "huber:0.01"])
+@pytest.mark.parametrize("loss", ["poisson-log", "beta"])
 def test_parts_find_the_same_sample(tmp_path, loss):
     random, sides = np.random.default_rng(0), np.array([20, 10, 10, 8])
     cells = np.unique(
