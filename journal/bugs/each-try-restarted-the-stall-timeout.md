@@ -15,4 +15,4 @@ Two simpler rules were rejected. Showing the stall until the next save would mak
 
 **Test.** `tries_on_full_disks_do_not_break_the_stall` and `a_try_on_disks_that_were_emptied_is_no_stall` in `tests/simulation/test_full_disks.py`. On real processes all five clients had given up 75 s after the disks filled: the first repeat still counts as progress.
 
-**Cost.** After a repeated obstacle other than a full disk has been mended, the job can say `stalled` for that much longer.
+**Cost.** After a repeated obstacle other than a full disk has been mended, the job can say `stalled` while that try is doubted. The pause before it is shortened to match, so that the stall still clears within a minute unless a try takes over 26 s to fail.

@@ -172,6 +172,16 @@ class Registry:
         """`change` may be applied twice, so it must be idempotent."""
         return await self._swap("roster", Roster, lambda found: change(found or Roster()))
 
+    async def count_minority(self, term: int) -> int:
+        """Notes that this term's leader hears under half of the nodes. Returns for how many in a row."""
+
+        def change(found: list[int] | None) -> list[int]:
+            first, last = found or (term, term)
+            return [first if term - last in (0, 1) else term, term]
+
+        first, _ = await self._swap("minority", list[int], change)
+        return term - first + 1
+
     async def lease(self) -> tuple[Lease | None, int]:
         """The lease and its revision."""
         return self._lease(await self._retry(lambda: self._ledger.read("seat")))

@@ -61,7 +61,9 @@ class Stalls:
         if not isinstance(stall, Hindrance):
             self._reached = None
         else:
-            causes.append(asyncio.sleep(self._retry_s))
+            # A mended obstacle shows until the doubt is over, unless it is one of room.
+            doubt_s = self._doubted_for_s if self._room_bytes == math.inf else 0.0
+            causes.append(asyncio.sleep(max(FIRST_RETRY_S, min(self._retry_s, LONGEST_RETRY_S - doubt_s))))
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
         await first(*causes)
         self._tried_at = self._writer.seconds()

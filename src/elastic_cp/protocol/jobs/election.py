@@ -5,6 +5,9 @@ unanswered and it sees the lease's revision stand still for its length, by its o
 does not wait if it has seen the leader end. Two nodes may both believe that they lead; the epoch in each
 job's record keeps that harmless. A leader ends when the ledger goes back, and no node leads twice in a term.
 
+A leader that hears under half of the nodes gives the lease up. If several in a row have, there may be no such
+side, and each then holds on for twice as long as the last, so that any work fits into a term.
+
 Only the successors, who speak to the root of the tree, watch the lease closely. Every other node asks the
 ledger one cheap question at a time, at random moments and ever more rarely, so that they cannot swamp it.
 """
@@ -35,6 +38,8 @@ NEWCOMERS_LEASE = 2.0
 """In patiences. A leader that is silent to a newcomer may be shaking hands with hundreds of others."""
 SLOW_ANSWERS_ALLOWED = 4
 """A slow ledger delays any leader, so one that can be reached gets this many of its answers' time on top."""
+TERMS_TO_FIND_A_MAJORITY = 4
+FIRST_HOLD_S, MOST_HOLD_DOUBLINGS = 30.0, 5
 
 log = logging.getLogger(__name__)
 
@@ -180,8 +185,12 @@ class Election:
 
     async def _renew(self, leader: Leader, lease: Lease, revision: int) -> None:
         """Returns when another node has the lease, or the ledger has lost a renewal and so gone back."""
+        is_counted = False
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
+            if not (is_counted or leader.root.hears_most()):
+                hold_s, is_counted = _hold_s(await self._registry.count_minority(lease.term)), True
+                leader.root.holds_until = now() + hold_s
             if leader.root.defends_lease() and (renewed := await self._registry.claim_lease(lease, revision)):
                 revision = renewed
             else:
@@ -193,3 +202,8 @@ class Election:
                     return
             leader.heard_from_ledger()
             leader.root.renewal_due_at = now() + self._slack_s()
+
+
+def _hold_s(minority_terms: int) -> float:
+    doublings = minority_terms - TERMS_TO_FIND_A_MAJORITY - 1
+    return 0.0 if doublings < 0 else FIRST_HOLD_S * 2.0 ** min(doublings, MOST_HOLD_DOUBLINGS)

@@ -1,6 +1,7 @@
 """The root of the tree: hears heartbeats, probes nodes that are late, and tells each node its place."""
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -25,6 +26,8 @@ class Root:
     ) -> None:
         self.renewal_due_at = now()
         """When the ledger should next show that this node has the lease."""
+        self.holds_until = -math.inf
+        """Until when it defends the lease even if it hears only a minority."""
         self.tree, self._places, self._placed_generation = tree.Tree(), Places(), -1
         self._lease, self._members, self._peers = lease, members, peers
         self._all_stalled, self._catalog = all_stalled, catalog
@@ -38,10 +41,14 @@ class Root:
         self._direct: set[str] = set()
         """The addresses that speak to the root."""
 
+    def hears_most(self) -> bool:
+        return self._members.hears_most
+
     def defends_lease(self) -> bool:
         """If not, the lease is open to the nodes that cannot reach this one: they may be better placed."""
         members, me = self._members, self._lease.leader
-        return members.hears_most and not (
+        holds_on = now() < self.holds_until and len({node.machine for node in members.alive()}) > 1
+        return (members.hears_most or holds_on) and not (
             members.is_aside(me) or self._all_stalled() or members.cannot_mend(me)
         )
 
