@@ -11,7 +11,7 @@ from elastic_cp.version import __version__
 
 if TYPE_CHECKING:
     from elastic_cp.client.anomalies.days import DaysLeftOut
-    from elastic_cp.client.anomalies.findings import Anomaly
+    from elastic_cp.client.anomalies.findings import Anomaly, CellsLeftOut
     from elastic_cp.client.api.anomalies import anomalies
     from elastic_cp.client.api.assigning import assign
     from elastic_cp.client.api.cluster import Cluster
@@ -29,6 +29,7 @@ if TYPE_CHECKING:
 
 _HOMES = {
     "Anomaly": "client.anomalies.findings",
+    "CellsLeftOut": "client.anomalies.findings",
     "DaysLeftOut": "client.anomalies.days",
     "Cluster": "client.api.cluster",
     "Coordinates": "client.tables",
@@ -51,6 +52,7 @@ _HOMES = {
 
 __all__ = [
     "Anomaly",
+    "CellsLeftOut",
     "Cluster",
     "Coordinates",
     "DaysLeftOut",

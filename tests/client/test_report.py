@@ -104,8 +104,8 @@ def test_no_persons_label_is_shown_whatever_the_sizes(tmp_path, people, others):
 
 def warm_result(folder, labels, now, weights, old_labels, before, old_weights, has_counts=True, **changes):
     dates = [datetime.date(2025, 3, 3), datetime.date(2025, 3, 9)]
-    origin = Origin("results/secret-1", "earlier", 1, old_weights, dates, has_counts)
-    result = write_result(folder, labels, now, weights, warm_start=origin, **changes)
+    origin = Origin("results/secret-1", "earlier", 1, old_weights, dates, has_counts, sum(old_weights))
+    result = write_result(folder, labels, now, weights, warm_start=origin, total=sum(weights), **changes)
     old = write_result(folder / "old", old_labels, before, old_weights)
     (folder / "previous").mkdir()
     for mode in list(labels)[1:]:

@@ -132,7 +132,8 @@ def anomalies(
     as_json: p.Json = False,
 ) -> None:
     """List where INPUT departs from what a result expects, worst first."""
-    from elastic_cp.client.results.modes import DAY_NAMES, kind_of, label_text
+    from elastic_cp.client.results.modes import label_text, time_of
+    from elastic_cp.tensor.calendar import DAY_NAMES
 
     result, names = elastic_cp.Result(result_dir), by.split(",")
     with progress_line() as show, warnings.catch_warnings(record=True) as notes:
@@ -147,13 +148,13 @@ def anomalies(
     elif not found:
         answer("no anomalies")
     else:
-        kinds = {name: kind_of(result, name) if name in result.modes else "series" for name in names}
+        times = {name: time_of(result, name) if name in result.modes else "weekday" for name in names}
 
         def cells(labels: dict[str, Any]) -> list[str]:
             if None in labels.values():
                 whole = DAY_NAMES[labels["weekday"]] if "weekday" in labels else "the input"
                 return [f"all of {whole}", *[""] * (len(names) - 1)]
-            return [label_text(label, name, kinds[name]) for name, label in labels.items()]
+            return [label_text(label, times[name]) for name, label in labels.items()]
 
         rows = [
             [*cells(each.labels), f"{each.observed:,.0f}", f"{each.expected:,.1f}", f"{each.score:.1f}"]

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.calendar import DAYS_A_WEEK, UNREAD_DATES, days_of, weekdays_of
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.spellings import loosely
 
@@ -58,9 +59,9 @@ def _candidates(labels: Labels, known: Labels) -> tuple[Array, Array]:
     return exact, loose
 
 
-def require_a_match(mode: str, positions: Array) -> None:
+def require_a_match(mode: str, labels: pa.Array, positions: Array) -> None:
     """Dates are all new in another week. For any other mode, that is a sign of other codes."""
-    if mode != "date" and len(positions) and positions.max() < 0:
+    if len(positions) and positions.max() < 0 and mode != UNREAD_DATES and days_of(labels) is None:
         raise InputError(
             f"no label of {mode!r} in the input is in the earlier result; if the labels have been renamed, "
             "rename them back, or fit the input afresh"
@@ -68,7 +69,7 @@ def require_a_match(mode: str, positions: Array) -> None:
 
 
 def earlier_rows(earlier: dict[str, EarlierRows], mode: str, labels: Labels, rank: int) -> Array:
-    """With a row of NaN for each new label.
+    """With a row of NaN for each new label, but for a date, which is like the earlier ones of its weekday.
 
     Two labels may share a row, so that each is treated as it would be alone; but not `07` and `7`.
     """
@@ -79,8 +80,42 @@ def earlier_rows(earlier: dict[str, EarlierRows], mode: str, labels: Labels, ran
         if len(second := np.flatnonzero((positions < 0) & (loose >= 0))):
             is_number = as_numpy(pc.ascii_is_decimal(labels.take(second).to_arrow()))
             positions[second[~is_number]] = loose[second[~is_number]]
+        if (positions < 0).any() and (dates := _days_of_both(labels, known)):
+            means, weekdays = _weekday_means(known, dates[1]), weekdays_of(dates[0])
+            rows[:] = np.where(np.isin(weekdays, weekdays_of(dates[1]))[:, None], means[weekdays], np.nan)
         rows[positions >= 0] = known.rows[positions[positions >= 0]]
     return rows
+
+
+def rows_of_like_days(earlier: EarlierRows, weights: Array, labels: Labels, margins: Array) -> Array | None:
+    """The earlier patterns, laid over new dates. None unless both have dates.
+
+    A date takes the row of the earlier one that lies whole weeks before it, or else the mean of its weekday.
+    The weeks are none, or those between the periods' beginnings: whichever suits the dates' counts better.
+    """
+    if (dates := _days_of_both(labels, earlier)) is None:
+        return None
+    (days, old_days), means = dates, _weekday_means(earlier, dates[1])
+
+    def laid(weeks: int) -> Array:
+        rows = Labels(days - weeks * DAYS_A_WEEK).positions_in(Labels(old_days))
+        found = np.where(rows[:, None] >= 0, earlier.rows[rows], means[weekdays_of(days)])
+        sums = found.sum(axis=0)  # A pattern of days that the input lacks stays below 1.
+        return np.asarray(found / np.maximum(sums, max(sums @ weights / weights.sum(), 1e-30)), np.float32)
+
+    between = round((days.min() - old_days.min()) / DAYS_A_WEEK)
+    return max(map(laid, (between, 0)), key=lambda rows: np.sqrt(rows @ weights * margins).sum())
+
+
+def _days_of_both(labels: Labels, earlier: EarlierRows) -> tuple[Array, Array] | None:
+    days = days_of(labels.to_arrow())
+    old_days = None if days is None else days_of(earlier.labels.to_arrow())
+    return None if days is None or old_days is None else (days, old_days)
+
+
+def _weekday_means(earlier: EarlierRows, days: Array) -> Array:
+    is_on = weekdays_of(days) == np.arange(DAYS_A_WEEK)[:, None]
+    return np.asarray(is_on @ earlier.rows / np.maximum(is_on.sum(axis=1, keepdims=True), 1))
 
 
 def mode_folder(name: str) -> str:

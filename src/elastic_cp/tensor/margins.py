@@ -9,11 +9,49 @@ import numpy as np
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.calendar import EPOCH, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Batch, InputOptions, Schema
 from elastic_cp.tensor.survey import encode_column
 
 MOST_CELLS = 1 << 24
+_HOUR_S = 3600
+
+
+class Clock(msgspec.Struct, frozen=True):
+    """Tells each row's time, for a margin that gets one more axis: the part of the week."""
+
+    by: tuple[str, ...]
+    """The margin's other modes."""
+    days: str
+    time: Time
+    """A mode that tells the day, and what its labels are."""
+    hours: str | None
+    """A mode of the day's hours."""
+    slots: int
+    """Into how many equal parts the week is cut."""
+
+    @property
+    def modes(self) -> list[str]:
+        """As a batch must begin."""
+        return list(dict.fromkeys([*self.by, self.days, *filter(None, [self.hours])]))
+
+    def read(self, batch: Batch) -> Array:
+        """Each row's hour, counted from a Monday's midnight. With dates that is the Monday before 1970."""
+        if self.days in batch.seconds:
+            hours: Array = batch.seconds[self.days] // _HOUR_S + EPOCH.weekday() * HOURS_A_DAY
+        else:
+            hours = self._labelled(batch, self.days, self.time)
+        if self.hours:
+            hours = hours // HOURS_A_DAY * HOURS_A_DAY + self._labelled(batch, self.hours, "hour")
+        return hours
+
+    def _labelled(self, batch: Batch, mode: str, time: Time) -> Array:
+        labels, codes = encode_column(batch.labels[self.modes.index(mode)])
+        if (hours := hours_of(arrow := labels.to_arrow(), time)) is None:
+            odd = (arrow[row] for row in range(len(arrow)) if hours_of(arrow[row : row + 1], time) is None)
+            raise InputError(f"the input has the {mode} {next(odd, arrow[0])}, which is no {time}")
+        return hours.take(codes)
 
 
 class Margin(msgspec.Struct, eq=False):
@@ -21,19 +59,34 @@ class Margin(msgspec.Struct, eq=False):
 
     labels: list[Labels]
     sums: np.ndarray
+    clock: Clock | None = None
+    hours: "Margin | None" = None
+    """With a clock: the sums for each of its hours."""
 
     @classmethod
-    def empty(cls, modes: int) -> "Margin":
-        return cls([Labels(np.empty(0, np.int64))] * modes, np.zeros((0,) * modes))
+    def empty(cls, modes: int, clock: Clock | None = None) -> "Margin":
+        modes += clock is not None
+        hours = cls.empty(1) if clock else None
+        return cls([Labels(np.empty(0, np.int64))] * modes, np.zeros((0,) * modes), clock, hours)
 
     def add_batches(self, batches: Iterable[Batch]) -> None:
         """The batches' first modes are the margin's."""
         for batch in filter(lambda batch: len(batch.values), batches):
-            distinct, codes = zip(*map(encode_column, batch.labels[: len(self.labels)]), strict=True)
-            cells = np.zeros(len(batch.values), np.int64)
-            for places, own, size in zip(self._places(distinct), codes, self.sums.shape, strict=True):
-                call("margin_extend", cells, size, places, own, len(cells))
-            call("margin_add", self.sums, cells, batch.values.astype(np.float64), len(cells))
+            columns = list(map(encode_column, batch.labels[: len(self.labels) - bool(self.clock)]))
+            values = batch.values.astype(np.float64)
+            if self.clock and self.hours:
+                hours, codes = Labels(self.clock.read(batch)).encode()
+                self.hours._add([(hours, codes)], values)
+                slots, own = Labels(hours.values % HOURS_A_WEEK * self.clock.slots // HOURS_A_WEEK).encode()
+                columns.append((slots, own.take(codes)))
+            self._add(columns, values)
+
+    def _add(self, columns: Sequence[tuple[Labels, Array]], values: Array) -> None:
+        distinct, codes = zip(*columns, strict=True)
+        cells = np.zeros(len(values), np.int64)
+        for places, own, size in zip(self._places(distinct), codes, self.sums.shape, strict=True):
+            call("margin_extend", cells, size, places, own, len(cells))
+        call("margin_add", self.sums, cells, values, len(cells))
 
     @classmethod
     def total(cls, parts: Sequence["Margin"]) -> "Margin":
@@ -41,6 +94,8 @@ class Margin(msgspec.Struct, eq=False):
         for part in filter(lambda part: part.sums.size, parts):
             cells = np.ravel_multi_index(np.ix_(*whole._places(part.labels)), whole.sums.shape)
             call("margin_add", whole.sums, cells, part.sums, cells.size)
+        if hours := [part.hours for part in parts if part.hours]:
+            whole.clock, whole.hours = parts[0].clock, cls.total(hours)
         return whole
 
     def _places(self, distinct: Sequence[Labels]) -> list[Array]:

@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out
+from elastic_cp.tensor.calendar import DayHours, joined_hours
 
 DateOrder = Literal["dmy", "mdy", "ymd"]
 Partitions = tuple[tuple[str, str], ...]
@@ -240,14 +241,15 @@ class Numerals(msgspec.Struct, frozen=True, array_like=True):
 class Seen(msgspec.Struct, frozen=True, array_like=True):
     """What some rows showed, besides their entries."""
 
-    days: frozenset[int] = frozenset()
-    """Of the first mode that is made from timestamps, counted from 1970."""
+    hours: DayHours = ()
+    """Of the first mode that is made from timestamps."""
     lists: frozenset[str] = frozenset()
     """Those of `leave_out` that have a row's label."""
     numerals: frozenset[Numerals] = frozenset()
 
     def __or__(self, other: "Seen") -> "Seen":
-        return Seen(self.days | other.days, self.lists | other.lists, self.numerals | other.numerals)
+        hours = joined_hours(self.hours + other.hours)
+        return Seen(hours, self.lists | other.lists, self.numerals | other.numerals)
 
 
 NOTHING_SEEN = Seen()

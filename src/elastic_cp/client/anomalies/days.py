@@ -1,39 +1,125 @@
-"""Which days of the week some input covers."""
+"""Which days of the week some input, or an earlier period, has whole.
 
-import warnings
+Rules:
+- A day is partial if it has a run of empty hours that should have had counts, at that day's own level.
+- Any such run counts where the input begins or ends. Elsewhere, and where the usual hours are only roughly
+  known, it must be a fifth of the day.
+- A weekday is judged only if none of its dates is partial.
+"""
+
+import datetime
+import itertools
+from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.client.anomalies.scores import LEAST_SCORE, plain_scores
-from elastic_cp.client.results.modes import DAY_NAMES
-from elastic_cp.errors import InputError
+from elastic_cp.client.anomalies.scores import LEAST_SCORE, WORKDAYS, plain_scores
 from elastic_cp.model.block import Array
+from elastic_cp.tensor import calendar
+from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK
+from elastic_cp.tensor.margins import Margin
+
+LEAST_GAP = 0.2
+NEGLIGIBLE = 1e-7
+MOST_DATES_NAMED = 14
 
 
 class DaysLeftOut(UserWarning):
     """The input has none, or only part, of some days, which are therefore not judged."""
 
 
-def covered(seen: Array, model: Array) -> Array:
-    """The days that the input has whole, from arrays of (days, hours). It may begin or end within one."""
-    has_day, gaps = np.asarray(seen.any(axis=1)), dict[int, str]()
-    for day, name in enumerate(DAY_NAMES[: len(seen)]):
-        if not has_day[day]:
-            gaps |= {day: name} if model[day].sum() >= 1 else {}
-            continue
-        first, last = np.flatnonzero(seen[day])[[0, -1]].tolist()
-        level = seen[day].sum() / max(model[day, first : last + 1].sum(), seen[day].sum())
-        for neighbour, empty, words in (
-            (day - 1, model[day, :first], f"before {first:02d}:00"),
-            (day + 1, model[day, last + 1 :], f"after {last + 1:02d}:00"),
-        ):
-            is_edge = not (0 <= neighbour < len(seen) and has_day[neighbour])
-            if is_edge and plain_scores(np.zeros(()), level * empty.sum()) >= LEAST_SCORE:
-                gaps[day] = f"{name} {words}"
-    has_day[list(gaps)] = False
-    note = f"the input has nothing on {', '.join(gaps.values())}"
-    if not has_day.any():
-        raise InputError(f"{note}; anomalies need at least one whole day")
-    if gaps:
-        warnings.warn(f"{note}; only whole days are judged", DaysLeftOut, 4)
-    return has_day
+@dataclass(frozen=True)
+class Timeline:
+    """Counts by day and hour. Days are counted from a Monday, and within one week if there are no dates."""
+
+    days: dict[int, Array]
+
+    @staticmethod
+    def of(hours: Margin) -> "Timeline":
+        days: dict[int, Array] = {}
+        for hour, count in zip(hours.labels[0].to_list(), hours.sums.tolist(), strict=True):
+            if count:
+                days.setdefault(hour // HOURS_A_DAY, np.zeros(HOURS_A_DAY))[hour % HOURS_A_DAY] += count
+        return Timeline(dict(sorted(days.items())))
+
+    @staticmethod
+    def of_week(week: Array) -> "Timeline":
+        week = np.where(week > NEGLIGIBLE * week.max(), week, 0)
+        return Timeline({day: hours for day, hours in enumerate(week) if hours.any()})
+
+    @property
+    def is_dated(self) -> bool:
+        return not all(0 <= day < DAYS_A_WEEK for day in self.days)
+
+    def week(self) -> Array:
+        week = np.zeros(HOURS_A_WEEK).reshape(DAYS_A_WEEK, HOURS_A_DAY)
+        for day, hours in self.days.items():
+            week[day % DAYS_A_WEEK] += hours
+        return week
+
+    def by_weekday(self) -> list[dict[int, Array]]:
+        """A slight day is part of its weekday's first, as the night after a week that began at dawn is."""
+        masks = tuple((day, sum(1 << int(h) for h in np.flatnonzero(own))) for day, own in self.days.items())
+        slight = set(calendar.slight_days(masks))
+        weekdays: list[dict[int, Array]] = [{} for _ in DAY_NAMES]
+        for day in sorted(self.days, key=lambda day: day in slight):
+            own = weekdays[day % DAYS_A_WEEK]
+            place = min(own) if own and day in slight else day
+            own[place] = own.get(place, 0) + self.days[day]
+        return weekdays
+
+    def counts(self) -> Array:
+        """How many of each weekday it has. All 0 if it has no dates."""
+        return np.array([len(own) * self.is_dated for own in self.by_weekday()])
+
+    def absent_dates(self) -> list[str]:
+        """Between the first and the last, of weekdays that it has otherwise."""
+        weekdays = self.by_weekday()
+        days = sorted(day for own in weekdays for day in own)
+        gaps = (day for a, b in itertools.pairwise(days) for day in range(a + 1, b))
+        absent = (day for day in gaps if weekdays[day % DAYS_A_WEEK])
+        return [_written(day) for day in itertools.islice(absent, MOST_DATES_NAMED)]
+
+
+def date_of(day: int) -> datetime.date:
+    return calendar.EPOCH + datetime.timedelta(day - calendar.EPOCH.weekday())
+
+
+def partial_days(timeline: Timeline, usual: Array, *, at_edges: bool) -> dict[int, str]:
+    """By weekday, with what it lacks. `usual` is (days, hours), and `at_edges` if its every hour is right."""
+    found = {}
+    for weekday, own in enumerate(timeline.by_weekday()):
+        for day, hours in own.items():
+            edges = [at_edges and neighbour not in timeline.days for neighbour in (day - 1, day + 1)]
+            if gap := _gap(hours, usual[weekday], *edges):
+                found[weekday] = f"{_written(day) if len(own) > 1 else DAY_NAMES[weekday]} {gap}"
+    return found
+
+
+def spread_over_hours(totals: Array, like: Array) -> Array:
+    """Each weekday's total, over the hours as the working days, or the weekend, of `like` are."""
+    shapes = np.stack([like[:WORKDAYS].sum(axis=0), like[WORKDAYS:].sum(axis=0)])
+    shapes = np.where(shapes.any(axis=1, keepdims=True), shapes, like.sum(axis=0))
+    shapes /= shapes.sum(axis=1, keepdims=True)
+    return np.asarray(totals[:, None] * shapes[(np.arange(DAYS_A_WEEK) >= WORKDAYS).astype(int)])
+
+
+def _gap(seen: Array, usual: Array, is_first: bool, is_last: bool) -> str | None:
+    busy = np.flatnonzero(seen).tolist()
+    level = seen.sum() / max(usual[busy[0] : busy[-1] + 1].sum(), seen.sum())
+    gaps = []
+    for last, following in itertools.pairwise([-1, *busy, HOURS_A_DAY]):
+        lacking, words = usual[last + 1 : following].sum(), f"from {last + 1:02d}:00 to {following:02d}:00"
+        is_edge = False
+        if last < 0:
+            is_edge, words = is_first, f"before {following:02d}:00"
+        elif following == HOURS_A_DAY:
+            is_edge, words = is_last, f"after {last + 1:02d}:00"
+        is_large = is_edge or lacking >= LEAST_GAP * usual.sum()
+        if is_large and plain_scores(np.zeros(()), level * lacking) >= LEAST_SCORE:
+            gaps.append((lacking, words))
+    return max(gaps)[1] if gaps else None
+
+
+def _written(day: int) -> str:
+    return f"{DAY_NAMES[day % DAYS_A_WEEK]} {date_of(day)}"

@@ -24,6 +24,9 @@ CELLS_OF_AN_EVENT = 200
 """A station that is closed for a week."""
 LEAST_TELLING_COUNT = 10
 LEAST_VOTERS = 3
+MOST_OVER_COUNTS = 1.4
+CELLS_OF_A_ROUGH_MODEL = 20
+"""With so many errors between two modes, a cell is listed only if its label's total bears it out."""
 CLOSED = 1 / 8
 """Less than this part of what was expected, day after day, is a closure and no habit."""
 
@@ -71,6 +74,36 @@ def scores(observed: Array, usual: Array, *guides: Array) -> Array:
     least, most = (functools.reduce(pick, guides, usual) for pick in (np.minimum, np.maximum))
     nearest = np.clip(observed, least, most)
     return np.asarray(np.abs(_deviations(observed, nearest, _variation(observed, usual))))
+
+
+def checked_by_counts(of_model: Array, of_counts: Array, plain: Array) -> Array:
+    """One score from those against the models, and against the earlier inputs with and without any excuse.
+
+    A model is the steadier guide, but a cell that is as it was is no finding, whatever the model expects. And
+    one that is far from what it was is a finding, once that count's own noise has been allowed for.
+    """
+    return np.asarray(np.minimum(np.maximum(of_model, of_counts / np.sqrt(2)), MOST_OVER_COUNTS * plain))
+
+
+def only_moved(seen: Array, model: Array, is_far: Array) -> Array:
+    """The far cells that may be a model's own error. There is an axis for each mode, and last the time.
+
+    A Poisson fit matches every label's total, so its errors cancel within a label, and an outage does not.
+    """
+
+    def totals(axis: int) -> list[Array]:
+        others = tuple(set(range(seen.ndim)) - {axis})
+        return [each.sum(axis=others, keepdims=True) for each in (seen, model, np.abs(gaps) * is_far)]
+
+    gaps, longest = seen - model, int(np.argmax(seen.shape[:-1]))
+    now, before, far = totals(longest)
+    noise = np.sqrt(now + before)
+    is_moved = is_far & (np.abs(now - before) + 2 * noise < 0.75 * far)
+    if seen.ndim > 2 and np.count_nonzero(is_moved) >= CELLS_OF_A_ROUGH_MODEL:
+        is_moved |= is_far & ((now - before) * np.sign(gaps) < 3 * noise)
+    for now, before, _ in map(totals, range(seen.ndim - 1)):
+        is_moved &= (plain_scores(now, before) < LEAST_SCORE) | ((now - before) * gaps <= 0)
+    return np.asarray(is_moved)
 
 
 def least_score(cells: int) -> float:

@@ -31,7 +31,7 @@ from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.tensor.input.files import check_present, local_files
-from elastic_cp.tensor.margins import Margin
+from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 _JOIN_TIMEOUT_S = 120.0
@@ -188,14 +188,19 @@ class Cluster:
         self._run(self._control.forget(name))
 
     def margin(
-        self, paths: list[str], options: InputOptions, modes: Sequence[str], by: Sequence[str]
+        self,
+        paths: list[str],
+        options: InputOptions,
+        modes: Sequence[str],
+        by: Sequence[str],
+        clock: Clock | None = None,
     ) -> Margin:
         """For `anomalies`: has the nodes sum the input of these `modes` over all but those in `by`."""
         from elastic_cp.protocol.access.summing import sum_on_nodes  # A fit's client need not import a node.
 
         if not self.config.is_local:
             self._compared(paths).require_seen()
-        return self._run(sum_on_nodes(self._control, paths, options, modes, by))
+        return self._run(sum_on_nodes(self._control, paths, options, modes, by, clock))
 
     def _job(self, id: str) -> Job:
         return Job(id, self, self._control, self._bridge)

@@ -36,6 +36,7 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord, Manifest
+from elastic_cp.tensor.calendar import EPOCH
 from elastic_cp.version import __version__
 
 
@@ -169,6 +170,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         omitted_modes=[],
         shape=list(layout.problem.shape),
         value=layout.schema.value,
+        total=layout.problem.totals.total,
         nnz=layout.problem.totals.nnz,
         repeats=layout.repeats,
         dropped_rows=layout.dropped,
@@ -196,7 +198,8 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         history=[saved for saved in history if saved.version <= manifest.version],
         events=events_of(record),
         inputs=msgspec.convert(files, list[Fingerprint], from_attributes=True),
-        dates=[datetime.date(1970, 1, 1) + datetime.timedelta(day) for day in layout.days],
+        dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
+        slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
         spread={
             mode: Spread.of(
                 [norms.sums[c] for c in exported.order], [norms.squares[c] for c in exported.order]

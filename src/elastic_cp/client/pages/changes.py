@@ -1,6 +1,7 @@
 """What changed since the warm start, largest first.
 
 It gives amounts and not shares: on a holiday a group's share rises although its riders do as they always did.
+Where the periods have other numbers of some weekday, the earlier amounts are first scaled to this one's days.
 """
 
 from collections.abc import Iterator, Sequence
@@ -9,10 +10,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from elastic_cp.client.pages.coverage import period
+from elastic_cp.client.pages.periods import Periods, periods
 from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import DAY_NAMES, HOURS_A_DAY, named, plural
+from elastic_cp.client.results.modes import mode_of_days, named, plural
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
 
 LEAST_CHANGE = 0.05
 LEAST_DEVIATIONS = 5.0
@@ -30,7 +33,8 @@ class Change:
 
     @property
     def by(self) -> float:
-        return self.now - self.before
+        """Of the two as a page prints them."""
+        return round(self.now) - round(self.before)
 
 
 @dataclass(frozen=True)
@@ -38,6 +42,8 @@ class Group:
     heading: str
     changes: list[Change]
     of_components: bool = False
+    is_scaled: bool = False
+    """`before` is what the earlier period would have had on this one's days."""
 
 
 @dataclass(frozen=True)
@@ -53,6 +59,10 @@ class Turnover:
 class Changes:
     total: Change | None
     """None unless the weights are counts."""
+    total_is_exact: bool
+    """It is the inputs' own, and no sum of weights."""
+    periods: Periods
+    by_component: dict[str, float]
     groups: list[Group]
     """The one with the largest change first."""
     turnover: list[Turnover]
@@ -65,41 +75,67 @@ class Changes:
 def changes(result: ResultFolder, compared: Sequence[Comparison]) -> Changes | None:
     if (origin := result.summary.warm_start) is None:
         return None
+    summary, days, of_days = result.summary, periods(result, origin), mode_of_days(result)
+    nouns = {mode: plural(result, mode) for mode in result.modes}
     now, before = result.weights, np.array(origin.weights)
-    turnover = [each for mode in compared for each in _turnover(mode, np.abs(now), np.abs(before))]
-    total, groups, uncompared = None, [], {mode: plural(mode) for mode in result.modes}
+    growth = days.growth if days.is_scaled and days.growth is not None else np.ones(result.rank)
+    turnover = [
+        each for mode in compared for each in _turnover(mode, nouns[mode.mode], np.abs(now), np.abs(before))
+    ]
+    total, groups, uncompared = None, [], dict(nouns)
+    totals = summary.total or now.sum(), origin.total or before.sum()
     if counted := [
-        Change(result.components[c.component], c.after, c.before, c.standard_error)
-        for c in result.summary.changes
+        Change(result.components[c.component], c.after, c.before * growth[c.component], c.standard_error)
+        for c in summary.changes
     ]:
-        groups.append(Group("Components", _largest(counted), True))
-    if result.summary.has_counts and origin.has_counts:
-        total = Change("", now.sum(), before.sum())
-        for mode in (each for each in compared if each.mode != "date"):  # Every date is new.
-            groups += _groups(mode, mode.now @ now, mode.before @ before)
+        groups.append(Group("Components", _largest(counted), True, days.is_scaled))
+    if summary.has_counts and origin.has_counts:
+        total = Change("", *totals)
+        for mode in compared:
+            if mode.mode == of_days and (hours := mode.hours()) is not None:
+                groups += _by_time(mode, hours, mode.now @ now, mode.before @ before, days)
+            elif mode.are_all_new:
+                continue
+            else:
+                found = _by_label(mode, mode.now @ now, mode.before @ (before * growth))
+                groups.append(Group(_capital(nouns[mode.mode]), found, is_scaled=days.is_scaled))
             del uncompared[mode.mode]
     return Changes(
         total,
+        None not in (summary.total, origin.total),
+        days,
+        {each.name: each.by for each in counted},
         sorted((each for each in groups if each.changes), key=lambda each: -abs(each.changes[0].by)),
         turnover,
-        [each.heading.lower() for each in groups],
+        [each.heading[0].lower() + each.heading[1:] for each in groups],
         [*["components"] * (not counted), *uncompared.values()],
         period(origin.dates),
     )
 
 
-def _groups(mode: Comparison, now: Array, before: Array) -> Iterator[Group]:
-    if mode.kind != "week":
-        rows = np.flatnonzero(_matters(now, before))
-        rows = rows[np.argsort(-np.abs(now - before)[rows])[:MOST_OF_A_KIND]]
-        found = [Change(named(mode.name(row), mode.mode), now[row], before[row]) for row in rows.tolist()]
-        yield Group(plural(mode.mode).capitalize(), found)
-        return
-    days, hours = np.divmod(np.concatenate([mode.labels, mode.gone]).astype(int), HOURS_A_DAY)
-    hour_names = [f"The hour from {hour:02d}:00" for hour in range(HOURS_A_DAY)]
-    for heading, names, places in (("Days", DAY_NAMES, days), ("Hours of the day", hour_names, hours)):
-        sums = (np.bincount(places, each, len(names)) for each in (now, before))
-        yield Group(heading, _largest(list(map(Change, names, *sums))))
+def _capital(noun: str) -> str:
+    """`str.capitalize` would change a mode's name within it."""
+    return noun[0].upper() + noun[1:]
+
+
+def _by_label(mode: Comparison, now: Array, before: Array) -> list[Change]:
+    rows = np.flatnonzero(_matters(now, before))
+    rows = rows[np.argsort(-np.abs(now - before)[rows])[:MOST_OF_A_KIND]]
+    return [Change(named(mode.name(row), mode.mode), now[row], before[row]) for row in rows.tolist()]
+
+
+def _by_time(mode: Comparison, hours: Array, now: Array, before: Array, days: Periods) -> Iterator[Group]:
+    weekdays = hours // HOURS_A_DAY % DAYS_A_WEEK
+    amounts = now, before * (days.now / days.before)[weekdays]
+    found = _largest(list(map(Change, DAY_NAMES, *(np.bincount(weekdays, a, DAYS_A_WEEK) for a in amounts))))
+    if days.unequal:
+        counts = dict(zip(DAY_NAMES, days.now, strict=True))
+        found = [Change(f"A {c.name}", c.now / counts[c.name], c.before / counts[c.name]) for c in found]
+    yield Group("Days", found)
+    if mode.time == "hour-of-week":
+        names = [f"The hour from {hour:02d}:00" for hour in range(HOURS_A_DAY)]
+        sums = (np.bincount(hours % HOURS_A_DAY, each, HOURS_A_DAY) for each in amounts)
+        yield Group("Hours of the day", _largest(list(map(Change, names, *sums))), is_scaled=days.is_scaled)
 
 
 def _matters(now: Array | float, before: Array | float, standard_error: float = 0.0) -> Array:
@@ -112,12 +148,12 @@ def _largest(found: list[Change]) -> list[Change]:
     return sorted(found, key=lambda each: -abs(each.by))[:MOST_OF_A_KIND]
 
 
-def _turnover(mode: Comparison, weights: Array, old_weights: Array) -> Iterator[Turnover]:
-    if mode.kind in ("week", "series"):
+def _turnover(mode: Comparison, noun: str, weights: Array, old_weights: Array) -> Iterator[Turnover]:
+    if mode.time or mode.are_all_new:
         return
     now, before = np.abs(mode.now) @ weights, np.abs(mode.before) @ old_weights
     for word, there, absent in (("New", now, before), ("Vanished", before, now)):
         rows = np.flatnonzero((there > 0) & (absent == 0))
         names = [mode.name(row) for row in rows[np.argsort(-there[rows])][:MOST_NAMES].tolist()]
         if names:
-            yield Turnover(f"{word} {plural(mode.mode)}", names, len(rows) - len(names))
+            yield Turnover(f"{word} {noun}", names, len(rows) - len(names))

@@ -4,10 +4,15 @@ import datetime
 import itertools
 from dataclasses import dataclass
 
+import numpy as np
+
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import DAY_NAMES, DAYS, HOURS_A_DAY, kind_of
+from elastic_cp.client.results.modes import DAYS, mode_of_days, time_of
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, EPOCH, HOURS_A_DAY, days_of, hours_of
 
 MOST_NAMES = 14
+NEGLIGIBLE = 1e-6
 
 
 @dataclass(frozen=True)
@@ -18,13 +23,14 @@ class Coverage:
 
 
 def coverage(result: ResultFolder, shown: list[str]) -> Coverage:
-    dates = sorted(result.summary.dates)
+    mode = days if (days := mode_of_days(result)) in shown else None
+    dates = sorted(result.summary.dates or _labelled_dates(result, mode))
     gaps = [
         earlier + datetime.timedelta(days)
         for earlier, later in itertools.pairwise(dates)
         for days in range(1, (later - earlier).days)
     ]
-    empty = _empty_weekdays(result, shown) - {date.weekday() for date in gaps}
+    empty = _empty_weekdays(result, mode, dates) - {date.weekday() for date in gaps}
     missing = [*map(_written, gaps), *(DAY_NAMES[day] for day in sorted(empty))]
     more_missing = max(0, len(missing) - MOST_NAMES)
     return Coverage(period(dates), missing[:MOST_NAMES], more_missing)
@@ -34,13 +40,26 @@ def period(dates: list[datetime.date]) -> str | None:
     return " to ".join(dict.fromkeys(map(_written, dates[:1] + dates[-1:]))) or None
 
 
-def _empty_weekdays(result: ResultFolder, shown: list[str]) -> set[int]:
+def _labelled_dates(result: ResultFolder, mode: str | None) -> list[datetime.date]:
+    """Dates that were stored as text or numbers are only labels to the reader."""
+    days = days_of(result.labels(mode)) if mode else None
+    return [] if days is None else [EPOCH + datetime.timedelta(day) for day in days.tolist()]
+
+
+def _empty_weekdays(result: ResultFolder, mode: str | None, dates: list[datetime.date]) -> set[int]:
     """A week's first or last day leaves no gap between dates, and many inputs have no dates."""
-    for mode in shown:
-        if result.nonnegative and kind_of(result, mode) == "week":
-            hours = result.labels(mode).to_numpy()[result.matrix(mode).any(axis=1)]
-            return set(range(len(DAYS))) - set((hours // HOURS_A_DAY).tolist())
-    return set()
+    time = time_of(result, mode) if mode else None
+    if not mode or not time or time == "date" or (hours := hours_of(result.labels(mode), time)) is None:
+        return set()
+    if dates:
+        return set(range(DAYS_A_WEEK)) - {date.weekday() for date in dates}
+    return set(range(DAYS_A_WEEK)) - set((hours[_have_counts(result, mode)] // HOURS_A_DAY).tolist())
+
+
+def _have_counts(result: ResultFolder, mode: str) -> Array:
+    """Under most losses an empty label's row only tends to zero."""
+    sizes = np.abs(result.matrix(mode)) @ np.abs(result.weights)
+    return np.asarray(sizes > NEGLIGIBLE * sizes.max())
 
 
 def _written(date: datetime.date) -> str:

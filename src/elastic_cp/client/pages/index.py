@@ -48,4 +48,4 @@ def index(result: ResultFolder, mode: str) -> Index:
         order = [c for c in np.argsort(-shares).tolist() if shares[c] >= min(LEAST_SHARE, shares.max() or 1)]
         label = named(str(labels[row].as_py()), mode)
         entries.append(Entry(label, total, [(result.components[c], shares[c]) for c in order]))
-    return Index(plural(mode), entries, result.shape[result.mode_index(mode)] - len(entries))
+    return Index(plural(result, mode), entries, result.shape[result.mode_index(mode)] - len(entries))

@@ -7,8 +7,9 @@ import pyarrow.compute as pc
 
 from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import DAYS, HOURS_A_DAY, HOURS_A_WEEK, Kind, kind_of, label_text
+from elastic_cp.client.results.modes import DAYS, Kind, kind_of, label_text, time_of
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.calendar import HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
 
 TOP_LABELS = 6
 MOVERS = 3
@@ -32,6 +33,7 @@ def profiles(result: ResultFolder, mode: str, signs: Array, compared: Comparison
     """One for each component, times its sign."""
     kind = kind_of(result, mode)
     columns = _largest(result, mode) if kind == "top" else _in_order(result, mode, kind)
+    compared = None if compared and compared.are_all_new else compared
     cosines = compared.cosines() if compared else np.empty(0)
     return [
         Profile(
@@ -48,9 +50,11 @@ def _in_order(result: ResultFolder, mode: str, kind: Kind) -> list[tuple[list[st
         week[labels.to_numpy()] = matrix
         ordered, matrix = list(range(HOURS_A_WEEK)), week
     else:
-        order = pc.sort_indices(labels)
-        ordered, matrix = labels.take(order).to_pylist(), matrix[order.to_numpy()]
-    texts = [label_text(label, mode, kind) for label in ordered]
+        weekdays = named_weekdays(labels)
+        order = pc.sort_indices(labels).to_numpy() if weekdays is None else np.argsort(weekdays)
+        ordered, matrix = labels.take(order).to_pylist(), matrix[order]
+    time = time_of(result, mode)
+    texts = [label_text(label, time) for label in ordered]
     return [(texts, column.tolist()) for column in matrix.T]
 
 

@@ -69,11 +69,12 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
     signs = {mode: _signs(result, mode) for mode in result.exported_modes}
     by_mode = [profiles(result, mode, signs[mode], compared.get(mode)) for mode in shown]
     by_mode.sort(key=lambda columns: _PANEL_ORDER.index(columns[0].kind))
+    nouns = {mode: modes.plural(result, mode) for mode in result.modes}
     people = privacy.people_in(result)
     spreads = {mode: held for mode in privacy.maybe_people(result) if (held := spread_of(result, mode))}
     spread = spreads.get(people or "")
 
-    shares, counted = _shares(summary.weights), {c.component: c.after - c.before for c in summary.changes}
+    shares, changed = _shares(summary.weights), changes(result, list(compared.values()))
     components = []
     for number, name in enumerate(result.components):
         own = [columns[number] for columns in by_mode]
@@ -83,12 +84,12 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
             name=name,
             weight=summary.weights[number],
             share=shares[number],
-            change=counted.get(number),
+            change=changed.by_component.get(name) if changed else None,
             profiles=own,
             subtracts=bool(sign < 0) and not summary.omitted_modes,
             members=spread.members[number] if spread and spread.members and spread.member_share else None,
             effective=spread.effective[number] if spread else None,
-            few="; ".join(filter(None, (_few(each, number, mode) for mode, each in spreads.items()))),
+            few="; ".join(filter(None, (_few(each, number, nouns[mode]) for mode, each in spreads.items()))),
             similarity=summary.similarities[number] if summary.similarities else None,
             has_changed=number in summary.changed_components,
             stability=summary.stability[number] if summary.stability else None,
@@ -104,8 +105,8 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         by_name={component.name: component for component in components},
         shares=result.nonnegative,
         unit=modes.unit(result),
-        people=modes.plural(people) if people and spread else None,
-        changes=changes(result, list(compared.values())),
+        people=nouns[people] if people and spread else None,
+        changes=changed,
         is_sampled=summary.nnz > COUNTED,
         coverage=coverage(result, shown),
         indexes=[index(result, columns[0].mode) for columns in by_mode if columns[0].kind == "top"],
@@ -116,23 +117,19 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         hidden=hidden,
         entries_each=summary.nnz / max(result.shape),
         least_entries=LEAST_ENTRIES,
-        long_noun=modes.plural(result.modes[int(np.argmax(result.shape))]),
+        long_noun=nouns[result.modes[int(np.argmax(result.shape))]],
         curve=fit_curve([(saved.version, saved.seconds, saved.fit) for saved in summary.history]),
         failures=[event for event in summary.events_without_paths() if event.kind == "failure"],
         days=modes.DAYS,
     )
 
 
-def _few(spread: Spread, number: int, mode: str) -> str | None:
+def _few(spread: Spread, number: int, noun: str) -> str | None:
     if spread.heavy is None:
         is_few = 0 < spread.effective[number] < FEW
-        return (
-            f"as concentrated as {spread.effective[number]:.0f} of the {modes.plural(mode)}"
-            if is_few
-            else None
-        )
+        return f"as concentrated as {spread.effective[number]:.0f} of the {noun}" if is_few else None
     count, share = spread.heavy[number]
-    return f"{share:.0%} of it is {count} of the {modes.plural(mode)}" if share >= 1 / 3 else None
+    return f"{share:.0%} of it is {count} of the {noun}" if share >= 1 / 3 else None
 
 
 def _signs(result: ResultFolder, mode: str) -> Array:

@@ -8,10 +8,11 @@ from msgspec.structs import replace
 
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import rows_among
-from elastic_cp.client.results.modes import Kind, kind_of, label_text
+from elastic_cp.client.results.modes import is_of_dates, label_text, time_of
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
+from elastic_cp.tensor.calendar import Time, hours_of
 from elastic_cp.tensor.factor_files import LABEL
 
 LEAST_SIMILARITY = 0.9
@@ -23,7 +24,9 @@ class Comparison:
     """A row for each label of either result, today's first. A label that one of them lacks is zero there."""
 
     mode: str
-    kind: Kind
+    time: Time | None
+    are_all_new: bool
+    """The labels are dates, so a row says nothing of a change."""
     labels: pa.Array
     gone: pa.Array
     now: Array
@@ -36,14 +39,20 @@ class Comparison:
 
     def name(self, row: int) -> str:
         label = self.labels[row] if row < len(self.labels) else self.gone[row - len(self.labels)]
-        return label_text(label.as_py(), self.mode, self.kind)
+        return label_text(label.as_py(), self.time)
+
+    def hours(self) -> Array | None:
+        """When each row begins, counted from a Monday's midnight. None unless all are times."""
+        labels = pa.concat_arrays([each.cast(pa.large_string()) for each in (self.labels, self.gone)])
+        return hours_of(labels, self.time) if self.time else None
 
 
 def with_similarities(result: ResultFolder) -> Summary:
     """Its summary, with how like its earlier self each component is. Dates are all new, and do not count."""
-    if result.summary.similarities:
-        return result.summary
-    compared = (compare(result, mode) for mode in result.exported_modes if mode != "date")
+    modes = [mode for mode in result.exported_modes if not is_of_dates(result, mode)]
+    if result.summary.similarities and len(modes) == len(result.exported_modes):
+        return result.summary  # With dates they are not trusted, since earlier releases counted some.
+    compared = (compare(result, mode) for mode in modes)
     cosines = [np.abs(each.cosines()) for each in compared if each]  # Pairs of signs may flip.
     means = np.mean(cosines, axis=0).round(4).tolist() if cosines else []
     changed = [number for number, mean in enumerate(means) if mean < LEAST_SIMILARITY]
@@ -66,4 +75,5 @@ def compare(result: ResultFolder, mode: str) -> Comparison | None:
         old_rows,
         np.column_stack([as_numpy(previous[name].combine_chunks()) for name in result.components]),
     )
-    return Comparison(mode, kind_of(result, mode), labels, old_labels.filter(as_arrow(is_gone)), now, before)
+    gone = old_labels.filter(as_arrow(is_gone))
+    return Comparison(mode, time_of(result, mode), is_of_dates(result, mode), labels, gone, now, before)

@@ -1,47 +1,115 @@
-"""What kind of thing a mode's labels are, and how people read them."""
+"""What a mode's labels are, and how people read them. Every page and command asks here.
 
+Rules, in this order:
+- A mode that was made from timestamps is what `--modes` asked for.
+- Labels that are dates, or the names of days, are those under any name.
+- Plain integers are times only by the mode's name. Hours are those of a week if the name says so, or if they
+  pass the end of a second day and no other mode tells the day.
+"""
+
+from collections.abc import Sequence
 from typing import Any, Literal
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.client.results import privacy
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.tensor import calendar
+from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time
 
-DAYS = ("Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun")
-DAY_NAMES = ("Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday")
-HOURS_A_DAY = 24
-HOURS_A_WEEK = len(DAYS) * HOURS_A_DAY
+DAYS = tuple(name[:3] for name in DAY_NAMES)
 MOST_IN_A_MIX = 10
 MOST_IN_A_SERIES = 750
 
 Kind = Literal["week", "series", "mix", "top"]
+"""How a page draws the mode."""
+
+_OF_DAYS: tuple[Time, ...] = ("hour-of-week", "weekday", "date")
+_NO_CLOCK = frozenset(("quarter", "half", "month", "year"))
+
+
+def time_of(result: ResultFolder, mode: str) -> Time | None:
+    """None for labels that are no times, or that the result does not hold."""
+    if mode not in result.exported_modes:
+        return None
+    if time := _certain_time(result, mode):
+        return time
+    name, words = mode.lower(), privacy.words_of(mode)
+    if name == "weekday":
+        return "weekday" if _largest(result, mode) < DAYS_A_WEEK else None
+    says_week = "hour" in name and "week" in name.replace("weekday", "").replace("weekend", "")
+    if not (says_week or (privacy.subject(mode) in ("hour", "hr") and _NO_CLOCK.isdisjoint(words))):
+        return None
+    largest = _largest(result, mode)
+    if largest < 2 * HOURS_A_DAY and not says_week:
+        return "hour"
+    has_days = "day" in words or any(_tells_days(result, other) for other in result.modes if other != mode)
+    return "hour-of-week" if largest < HOURS_A_WEEK and (says_week or not has_days) else None
+
+
+def mode_of_days(result: ResultFolder, among: Sequence[str] | None = None) -> str | None:
+    """The mode that tells a count's day of the week, and if possible its hour. Days of birth do not."""
+    modes = [mode for mode in among or result.exported_modes if not privacy.speaks_of_people(mode)]
+    times = {time_of(result, mode): mode for mode in reversed(modes)}
+    return next((times[time] for time in _OF_DAYS if time in times), None)
+
+
+def is_of_dates(result: ResultFolder, mode: str) -> bool:
+    """Its labels are all new in another period."""
+    return mode == calendar.UNREAD_DATES or time_of(result, mode) == "date"
+
+
+def _certain_time(result: ResultFolder, mode: str) -> Time | None:
+    asked = result.summary.options.get("modes") or result.modes
+    column, _, part = asked[result.mode_index(mode)].strip().rpartition(":")
+    for time in calendar.TIMES:
+        if column and part == time and ":" not in mode.removeprefix(column):
+            return time
+    if mode not in result.exported_modes or result.shape[result.mode_index(mode)] > calendar.MOST_DATES:
+        return None
+    if calendar.days_of(labels := result.labels(mode)) is not None:
+        return "date"
+    return None if calendar.named_weekdays(labels) is None else "weekday"
+
+
+def _tells_days(result: ResultFolder, mode: str) -> bool:
+    is_of_days = _certain_time(result, mode) in _OF_DAYS or privacy.is_among(mode, "weekday day dow date")
+    return is_of_days and not privacy.speaks_of_people(mode)
+
+
+def _largest(result: ResultFolder, mode: str) -> float:
+    """Of labels that are a few whole numbers from 0. For any others it is infinite."""
+    if result.shape[result.mode_index(mode)] > HOURS_A_WEEK:
+        return np.inf
+    labels = result.labels(mode)
+    return (
+        pc.max(labels).as_py() if pa.types.is_integer(labels.type) and pc.min(labels).as_py() >= 0 else np.inf
+    )
 
 
 def kind_of(result: ResultFolder, mode: str) -> Kind:
-    size = result.shape[result.mode_index(mode)]
+    size, time = result.shape[result.mode_index(mode)], time_of(result, mode)
     if size > MOST_IN_A_SERIES:
         return "top"
-    labels = result.labels(mode)
-    name = mode.lower()
-    if pa.types.is_integer(labels.type):
-        least, most = pc.min(labels).as_py(), pc.max(labels).as_py()
-        if "hour" in name and least >= 0 and most < HOURS_A_WEEK:
-            return "week" if "week" in name or most > HOURS_A_DAY else "series"
-        if name == "weekday" and least >= 0 and most < len(DAYS):
-            return "series"
-    if name == "date" or pa.types.is_temporal(labels.type):
+    if time == "hour-of-week":
+        return "week"
+    is_in_order = privacy.is_among(mode, "hour") and _largest(result, mode) < np.inf
+    if time or is_in_order or is_of_dates(result, mode):
         return "series"
     return "mix" if size <= MOST_IN_A_MIX and result.nonnegative else "top"
 
 
-def label_text(label: Any, mode: str, kind: Kind) -> str:
-    if kind == "week" and isinstance(label, int) and 0 <= label < HOURS_A_WEEK:
+def label_text(label: Any, time: Time | None) -> str:
+    if not isinstance(label, int):
+        return str(label)
+    if time == "hour-of-week" and 0 <= label < HOURS_A_WEEK:
         day, hour = divmod(label, HOURS_A_DAY)
         return f"{DAYS[day]} {hour:02d}:00"
-    if kind == "series" and isinstance(label, int):
-        return DAYS[label % len(DAYS)] if mode.lower() == "weekday" else f"{label:02d}:00"
-    return str(label)
+    if time == "weekday" and 0 <= label < DAYS_A_WEEK:
+        return DAYS[label]
+    return f"{label:02d}:00" if time == "hour" else str(label)
 
 
 def named(label: str, mode: str) -> str:
@@ -49,17 +117,31 @@ def named(label: str, mode: str) -> str:
     return f"{mode} {label}" if label.isdigit() else label
 
 
-def plural(mode: str) -> str:
-    """`cards` for `card_id`, and `labels of mode1` for a name that is no noun."""
-    noun = privacy.subject(mode)
+def plural(result: ResultFolder, mode: str) -> str:
+    """`cards` for `card_id`. Modes of one noun keep their other words, or else their whole names."""
+    for noun in (privacy.subject, _phrase):
+        own, *others = (_many(noun(each)) for each in sorted(result.modes, key=lambda each: each != mode))
+        if own and own not in others:
+            return own
+    return f"labels of {mode}"
+
+
+def _phrase(mode: str) -> str:
+    """`start station` for `start_station_id` and for `station_start`."""
+    noun, words = privacy.subject(mode), privacy.words_of(mode)
+    others = [word for word in words if word not in (noun, "id")]
+    return " ".join([*others, noun]) if noun and "of" not in words else ""
+
+
+def _many(noun: str) -> str:
     if noun in ("", "mode") or not noun.isascii():
-        return f"labels of {mode}"
+        return ""
     return noun if noun.endswith("s") else f"{noun}s"
 
 
 def unit(result: ResultFolder) -> str | None:
-    """What the weights count. Only under the Poisson loss do they add up to the input's total."""
-    if result.summary.loss_name != "poisson":
+    """What the weights count, where they add up to the input's total."""
+    if not result.summary.has_counts:
         return None
     is_transit = any(privacy.is_among(mode, "station stop fare") for mode in result.modes)
     return "taps" if is_transit and result.summary.value in (None, "count", "value", "taps") else "counts"

@@ -42,12 +42,20 @@ _CONTACTS = (
 _CONTACT = "|".join(f"(?:{pattern})" for pattern in _CONTACTS)
 
 
+def words_of(mode: str) -> list[str]:
+    return [word.lower() for word in _WORD.findall(mode)]
+
+
 def subject(mode: str) -> str:
     """The word that says what a mode's labels are: `station` in `start_station_id`, `type` in `cardType`."""
-    words = [word.lower() for word in _WORD.findall(mode)]
+    words = words_of(mode)
     words = words[: words.index("of")] if "of" in words else words
     nouns = [word for word in words if word not in _QUALIFIERS.split()]
     return nouns[-1] if nouns else ""
+
+
+def speaks_of_people(mode: str) -> bool:
+    return _PEOPLE.search(mode) is not None
 
 
 def is_among(mode: str, *subjects: str) -> bool:
@@ -72,7 +80,7 @@ def why_hidden(result: ResultFolder, mode: str) -> str | None:
 def _is_named_like_people(result: ResultFolder, mode: str) -> bool:
     if is_among(mode, KINDS) and _size(result, mode) > MOST_KINDS:
         return True
-    return not is_among(mode, *([_SORTS] if _PEOPLE.search(mode) else [TIMES, PLACES, KINDS]))
+    return not is_among(mode, *([_SORTS] if speaks_of_people(mode) else [TIMES, PLACES, KINDS]))
 
 
 def _size(result: ResultFolder, mode: str) -> int:

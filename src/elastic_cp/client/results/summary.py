@@ -16,7 +16,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
 from elastic_cp.tensor.source import DateOrder, InputOptions
 
-FORMAT = 1
+FORMAT = 2
 LEAST_PREDICTIVE_FIT = 0.02
 """Shuffled columns score less."""
 
@@ -59,6 +59,13 @@ def without_paths(text: str) -> str:
     return "failed" if text.startswith("failed: ") else re.sub(r"(?s)\S*/.*", "a file ...", text)
 
 
+def count_weekdays(dates: Collection[datetime.date], *, are_whole: bool) -> list[int]:
+    """Unless all are known to be whole, eight dates are a week whose last night passed midnight."""
+    numbers = [date.weekday() for date in dates]
+    numbers = numbers if are_whole or len(numbers) > 8 else list(set(numbers))
+    return [numbers.count(weekday) for weekday in range(7)] if numbers else []
+
+
 class Spread(msgspec.Struct, frozen=True):
     """How many of a mode's labels each component has."""
 
@@ -87,6 +94,9 @@ class Origin(msgspec.Struct, frozen=True):
     dates: list[datetime.date] = []
     """Its first and its last."""
     has_counts: bool = True
+    total: float | None = None
+    weekdays: list[int] = []
+    """How many Mondays, Tuesdays and so on it had. Empty where that was not recorded."""
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -124,6 +134,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     omitted_modes: list[str]
     shape: list[int]
     value: str | None
+    total: float | None = None
     nnz: int
     repeats: int
     dropped_rows: int
@@ -145,6 +156,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     inputs: list[Fingerprint]
     date_orders: dict[str, DateOrder] = {}
     dates: list[datetime.date] = []
+    slight_dates: list[datetime.date] = []
     spread: dict[str, Spread] = {}
     similarities: list[float] = []
     changed_components: list[int] = []
@@ -158,6 +170,11 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def has_counts(self) -> bool:
         """Whether the model's sums are the input's, as only under the Poisson loss with no ridge."""
         return self.loss_name == "poisson" and not self.options.get("ridge")
+
+    @property
+    def weekdays(self) -> list[int]:
+        """How many Mondays, Tuesdays and so on the input had. Empty if its dates are not known."""
+        return count_weekdays(set(self.dates).difference(self.slight_dates), are_whole=self.total is not None)
 
     def reading(self) -> InputOptions:
         """How another week's input is read: as this one's was, but for its dates."""
@@ -177,7 +194,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             if mode in modes
         ):
             return self
-        return replace(self, dates=[], warm_start=self.warm_start and replace(self.warm_start, dates=[]))
+        origin = self.warm_start and replace(self.warm_start, dates=[], weekdays=[])
+        return replace(self, dates=[], slight_dates=[], warm_start=origin)
 
     def without(self, omit: Collection[str]) -> "Summary":
         """For a result that is to be shared, and lacks these modes."""

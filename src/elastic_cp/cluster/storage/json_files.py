@@ -19,11 +19,14 @@ class _Stamp(msgspec.Struct):
 
 
 def read(path: Path, kind: type[T], known_format: int, complaint: str = "is damaged") -> T:
-    """The number is checked first, because another format may have other fields. May raise OSError."""
+    """The number is checked first, because another format may have other fields. May raise OSError.
+
+    `kind` must also fit the earlier formats.
+    """
     text = path.read_bytes()
     try:
         found = msgspec.json.decode(text, type=_Stamp).format
-        if found != known_format:
+        if not 1 <= found <= known_format:
             raise InputError(f"{path} has format {found}, and this release reads format {known_format}")
         return msgspec.json.decode(text, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:

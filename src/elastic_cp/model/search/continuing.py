@@ -39,9 +39,17 @@ class Counted(msgspec.Struct, frozen=True, eq=False):
 
 
 def counted(
-    problem: Problem, earlier: Earlier, sample: Sample, margins: list[Array], rows: list[Array]
+    problem: Problem,
+    earlier: Earlier,
+    sample: Sample,
+    margins: list[Array],
+    rows: list[Array],
+    by_days: Sequence[Array | None] = (),
 ) -> Counted:
-    """`margins` and `rows` are those of the modes other than the slice mode. A new label's row is NaN."""
+    """`margins` and `rows` are those of the modes other than the slice mode. A new label's row is NaN.
+
+    `by_days` has the rows to count with for each mode of dates, which are all new, and None for the others.
+    """
     unit, rank = problem.totals.absolute / problem.totals.nnz, problem.settings.rank
     block, shared = sample.weighed(), [np.fmax(each, np.float32(UNKNOWN)) for each in rows]
     totals, shares = slice_totals(block), np.array(earlier.weights) / sum(earlier.weights)
@@ -51,6 +59,8 @@ def counted(
     distance = float(np.sqrt(max(0.0, 1 - min(overlaps))))
     if not len(block.values):
         return Counted(np.zeros(rank), np.zeros(rank), 0.0, distance)
+    for mode, each in enumerate(by_days):
+        shared[mode] = shared[mode] if each is None else np.fmax(each, np.float32(UNKNOWN))
     # One more row stands for the labels that have gone, as in an assignment.
     shared = [np.vstack([each, np.maximum(1 - each.sum(axis=0), 0)]) for each in shared]
     sizes = tuple(size + (mode != block.slice_mode) for mode, size in enumerate(block.sizes))

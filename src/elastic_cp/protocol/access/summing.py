@@ -30,7 +30,7 @@ from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.tensor import margins
 from elastic_cp.tensor.input.reading import merge_schemas
-from elastic_cp.tensor.margins import Margin
+from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputOptions, Schema
 
 BRANCHES = 8
@@ -54,10 +54,16 @@ class SumBy(Request[Margin], frozen=True):
     options: InputOptions
     modes: int
     """How many of the schema's first modes the margin has."""
+    clock: Clock | None = None
 
 
 async def sum_on_nodes(
-    control: Control, patterns: Sequence[str], options: InputOptions, modes: Sequence[str], by: Sequence[str]
+    control: Control,
+    patterns: Sequence[str],
+    options: InputOptions,
+    modes: Sequence[str],
+    by: Sequence[str],
+    clock: Clock | None = None,
 ) -> Margin:
     """`modes` are all of the result's, whose `options` these are."""
     name, asked_at = f"sum-{secrets.token_hex(3)}", control.wall_clock()
@@ -99,8 +105,10 @@ async def sum_on_nodes(
         found = sorted(
             ((source.file, own) for source, own in described if own), key=lambda pair: pair[0].path
         )
-        schema = margins.schema_for(by, merge_schemas(found, options, modes), options)
-        return await control.network.call(shares[0].address, SumBy(shares, schema, options, len(by)))
+        schema = margins.schema_for(
+            clock.modes if clock else by, merge_schemas(found, options, modes), options
+        )
+        return await control.network.call(shares[0].address, SumBy(shares, schema, options, len(by), clock))
 
     for _ in range(TRIES):
         nodes = await control.nodes()
@@ -161,7 +169,7 @@ class Summer:
         groups = filter(None, (tuple(others[branch::BRANCHES]) for branch in range(BRANCHES)))
 
         def read(on_step: OnStep) -> Margin:
-            margin = Margin.empty(request.modes)
+            margin = Margin.empty(request.modes, request.clock)
             for source, piece in own.pieces:
                 on_step(source.name)
                 for batch in self._reader.batches(source, piece, request.schema, request.options, "poisson"):

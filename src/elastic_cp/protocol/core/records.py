@@ -134,6 +134,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     dropped: int
     days: tuple[int, ...] = ()
     """Those that the timestamps fall on, counted from 1970."""
+    slight_days: tuple[int, ...] = ()
+    """Those of them that are no day of their own, as `calendar.slight_days` decides."""
     layer_sizes: tuple[tuple[int, ...], ...]
     """By mode, then layer."""
     dictionaries: Folder

@@ -12,8 +12,9 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
+from elastic_cp.tensor.calendar import DayHours
 from elastic_cp.tensor.input.columns import cells
-from elastic_cp.tensor.input.columns.timestamps import days_in, local_seconds, time_labels, with_clock
+from elastic_cp.tensor.input.columns.timestamps import hours_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.overlaps import first_overlap
 from elastic_cp.tensor.numerals import signs_in
@@ -73,7 +74,7 @@ class _Rows:
         self._count = len(next(iter(self._columns.values())))
         self._kept: np.ndarray | None = None
         self._wary = options.reader_edition >= 5
-        self._days: frozenset[int] = frozenset()
+        self._hours: DayHours = ()
         self._seconds: dict[str, np.ndarray] = {}
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
@@ -97,7 +98,7 @@ class _Rows:
         dropped = rows_read - self._count, self._kept
         if not self._count:
             return Batch(_no_labels(schema), np.empty(0), *dropped, Seen(lists=lists))
-        self._days = frozenset()  # Only those of the rows that are kept.
+        self._hours = ()  # Only those of the rows that are kept.
         labels = list(map(self._labels, schema.modes))
         values = self._values(schema.value, first_bad)
         signs = (
@@ -108,7 +109,7 @@ class _Rows:
             and not (mode.time_part or mode.as_hex or options.exact_labels)
         )
         return Batch(
-            labels, values, *dropped, Seen(self._days, lists, frozenset(filter(None, signs))), self._seconds
+            labels, values, *dropped, Seen(self._hours, lists, frozenset(filter(None, signs))), self._seconds
         )
 
     def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:
@@ -176,8 +177,8 @@ class _Rows:
                     column = with_clock(column, self._columns[mode.clock_column])
                 seconds = local_seconds(column, mode.time_part, mode.date_order, self._options)
                 self._seconds[mode.name] = seconds
-                if not self._days and not mode.undated:
-                    self._days = days_in(seconds)
+                if not self._hours and not mode.undated:
+                    self._hours = hours_in(seconds)
                 return time_labels(seconds, mode.time_part)
             if self._wary and mode.as_hex and not is_bytes(self._table.types[self._table.find(mode.source)]):
                 return cells.hex_digits(column)

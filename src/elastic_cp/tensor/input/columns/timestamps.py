@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
+from elastic_cp.tensor.calendar import DayHours, joined_hours
 from elastic_cp.tensor.input.columns import time_spellings as spellings
 from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse, values
 from elastic_cp.tensor.input.columns.time_spellings import STAMP, TIME_OF_DAY, Spelling, day_number, is_day
@@ -80,11 +81,9 @@ def local_seconds(column: pa.Array, part: str, order: DateOrder | None, options:
     return seconds
 
 
-def days_in(seconds: np.ndarray) -> frozenset[int]:
-    first, last = int(seconds.min()) // _DAY_S, int(seconds.max()) // _DAY_S
-    if last - first < 2:
-        return frozenset((first, last))
-    return frozenset((np.flatnonzero(np.bincount(seconds // _DAY_S - first)) + first).tolist())
+def hours_in(seconds: np.ndarray) -> DayHours:
+    hours = pc.unique(as_arrow(seconds // _HOUR_S)).to_pylist()
+    return joined_hours((hour // 24, 1 << hour % 24) for hour in hours)
 
 
 def time_labels(seconds: np.ndarray, part: str) -> pa.Array:

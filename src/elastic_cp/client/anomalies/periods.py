@@ -1,0 +1,119 @@
+"""The input and the earlier periods, each as counts in the same cells.
+
+An earlier period's counts are those of its own input where that can still be read, and otherwise its model's.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.client.anomalies.days import Timeline, spread_over_hours
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.lookup import ABSENT, rows_among
+from elastic_cp.client.results.modes import is_of_dates
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
+from elastic_cp.tensor.factor_files import require_a_match
+from elastic_cp.tensor.margins import Clock, Margin
+
+
+@dataclass(frozen=True)
+class Axis:
+    mode: str
+    labels: list[Any]
+    """The result's, and then those that only the input has."""
+    texts: pa.Array
+
+    @staticmethod
+    def of(result: ResultFolder, mode: str, seen: pa.Array) -> "Axis":
+        own = _labels_of(result, mode)
+        require_a_match(mode, seen, places := rows_among(seen, own))
+        new = seen.filter(places == ABSENT)
+        if 2 * len(new) > len(seen) and is_of_dates(result, mode):
+            raise InputError(f"the dates of {mode!r} are new, and cannot be compared; leave it out of --by")
+        texts = pa.concat_arrays([each.cast(pa.large_string()) for each in (own, new)])
+        return Axis(mode, result.labels(mode).to_pylist() + new.to_pylist(), texts)
+
+    def places(self, labels: pa.Array) -> Array:
+        """One past the last for a label that only a baseline has."""
+        require_a_match(self.mode, labels, found := rows_among(labels, self.texts))
+        return np.where(found == ABSENT, len(self.labels), found)
+
+    def rows(self, result: ResultFolder) -> Array:
+        return _summed(result.matrix(self.mode), self.places(_labels_of(result, self.mode)), len(self.labels))
+
+
+@dataclass(frozen=True)
+class Period:
+    cells: Array
+    """(labels, days, hours), with one day or one hour where they are not told apart."""
+    timeline: Timeline | None
+    weekdays: Array
+    """How many of each it had, or 0 where that is not known."""
+    is_counted: bool = True
+    has_true_hours: bool = True
+
+
+def counted(margin: Margin, axes: Sequence[Axis], clock: Clock | None) -> Period:
+    slots = clock.slots if clock else 1
+    places = [axis.places(labels.to_arrow()) for axis, labels in zip(axes, margin.labels, strict=False)]
+    places.append(margin.labels[-1].values if clock else np.zeros(1, np.int64))
+    cells = np.zeros([*(len(axis.labels) + 1 for axis in axes), slots])
+    np.add.at(cells, np.ix_(*places), margin.sums if clock else margin.sums[..., None])
+    timeline = Timeline.of(margin.hours) if margin.hours else None
+    weekdays = timeline.counts() if timeline else np.zeros(DAYS_A_WEEK)
+    return Period(_by_day(cells[(slice(-1),) * len(axes)], slots), timeline, weekdays)
+
+
+def modelled(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, now: Period) -> Period:
+    """A margin too wide for the days has those of `now`."""
+    weekdays = np.array(result.summary.weekdays or [0] * DAYS_A_WEEK)
+    times, timeline = np.ones((1, result.rank)), None
+    if clock and now.timeline:
+        hours = _by_hour(result, clock.days, clock.time, HOURS_A_WEEK)
+        days = hours.reshape(DAYS_A_WEEK, HOURS_A_DAY, -1).sum(axis=1)
+        if clock.time == "hour-of-week":
+            week = (hours @ result.weights).reshape(DAYS_A_WEEK, HOURS_A_DAY)
+        elif clock.hours in result.exported_modes:
+            week = days * result.weights @ _by_hour(result, clock.hours, "hour", HOURS_A_DAY).T
+        else:
+            week = spread_over_hours(days @ result.weights, now.timeline.week())
+        timeline = Timeline.of_week(week)
+        wanted = now.timeline.week().any(axis=1) * calendar_scales(now.weekdays, weekdays)
+        times = {HOURS_A_WEEK: hours, DAYS_A_WEEK: days, 1: wanted[None] @ days}[clock.slots]
+    factors = [*(axis.rows(result) for axis in axes), times]
+    operands: list[Any] = [each for number, rows in enumerate(factors) for each in (rows, [number + 1, 0])]
+    cells = np.einsum(result.weights, [0], *operands, list(range(1, len(factors) + 1)), optimize=True)
+    has_true_hours = clock is not None and clock.time == "hour-of-week"
+    return Period(_by_day(cells, len(times)), timeline, weekdays, False, has_true_hours)
+
+
+def calendar_scales(now: Array, before: Array) -> Array:
+    """By weekday, from how many of each two periods have."""
+    return np.asarray(np.where(now * before > 0, now / np.maximum(before, 1), 1))
+
+
+def _by_day(cells: Array, slots: int) -> Array:
+    days = min(slots, DAYS_A_WEEK)
+    return cells.reshape(-1, days, slots // days)
+
+
+def _by_hour(result: ResultFolder, mode: str, time: Time, hours: int) -> Array:
+    if (places := hours_of(result.labels(mode), time)) is None:
+        raise InputError(f"{result.location} has labels of {mode!r} that are no {time}")
+    return _summed(result.matrix(mode), places % hours, hours)
+
+
+def _summed(rows: Array, places: Array, size: int) -> Array:
+    summed = np.zeros((size + 1, rows.shape[1]))
+    np.add.at(summed, places, rows)
+    return summed[:-1]
+
+
+def _labels_of(result: ResultFolder, mode: str) -> pa.Array:
+    labels = result.labels(mode)
+    return labels.cast(pa.int64()) if pa.types.is_boolean(labels.type) else labels

@@ -1,0 +1,62 @@
+"""What `--by` asks of a result, and so what is to be summed."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.modes import mode_of_days, time_of
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_WEEK
+from elastic_cp.tensor.margins import MOST_CELLS, Clock, check_size
+
+WEEKDAY = "weekday"
+
+
+@dataclass(frozen=True)
+class Question:
+    by: list[str]
+    modes: list[str]
+    """Those of `by` that are compared label by label: all but the time."""
+    time: str | None
+    """The name in `by` that stands for the days, or for the week's hours."""
+    clock: Clock | None
+    """Days are told apart wherever they can be: only they tell a holiday or a short input from an outage."""
+
+    def check(self, result: ResultFolder) -> None:
+        summary = result.summary
+        if summary.loss_name != "poisson":
+            raise InputError(
+                f"{result.location} has the {summary.loss_name} loss, and anomalies need poisson"
+            )
+        if not summary.has_counts:
+            raise InputError(
+                f"{result.location} was fitted with --ridge, which shrinks its counts; "
+                "anomalies need a fit without"
+            )
+        for mode in [*self.modes, *([self.clock.days] if self.clock else [])]:
+            result.files(mode)
+
+
+def question(result: ResultFolder, by: Sequence[str]) -> Question:
+    """`weekday` can be had from the hours of the week, and from dates."""
+    days = mode_of_days(result)
+    behind = [days if name == WEEKDAY and name not in result.modes and days else name for name in by]
+    if not behind or len(set(behind)) < len(behind):
+        raise InputError(f"--by takes one or more different modes, of {', '.join(result.exported_modes)}")
+    if days not in behind:
+        days = mode_of_days(result, behind) or days
+    time = by[behind.index(days)] if days in behind else None
+    modes = [name for name in by if name != time]
+    Question(list(by), modes, time, None).check(result)
+    sizes = [result.shape[result.mode_index(mode)] for mode in modes]
+    if not days or not (kind := time_of(result, days)):
+        check_size(sizes)
+        return Question(list(by), modes, None, None)
+    slots = HOURS_A_WEEK if time == days and kind == "hour-of-week" else DAYS_A_WEEK
+    if not time and 2 * slots * math.prod(sizes) > MOST_CELLS:  # With room for new labels.
+        slots = 1
+    check_size([*sizes, slots] if slots > 1 else sizes)
+    hours = next((mode for mode in result.exported_modes if time_of(result, mode) == "hour"), None)
+    clock = Clock(tuple(modes), days, kind, None if kind == "hour-of-week" else hours, slots)
+    return Question(list(by), modes, time, clock)

@@ -1,0 +1,146 @@
+"""The opening of a warm report, under any name for the time and on any calendar."""
+
+import json
+import re
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from elastic_cp import Result, assign, fit
+from tests.cli.travellers import BY_HOUR, MONDAY, later, taps, text_of, what_changed
+
+DATES = {
+    "typed": lambda time: time.dt.date,
+    "text": lambda time: time.dt.strftime("%Y-%m-%d"),
+    "number": lambda time: time.dt.strftime("%Y%m%d").astype(int),
+}
+
+
+def warm(cluster, before, after, modes=BY_HOUR, rank=3):
+    return fit(after, warm_start=fit(before, rank, modes=modes, cluster=cluster), cluster=cluster)
+
+
+def assert_no_change(result):
+    opening = what_changed(result)
+    assert result.summary.changed_components == [] and min(result.summary.similarities) > 0.98
+    assert "None of these changed" in opening and "days" in opening.split("not compared")[0]
+    assert not re.search(r"more taps|fewer taps|has no|is new|New |Vanished", opening), opening
+
+
+@pytest.mark.parametrize("form", DATES)
+def test_dates_under_any_name_and_in_any_form_are_no_change(cluster, form):
+    weeks = [rows.assign(service_day=DATES[form](rows["time"])) for rows in (taps(), later(taps()))]
+    assert_no_change(result := warm(cluster, *weeks, ["card", "station", "service_day", "fare"]))
+    assert "Similarity 0.00" not in text_of(result)
+
+
+@pytest.mark.parametrize(("days", "weeks"), [(7, 1), (14, 1), (14, 5)])
+def test_patterns_that_only_the_dates_tell_apart_keep_their_counts(cluster, days, weeks):
+    random, count = np.random.default_rng(0), 60_000
+    card = random.integers(3000, size=count)
+    is_resting = random.random(count) < random.beta(1, 3, 3000)[card]
+    usual, other = random.dirichlet(np.full(30, 2.0), 2)
+    stations = [random.choice(30, count, p=each) for each in (0.7 * usual + 0.3 * other, usual)]
+    day = np.where(is_resting, random.integers(5, 7, count), random.integers(5, size=count))
+    time = MONDAY + pd.to_timedelta(day + 7 * random.integers(days // 7, size=count), "D")
+    rows = pd.DataFrame({"card": card, "station": np.where(is_resting, *stations), "time": time})
+    result = warm(cluster, rows, later(rows, weeks), ["card", "station", "time:date"], 2)
+    for each in result.summary.changes:
+        assert each.after == pytest.approx(each.before, rel=0.02)
+    assert_no_change(result)
+
+
+def test_a_quiet_day_is_named_from_a_mode_of_dates(cluster):
+    rows = later(taps())
+    rows = rows[(rows["time"].dt.day_of_week != 2) | (rows.index % 2 == 0)]
+    opening = what_changed(warm(cluster, taps(), rows, ["card", "station", "time:date"]))
+    assert re.search(r"Wednesday has [\d,]+ fewer taps \(-50%\)", opening) and "Thursday" not in opening
+
+
+def test_a_start_and_an_end_station_are_named_apart(cluster):
+    rows = taps().rename(columns={"station": "start_station"})
+    rows["end_station"] = np.random.default_rng(0).integers(900, size=len(rows))
+    modes = ["start_station", "end_station", "time:hour-of-week"]
+    clear, rest = what_changed(warm(cluster, rows, later(rows), modes, 2)).split("not compared")
+    assert "start stations" in clear and "for end stations." in rest
+
+
+@pytest.mark.parametrize("time", ["time:hour-of-week", "time:weekday", "time:date"])
+def test_two_months_are_compared_day_for_day(cluster, time):
+    """September has five Mondays and Tuesdays, and October four. Only its Mondays are busier."""
+    september, october = taps("2014-09-01", 30), taps("2014-10-01", 31, seed=1)
+    more = taps("2014-10-01", 31, seed=2, scale=0.25)
+    october = pd.concat([october, more[more["time"].dt.day_of_week == 0]])
+    opening = what_changed(warm(cluster, september, october, ["card", "station", time, "fare"]))
+    assert "4 Mondays after 5" in opening and "5 Fridays after 4" in opening
+    ((day, before, now),) = re.findall(r"(\w+day) has .*?from ([\d,]+) to ([\d,]+)", opening)
+    truth = [(rows["time"].dt.day_of_week == 0).sum() / n for rows, n in ((september, 5), (october, 4))]
+    assert day == "Monday" and [int(each.replace(",", "")) for each in (before, now)] == pytest.approx(
+        truth, rel=0.005
+    )
+    assert "fewer" not in opening
+
+
+@pytest.mark.parametrize("extra", ["2025-03-17 00:30", "2024-12-30 09:00"])
+def test_a_few_taps_on_another_date_are_no_further_day(cluster, extra):
+    rows = pd.concat([later(taps()), taps()[:3].assign(time=pd.Timestamp(extra))])
+    opening = what_changed(warm(cluster, taps(), rows))
+    assert "None of these changed" in opening and "calendars differ" not in opening
+
+
+def test_a_count_in_an_earlier_pattern_is_called_so_where_it_stands(cluster):
+    rows = later(taps())
+    result = warm(cluster, taps(), pd.concat([rows, rows[rows["time"].dt.hour > 15]]))
+    lines = re.findall(r"c\d [^.]*? has [\d,]+ (?:more|fewer)", what_changed(result))
+    assert lines and all("earlier pattern" in line or "as it was" in line for line in lines)
+    assert "Change in its earlier pattern" in text_of(result)
+
+
+def test_the_whole_is_the_inputs_own_total_and_an_earlier_releases_is_about(cluster):
+    rows = taps()
+    result = warm(cluster, rows, later(rows)[1:])
+    assert f"1 fewer taps (-0.0%), from {len(rows):,} to {len(rows) - 1:,}." in what_changed(result)
+    fields = json.loads((path := result.path / "result.json").read_text()) | {"format": 1}
+    del fields["total"], fields["slight_dates"], fields["warm_start"]["total"]
+    del fields["warm_start"]["weekdays"]
+    path.write_text(json.dumps(fields))
+    assert "has about as many taps" in what_changed(Result(result.path))
+
+
+def test_shrunken_weights_are_not_called_taps(cluster):
+    assert "taps" not in text_of(fit(taps(), 3, modes=BY_HOUR, ridge=0.1, cluster=cluster)).lower()
+
+
+@pytest.mark.parametrize(
+    ("time", "loss"),
+    [("time:weekday", "poisson"), ("time:hour-of-week", "gaussian"), ("day_name", "negative-binomial")],
+)
+def test_missing_days_are_named_with_any_mode_of_days_and_any_loss(cluster, time, loss):
+    rows = taps(days=4, scale=0.2).assign(day_name=lambda rows: rows["time"].dt.day_name())
+    result = fit(rows, 2, modes=["card", "station", time], loss=loss, time_limit=3, cluster=cluster)
+    assert "nothing on Friday, Saturday, Sunday." in text_of(result)
+
+
+@pytest.mark.parametrize("days", [["time:weekday"], []])
+@pytest.mark.parametrize("name", ["hour", "quarter_hour"])
+def test_service_hours_and_quarter_hours_are_not_the_hours_of_a_week(cluster, name, days):
+    rows = taps()
+    hour, minute = rows["time"].dt.hour, rows["time"].dt.minute
+    rows[name] = hour + 24 * (hour < 4) if name == "hour" else 4 * hour + minute // 15
+    text = text_of(fit(rows, 3, modes=["card", "station", name, *days], cluster=cluster))
+    assert "Missing day" not in text and "Weekday " not in text
+
+
+def test_cards_are_assigned_by_the_weekdays_of_new_dates_and_lose_no_count(cluster, tmp_path):
+    def on(days, cards):
+        time = MONDAY + pd.to_timedelta(np.resize(days, 42 * len(cards)), "D")
+        return pd.DataFrame({"card": np.repeat(cards, 42), "time": time})
+
+    rows = pd.concat([on(range(5), range(50)), on([5, 6], range(50, 70))])
+    result = fit(rows, 2, modes=["card", "time:date"], cluster=cluster)
+    rows = pd.concat([on([7, 8, 9, 10, 11, 14, 15], [100]), on([12, 13, 19], [101])])
+    cards = pd.read_parquet(assign(result, rows, out=tmp_path / "cards", cluster=cluster)).sort_values(
+        "label"
+    )
+    assert cards[["c0", "c1"]].to_numpy() == pytest.approx(42 * np.eye(2), abs=0.1)
