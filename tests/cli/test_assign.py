@@ -6,6 +6,8 @@ import pytest
 
 from elastic_cp import InputError, assign, fit
 from tests.cli.running import run
+from tests.client.commuters import LABELS, WEIGHTS, matrices
+from tests.client.handmade import write_result
 
 COMPONENTS = ["c0", "c1", "c2"]
 
@@ -98,3 +100,23 @@ def test_what_cannot_be_assigned_is_refused_and_leaves_nothing(result, cluster, 
     with pytest.raises(InputError, match="not empty"):
         assign(result, out=result.path)
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("how", [{"ridge": 0.01}, {"loss": "bernoulli-odds"}])
+def test_rows_that_are_no_counts_are_not_given_as_counts(cluster, tmp_path, how):
+    chances = np.full((100, 12, 7), 0.02)
+    chances[:50, :3, :5], chances[50:, 6:9, 5:] = 0.97, 0.9
+    cells = np.argwhere(np.random.default_rng(0).random(chances.shape) < chances)
+    used = pd.DataFrame(cells, columns=["card", "stop", "weekday"])
+    result = fit(used, 2, cluster=cluster, time_limit=5, **how)
+    with pytest.raises(InputError, match="give the input"):
+        assign(result, out=tmp_path / "out")
+    cards = read(assign(result, used, out=tmp_path / "out", cluster=cluster))
+    assert sorted(cards["count"]) == pytest.approx(sorted(used["card"].value_counts()), rel=1e-3)
+
+
+def test_a_fit_that_was_cut_short_has_counts_only_in_its_long_mode(tmp_path):
+    result = write_result(tmp_path / "short", LABELS, matrices(), WEIGHTS, converged=False)
+    assert read(assign(result, out=tmp_path / "riders"))["count"].sum() == pytest.approx(sum(WEIGHTS))
+    with pytest.raises(InputError, match="give the input"):
+        assign(result, out=tmp_path / "stations", mode="station")

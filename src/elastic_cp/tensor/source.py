@@ -154,6 +154,8 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     """The Arrow type of exported labels. `auto` is int64 if every label is a plain integer, else string."""
     declared: tuple[int, int] | None = None
     """The first label and the count, where `--shape` or a header keeps unused indices."""
+    first_index: int | None = None
+    """Where the labels are indices, as in a file of coordinates."""
     column: str | None = None
     """The input column, if it is not called `name`."""
     time_part: str | None = None

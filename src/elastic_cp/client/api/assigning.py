@@ -13,7 +13,7 @@ from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.fixed_result import FixedResult
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location
-from elastic_cp.client.results.assignment import write_assignment
+from elastic_cp.client.results.assignment import require_counts, write_assignment
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.status import OnStatus, Status
 from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
@@ -49,6 +49,8 @@ def assign(
         raise InputError(
             f"{fixed.location} has the {loss.name} loss, whose components are not counts to assign"
         )
+    if data is None:
+        require_counts(fixed, fixed.assigned)
     if isinstance(folder, Path) and folder.is_dir() and any(folder.iterdir()):
         raise InputError(f"{folder} is not empty; choose a new or empty folder")
     latest: Status | None = None

@@ -171,6 +171,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         shape=list(layout.problem.shape),
         value=layout.schema.value,
         total=layout.problem.totals.total,
+        first_index=layout.schema.modes[0].first_index,
         nnz=layout.problem.totals.nnz,
         repeats=layout.repeats,
         dropped_rows=layout.dropped,

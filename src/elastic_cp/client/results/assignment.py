@@ -10,9 +10,29 @@ from elastic_cp import resources
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.spread import memberships
 from elastic_cp.client.results.synced import written
+from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.factor_files import LABEL
+
+
+MOST_ERROR = 0.02
+
+
+def require_counts(result: ResultFolder, mode: str) -> None:
+    """Refuses a mode whose rows, times the weights, are not its labels' expected counts."""
+    summary, cause = result.summary, None
+    are_odds = summary.loss_name == "bernoulli-odds"
+    total = summary.nnz if are_odds else summary.total
+    adds_up = total is not None and abs(result.weights.sum() - total) <= MOST_ERROR * total
+    if summary.options.get("ridge") and not adds_up:
+        cause = "was fitted with --ridge, which has shrunk its counts"
+    elif are_odds and not adds_up:
+        cause = "has odds that are far above the counts"
+    elif not summary.converged and result.mode_index(mode) != summary.slice_mode:
+        cause = f"has not converged, so its sums by {mode} are not the input's"
+    if cause:
+        raise InputError(f"{result.location} {cause}; give the input as well, and its counts are divided up")
 
 
 def write_assignment(result: ResultFolder, mode: str, folder: Path, unit: float = 1.0) -> None:

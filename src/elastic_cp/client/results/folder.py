@@ -153,7 +153,7 @@ class ResultFolder:
         return table, [self._by_label[mode] for mode in self.modes]
 
     def to_ktensor(self) -> "pyttb.ktensor":
-        """For pyttb. Each mode's rows are in the order of their labels, so index i is the i-th smallest."""
+        """For pyttb. Each mode's rows are in the order of their labels, and coordinates keep their indices."""
         import pyttb
 
         return pyttb.ktensor(self._sorted_matrices(), self.weights.copy())
@@ -166,8 +166,17 @@ class ResultFolder:
         return tensorly.cp_tensor.CPTensor((tensorly.tensor(self.weights), factors))
 
     def _sorted_matrices(self) -> list[Array]:
-        orders = {mode: as_numpy(pc.sort_indices(self.labels(mode))) for mode in self.modes}
-        return [np.asfortranarray(self.matrix(mode)[order], np.float64) for mode, order in orders.items()]
+        return [self._sorted_matrix(mode) for mode in self.modes]
+
+    def _sorted_matrix(self, mode: str) -> Array:
+        """An unused index has no label, and gets a row of zeros."""
+        labels, matrix, first = self.labels(mode), self.matrix(mode), self.summary.first_index
+        if first is None or not pa.types.is_integer(labels.type):
+            return np.asfortranarray(matrix[as_numpy(pc.sort_indices(labels))], np.float64)
+        rows = as_numpy(labels) - min(first, pc.min(labels).as_py())
+        whole = np.zeros((rows.max() + 1, self.rank), order="F")
+        whole[rows] = matrix
+        return whole
 
     def _kept_for(self, parts: Iterator[T]) -> Iterator[T]:
         """The files may last only as long as this object."""

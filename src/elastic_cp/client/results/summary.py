@@ -135,6 +135,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     shape: list[int]
     value: str | None
     total: float | None = None
+    first_index: int | None = None
     nnz: int
     repeats: int
     dropped_rows: int

@@ -124,6 +124,7 @@ def _modes(
             mode = _label_mode(table, name, own, ranges.get(own), cells, options)
         else:
             mode = replace(_time_mode(table, name, own, part, cells, options), clock_column=clock)
+        mode = replace(mode, first_index=table.first_index)
         mode = _with_size(table, mode, options.shape[position] if options.shape else 0)
         if part is None and mode.declared is None and not options.labels_as_written:
             evidence = _with_spellings(evidence, cells, options, are_all=len(sample[own]) >= table.rows)
