@@ -1,11 +1,14 @@
-# `to_ktensor` shifts the indices of a FROSTT file in which one is unused
+# `to_ktensor` shifted the indices of a FROSTT file in which one was unused
 
-Status: open.
+Status: fixed.
 
 **Found by** independent testing of the clients (model-run). A `.tns` file without index 3, and no `--shape`, gave a factor of 29 rows in which index 20 was row 19. The manual says that coordinates keep their indices. `Coordinates` in memory do.
 
-**Cause.** An unused index has no label and so no row, and the conversion only sorts the labels. The result does not record that they are indices, or where they start, so it cannot tell this mode from card numbers with gaps.
+**Cause.** An unused index has no label and so no row, and the conversion only sorted the labels. The result did not record that they are indices, or where they start, so it could not tell this mode from card numbers with gaps.
 
-**What a fix needs.** Either the result records each mode's first index, and the conversion fills in rows of zeros; or the reader declares the range from the first index to the largest, which it knows only after a whole pass. `--shape` avoids the bug.
+**Fix.** The schema and `result.json` carry `first_index`, and the conversions fill in rows of zeros. The other way, to declare the range while reading, needs a whole pass before the shuffle.
+Results of earlier releases do not say, and are converted as before.
 
-**Test.** tests/cli/test_conversions.py, expected to fail.
+**Test.** tests/cli/test_conversions.py.
+
+**Cost.** A converted factor has as many rows as its largest index.
