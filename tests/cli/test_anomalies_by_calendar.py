@@ -143,3 +143,11 @@ def test_days_that_are_names_are_days(fitted):
     result, rows = fitted(named(taps()), ["card", "station", "day"]), named(taps(MONDAY + 7 * DAY, 6, seed=1))
     with pytest.warns(DaysLeftOut, match="nothing on Sunday;"):
         assert listed(result, closed(rows), ["station", "day"]) == {("Stop 03", "Wed")}
+
+
+@pytest.mark.xfail(strict=True, reason="one earlier week cannot tell what is usual on the day of its holiday")
+def test_an_outage_is_found_on_a_day_that_was_a_holiday_the_week_before(cluster):
+    rows = taps()
+    holiday = rows[(rows["time"].dt.day_of_week != 2) | (rows.index % 60 == 0)]
+    result = fit(holiday, 3, modes=BY_HOUR, cluster=cluster)
+    assert ("Stop 03", 2) in listed(result, closed(later(rows)))

@@ -79,21 +79,26 @@ def findings(
     shape = [*(len(axis.labels) for axis in axes), -1]
     seen, expected, scaled, found = (each.reshape(shape) for each in (seen, expected, scaled, found))
     is_listed = found >= least_score(found.size)
-    is_ordinary = np.repeat(of_days < LEAST_DAY_SCORE, now.cells.shape[2]) if asked.time else True
-    if axes and not is_counted and (is_moved := only_moved(seen, scaled, is_listed & is_ordinary)).any():
-        is_listed &= ~is_moved
-        warnings.warn(
-            f"{np.count_nonzero(is_moved):,} of the cells differ from the model while their labels' totals "
-            "do not, as with its own errors; they can be judged only where the result's input can still be read",
-            CellsLeftOut,
-            3,
-        )
+    if axes and not is_counted:
+        is_ordinary = np.repeat(of_days < LEAST_DAY_SCORE, now.cells.shape[2]) if asked.time else True
+        is_listed &= ~_beyond_judging(seen * is_ordinary, scaled * is_ordinary, is_listed & is_ordinary)
     names, columns = [*asked.modes, asked.time], [*(a.labels for a in axes), _times(asked, results[0], now)]
     for cell in map(tuple, np.argwhere(is_listed)):
         own = {name: column[row] for name, column, row in zip(names, columns, cell, strict=True)}
         figures = (float(each[cell]) for each in (seen, expected, found))
         anomalies.append(Anomaly({name: own[name] for name in asked.by}, *figures))
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
+
+
+def _beyond_judging(seen: Array, model: Array, is_far: Array) -> Array:
+    if (is_moved := only_moved(seen, model, is_far)).any():
+        warnings.warn(
+            f"{np.count_nonzero(is_moved):,} of the cells differ from the model while their labels' totals "
+            "do not, as with its own errors; they can be judged only where the result's input can be read",
+            CellsLeftOut,
+            4,
+        )
+    return is_moved
 
 
 def _scores(asked: Question, seen: Array, expected: Array, model: Array | None) -> Array:
