@@ -99,6 +99,10 @@ def only_moved(seen: Array, model: Array, is_far: Array) -> Array:
     now, before, far = totals(longest)
     noise = np.sqrt(now + before)
     is_moved = is_far & (np.abs(now - before) + 2 * noise < 0.75 * far)
+    if seen.shape[-1] > DAYS:  # The hours of a label whose days are misplaced are misplaced too.
+        days = [each.reshape(*seen.shape[:-1], DAYS, -1).sum(axis=-1) for each in (seen, model)]
+        is_off = plain_scores(days[0], days[1]) >= LEAST_SCORE
+        is_moved |= is_far & only_moved(days[0], days[1], is_off).any(axis=-1, keepdims=True)
     if seen.ndim > 2 and np.count_nonzero(is_moved) >= CELLS_OF_A_ROUGH_MODEL:
         is_moved |= is_far & ((now - before) * np.sign(gaps) < 3 * noise)
     for now, before, _ in map(totals, range(seen.ndim - 1)):
