@@ -107,6 +107,9 @@ def only_moved(seen: Array, model: Array, is_far: Array) -> Array:
         is_moved |= is_far & ((now - before) * np.sign(gaps) < 3 * noise)
     for now, before, _ in map(totals, range(seen.ndim - 1)):
         is_moved &= (plain_scores(now, before) < LEAST_SCORE) | ((now - before) * gaps <= 0)
+    if seen.shape[-1] >= DAYS:  # A day without any count is never excused.
+        has_counts = seen.reshape(*seen.shape[:-1], DAYS, -1).any(axis=-1)
+        is_moved &= np.repeat(has_counts, seen.shape[-1] // DAYS, axis=-1)
     return np.asarray(is_moved)
 
 

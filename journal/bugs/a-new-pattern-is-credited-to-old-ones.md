@@ -1,0 +1,24 @@
+# `changes` credits a new pattern's counts to the earlier components
+
+Status: open. Cases: none; from the project's records.
+
+**Found by** the work on [changes between weeks](../changes-between-weeks.md). 6,000 night taps of new cards raise one earlier component's `after` from 13,163 to 17,396, though none of its cards has changed.
+
+**Cause.** All taps are divided among the earlier patterns, and a new one has no column.
+
+**What was tried.** `experiments/new_patterns.py` sets apart the cards for which the earlier patterns are worse than the margins, by some nats a tap. These are the shares of the taps that it sets apart:
+
+| Nats | 0.5 | 1 | 1.5 |
+|---|---|---|---|
+| Real weeks of bike trips: the median, and the worst | 0.5%, 53% | 0.2%, 20% | 0.2%, 4.6% |
+| A new pattern of new cards at night | 100% | 100% | 100% |
+| At noon | 100% | 95% | 0% |
+| In the morning peak | 6% | 0% | 0% |
+| A new pattern of old cards, at best | 17% | 8% | 5% |
+
+A limit that finds the noon pattern takes up to a fifth of a real week from the components, and none finds a new habit of old cards. So it was not adopted.
+A fix probably has to fit a free component beside the fixed ones in both periods, and the earlier input is not at hand.
+
+The report calls these counts those of the earlier pattern, and the new pattern shows among the hours and the stations.
+
+**Test.** `a_new_patterns_taps_are_not_credited...` in tests/cli/test_what_changed.py, expected to fail.
