@@ -9,8 +9,8 @@ Status: fixed. Cases: analyst-14.
 **Fix.** For the count, a date takes the row of the earlier date whole weeks before it (`rows_of_like_days` in `tensor/factor_files.py`). The shift is none, or that between the periods' beginnings,
 whichever suits the dates' totals better: a window that slides keeps its holidays, and the same taps later keep their counts. A date with no such partner takes its weekday's mean.
 
-**That was not enough.** The new test then failed in two runs of three, with both similarities at 0.972. That was the cosine between the two patterns' stations: the fit, which also began with even dates, had swapped them,
-and nothing but the dates could tell. So `earlier_rows` now gives any new date its weekday's mean. That needs no other label, so a shard can do it alone. The search, the training, the numbering and `assign` all begin from it.
+**That was not enough.** The new test then failed now and then, with both similarities at 0.972. Two equal figures suggest that the fit, which also began with even dates, had swapped the patterns,
+which little but the dates tells apart. So `earlier_rows` now gives any new date its weekday's mean. That needs no other label, so a shard can do it alone. The search, the training, the numbering and `assign` all begin from it.
 
 **Tests.** tests/cli/test_what_changed.py: `patterns_that_only_the_dates_tell_apart...` and `cards_are_assigned_by_the_weekdays...`.
 
