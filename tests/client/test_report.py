@@ -9,6 +9,7 @@ import pytest
 from elastic_cp import InputError, assign
 from elastic_cp.client.pages import index
 from elastic_cp.client.results import factor
+from elastic_cp.client.results.comparison import with_similarities
 from elastic_cp.client.results.summary import Change, Event, Fingerprint, Origin
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
 from tests.client.handmade import random_matrices, write_result
@@ -265,3 +266,10 @@ def test_signed_components_are_shown_positive_and_one_that_subtracts_says_so(tmp
 def test_a_report_leads_with_the_predictive_fit(tmp_path, figure, words):
     result = write_result(tmp_path, LABELS, matrices(), WEIGHTS, predictive_fit=figure)
     assert words in Page(result.report()).text.split("Fit to its own input")[0]
+
+
+def test_similarities_do_not_read_the_long_mode_which_an_export_may_still_be_writing(tmp_path):
+    labels = {"card": numbered("P{}", 9), "hour": list(range(168))}
+    result = warm_result(tmp_path, *(labels, random_matrices(labels, 2), WEIGHTS) * 2)
+    result.files("card")[1].unlink()
+    assert with_similarities(result).similarities == [1, 1]

@@ -1,6 +1,6 @@
 """A mode's rows beside those that its job was warm-started from."""
 
-from dataclasses import dataclass
+import dataclasses
 
 import numpy as np
 import pyarrow as pa
@@ -19,18 +19,18 @@ LEAST_SIMILARITY = 0.9
 """Below it, a component has become something else."""
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Comparison:
     """A row for each label of either result, today's first. A label that one of them lacks is zero there."""
 
     mode: str
-    time: Time | None
-    are_all_new: bool
-    """The labels are dates, so a row says nothing of a change."""
     labels: pa.Array
     gone: pa.Array
     now: Array
     before: Array
+    time: Time | None = None
+    are_all_new: bool = False
+    """The labels are dates, so a row says nothing of a change."""
 
     def cosines(self) -> Array:
         """By component. 0 for an empty one."""
@@ -48,11 +48,15 @@ class Comparison:
 
 
 def with_similarities(result: ResultFolder) -> Summary:
-    """Its summary, with how like its earlier self each component is. Dates are all new, and do not count."""
-    modes = [mode for mode in result.exported_modes if not is_of_dates(result, mode)]
-    if result.summary.similarities and len(modes) == len(result.exported_modes):
+    """Its summary, with how like its earlier self each component is. Dates are all new, and do not count.
+
+    It does not touch the long mode, which an export may still be writing.
+    """
+    shared = [mode for mode in result.exported_modes if result.mode_index(mode) != result.summary.slice_mode]
+    modes = [mode for mode in shared if not is_of_dates(result, mode)]
+    if result.summary.similarities and modes == shared:
         return result.summary  # With dates they are not trusted, since earlier releases counted some.
-    compared = (compare(result, mode) for mode in modes)
+    compared = (_aligned(result, mode) for mode in modes)
     cosines = [np.abs(each.cosines()) for each in compared if each]  # Pairs of signs may flip.
     means = np.mean(cosines, axis=0).round(4).tolist() if cosines else []
     changed = [number for number, mean in enumerate(means) if mean < LEAST_SIMILARITY]
@@ -60,6 +64,13 @@ def with_similarities(result: ResultFolder) -> Summary:
 
 
 def compare(result: ResultFolder, mode: str) -> Comparison | None:
+    found = _aligned(result, mode)
+    return found and dataclasses.replace(
+        found, time=time_of(result, mode), are_all_new=is_of_dates(result, mode)
+    )
+
+
+def _aligned(result: ResultFolder, mode: str) -> Comparison | None:
     if (previous := result.previous_factor(mode)) is None:
         return None
     labels, old_labels = result.labels(mode), previous[LABEL].combine_chunks()
@@ -76,4 +87,4 @@ def compare(result: ResultFolder, mode: str) -> Comparison | None:
         np.column_stack([as_numpy(previous[name].combine_chunks()) for name in result.components]),
     )
     gone = old_labels.filter(as_arrow(is_gone))
-    return Comparison(mode, time_of(result, mode), is_of_dates(result, mode), labels, gone, now, before)
+    return Comparison(mode, labels, gone, now, before)

@@ -58,7 +58,7 @@ def mode_of_days(result: ResultFolder, among: Sequence[str] | None = None) -> st
 
 def is_of_dates(result: ResultFolder, mode: str) -> bool:
     """Its labels are all new in another period."""
-    return mode == calendar.UNREAD_DATES or time_of(result, mode) == "date"
+    return mode == calendar.UNREAD_DATES or _certain_time(result, mode) == "date"
 
 
 def _certain_time(result: ResultFolder, mode: str) -> Time | None:
