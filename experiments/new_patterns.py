@@ -9,9 +9,9 @@ from pathlib import Path
 
 import numpy as np
 import pandas as pd
-from tests.cli.travellers import BY_HOUR, taps
 
 from elastic_cp import Result, fit
+from tests.cli.travellers import BY_HOUR, taps
 
 NATS = (0.5, 1.0, 1.5)
 MODES = ("station", "hour-of-week", "fare")

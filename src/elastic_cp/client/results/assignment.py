@@ -15,7 +15,6 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.factor_files import LABEL
 
-
 MOST_ERROR = 0.02
 
 

@@ -153,7 +153,7 @@ class ResultFolder:
         return table, [self._by_label[mode] for mode in self.modes]
 
     def to_ktensor(self) -> "pyttb.ktensor":
-        """For pyttb. Each mode's rows are in the order of their labels, and coordinates keep their indices."""
+        """For pyttb. Rows are in the order of their labels, and coordinates keep their indices."""
         import pyttb
 
         return pyttb.ktensor(self._sorted_matrices(), self.weights.copy())
