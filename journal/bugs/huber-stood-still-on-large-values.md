@@ -9,7 +9,9 @@ Cases: fits-2
 
 **Fix.** The steps' threshold starts at the size of the values and is quartered at each plateau (`solvers/thresholds.py`). They are not precise, so the fit cannot end, until it is the user's. The size is a quantile, or the largest median of a slice, since outliers would lift a mean until the first steps were least squares. The floor is in the loss's own unit. And the closed form is weighed by the share of the slope that it predicts.
 
-**What failed.** The continuation alone mended the blocks, and left sparse counts times 1,000 at 0.058, drifting down from 0.195. Weighing the closed form gave 0.219, and drawing the zeros by the model's size instead of its square 0.226. With every cell listed it is 0.231, so 2 to 3% stay lost to the sample. A slower continuation changed nothing.
+**What failed.** The continuation alone mended the blocks, and left sparse counts times 1,000 at 0.058, drifting down from 0.195. Weighing the closed form gave 0.219, and drawing the zeros by the model's size instead of its square 0.226. With every cell listed it is 0.231, so 2 to 6% stay lost to the sample, the most at 1e9. A slower continuation changed nothing, and 12 times the draws little.
+
+The first version of the fix had a bug of its own. A refit of lost rows, or for the predictive fit, has a step of 1, and so kept the first threshold: its loss was 60% too high. A refit now comes all the way down by itself (`test_huber_refits_lost_rows_to_its_own_threshold`).
 
 **Test.** `test_huber_fits_values_far_above_its_threshold` in tests/model/test_magnitudes.py: sampled and listed, up to 1e30, and rows in mixed units.
 

@@ -21,4 +21,4 @@ The first two rows have the old gauge. This tensor's optimum is at infinity, so 
 
 **Test.** `test_a_log_link_keeps_gaining_on_slices_of_a_few_entries` in tests/model/test_magnitudes.py, and tests/simulation/test_diverging.py. The older scenario of a failing job now diverges before its first version.
 
-**Cost.** A pass on that tensor takes about twice as long. The case's two jobs took 495 s on shared cores, where they failed within a minute each.
+**Cost.** A pass on that tensor takes about twice as long. The case's two jobs took 495 s on shared cores, where they failed within a minute each. The week of bike trips ends as `stopped` after 3,000 passes and 4 minutes, at 0.348. It still has setbacks, and another seed reached 0.383 in 400 passes, so the noise is lessened and not gone.

@@ -7,6 +7,7 @@ from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.baseline import baseline
+from elastic_cp.model.training.replica import make_replica, refit_private
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import events, fitted, full, partitioned, planted
 
@@ -137,3 +138,15 @@ def test_poisson_log_leaves_the_optimum_that_most_starts_lead_to(seed):
     tensor = partitioned(data, (2, 2, 1), ranges=True)
     job = Job(tensor, Settings(rank=3, loss="poisson-log", seed=seed), entry_s=1e-5, searchers=1).run()
     assert job.fit() > 0.99 * fit_of(job, data, np.exp(full(factors)))
+
+
+@SIDES
+def test_huber_refits_lost_rows_to_its_own_threshold(sides):
+    random = np.random.default_rng(0)
+    means = 1e6 * boxes(random, sides)
+    outliers = np.where(random.random(means.shape) < 0.15, 3, 1)
+    job = fitted(means * outliers * random.normal(1, 0.01, means.shape), (1, 1, 1), loss="huber", rank=4)
+    rows, *shared = job.read(0)
+    replica = make_replica(job.problem, 0, job.tensor.blocks[0], job.tensor.block_margins(0))
+    again = refit_private(job.problem, replica, [0 * rows, *shared], bool)
+    assert replica.score([again, *shared]).loss < 1.01 * replica.score([rows, *shared]).loss

@@ -33,6 +33,10 @@ class LogLinkSteps(NewtonSteps):
     change_per_pass = 4.0
     """The most at a row's most extreme cell. A slice is not refitted to such a change for a whole pass."""
 
+    def begin(self, others: Sequence[Array]) -> None:
+        super().begin(others)
+        self._extremes = [np.abs(other).max(axis=0) + np.float32(1e-20) for other in others]
+
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
         if not rows.any():
             rows = self._level_rows(chunk)
@@ -43,13 +47,10 @@ class LogLinkSteps(NewtonSteps):
         moves = super().finish(fraction, rate, [1.0] * len(scale_shares))
         assert self._mean_moment is not None
         slice_extremes = EXTREME_DEVIATIONS * np.sqrt(np.diag(self._mean_moment))
-        for move, extremes in zip(moves, all_but_each(self._extremes()), strict=True):
+        for move, extremes in zip(moves, all_but_each(self._extremes), strict=True):
             change = np.linalg.norm(move * (slice_extremes * extremes).astype(np.float32), axis=1)
             move /= np.maximum(1, rate * change / (self.change_per_pass * fraction))[:, None]
         return moves
-
-    def _extremes(self) -> list[Array]:
-        return [np.abs(other).max(axis=0) + np.float32(1e-20) for other in self.others]
 
     def _level_rows(self, chunk: Chunk) -> Array:
         """Rows that give each slice about its mean value everywhere. Rows of zeros would give it 1."""
@@ -108,11 +109,11 @@ class SampledLogLinkSteps(LogLinkSteps):
         """An exponential of a CP model is no CP model. The first column follows the margins instead."""
         return [
             chances[:, None] * np.hstack([np.ones((len(other), 1), np.float32), (other / extremes) ** 4])
-            for chances, other, extremes in zip(self._chances, self.others, self._extremes(), strict=True)
+            for chances, other, extremes in zip(self._chances, self.others, self._extremes, strict=True)
         ]
 
     def _slice_guide(self, rows: Array, mass: Array) -> Array:
-        reach = np.square(rows * np.prod(self._extremes(), axis=0)) + 1e-12
+        reach = np.square(rows * np.prod(self._extremes, axis=0)) + 1e-12
         reach *= EXTREME_SHARE / reach.sum(axis=1, keepdims=True)
         return np.hstack([np.full((len(rows), 1), 1 - EXTREME_SHARE, np.float32), reach])
 

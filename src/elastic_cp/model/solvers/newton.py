@@ -157,8 +157,17 @@ class NewtonSteps(Steps):
     def soften(self, step: float) -> bool:
         if self.thresholds is None:
             return False
-        self._loss = self.thresholds.at(step)
+        self.thresholds.set_step(step)
+        self._loss = self.thresholds.loss
         return self._loss is not self.thresholds.own
+
+    def refit_efforts(self, final: bool) -> Sequence[int]:
+        return [1] * (self.full_refits + (self.thresholds.rounds_left if self.thresholds else 0))
+
+    def end_round(self) -> None:
+        if self.thresholds:
+            self.thresholds.end_round()
+            self._loss = self.thresholds.loss
 
     def adapt(self, worse: bool, caution: float) -> None:
         least = type(self).damping / caution**6

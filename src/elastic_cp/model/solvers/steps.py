@@ -84,6 +84,9 @@ class Steps:
         """One of those rounds."""
         return self.refit(chunk, rows, step)
 
+    def end_round(self) -> None:
+        """After each of them."""
+
     def add(self, chunk: Chunk, rows: Array) -> None:
         """Adds the chunk that was just refitted to the gradients of the other modes."""
         raise NotImplementedError

@@ -5,6 +5,8 @@ begin with a threshold of the values' own size, and lower it at each plateau unt
 Madsen and Nielsen's continuation ("A finite smoothing algorithm for linear l1 estimation", 1993).
 """
 
+import math
+
 import numpy as np
 
 from elastic_cp.model.block import Block
@@ -17,16 +19,29 @@ LEAST_ENTRIES = 8
 """Of a slice whose median counts as a size too, since it may be in a unit of its own."""
 POWER = 2
 """Of the controller's step, which is halved at a plateau."""
+REFIT_FALL = 0.6
+"""Of the threshold in a round of a refit, which has to come all the way down by itself."""
 
 
 class Thresholds:
     def __init__(self, own: Huber, block: Block, unit: float) -> None:
         """`own` is the user's loss, for values that have been divided by `unit`."""
         self.own, self._first = own, _size(block) / unit
+        self._present = self._first
 
-    def at(self, step: float) -> Huber:
-        threshold = self._first * step**POWER
-        return Huber(threshold) if threshold > self.own.parameter else self.own
+    @property
+    def loss(self) -> Huber:
+        return Huber(self._present) if self._present > self.own.parameter else self.own
+
+    @property
+    def rounds_left(self) -> int:
+        return math.ceil(math.log(self.own.parameter / self.loss.parameter, REFIT_FALL))
+
+    def set_step(self, step: float) -> None:
+        self._present = self._first * step**POWER
+
+    def end_round(self) -> None:
+        self._present *= REFIT_FALL
 
 
 def _size(block: Block) -> float:

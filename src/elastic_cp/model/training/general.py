@@ -198,6 +198,7 @@ class GeneralReplica:
                     return [rows]
                 rows[run] = refit(chunk, rows[run], self._last_step)
                 self._keep_weights(run)
+            steps.end_round()
         budget.spend(len(self._block.values))
         self._just_refitted = self._private
         return [rows]
