@@ -11,10 +11,12 @@ Cases: pages-5, analyst-3, analyst-8, analyst-19
 
 - Hiding every name that speaks of people would hide `card_type` and `rider_category`, which the manual shows. So a type, class, kind or category of people stays shown, up to 200 labels.
 - `fare_id` with 3,000 labels has nothing in its name. Only its size gives it away, so a size may now hide a mode. It still never shows one.
-- A result does not record which mode its `dates` came from, and an omitted mode has no labels to look at. But `dates` are a mode's labels only if it has exactly as many. That rule also serves results that earlier releases stripped. It drops the dates needlessly when, say, seven weekdays are omitted from a week.
+- The first fix guessed whose `dates` they were: a mode's with exactly as many labels. A second tester (model-run) broke that both ways. `date_of_birth:date` makes a mode called `date`, which was shown, and `date_of_birth:weekday` fills `dates` from a mode of seven labels.
+  And six hidden operators took six dates, and the warning of a missing day, with them. Now a result records `dated_by`, and a mode is judged by its column's name too. The guess remains only for format 1.
+- Hiding every part of a column that speaks of people would hide the hours of `card_tap_time`. So those are shown, and only its dates are kept back.
 
 **What it cannot see.** Ids under a harmless name, such as 50 cards in a column called `fare` or any number in one called `station`, and telephone numbers stored as integers.
 
-**Test.** tests/client/test_privacy.py. Its other half keeps dates, times and stops' codes such as `de:08111:6115:1:1` from being taken for contacts.
+**Tests.** tests/cli/test_private_dates.py, and tests/client/test_privacy.py. Its other half keeps dates, times and stops' codes such as `de:08111:6115:1:1` from being taken for contacts.
 
 **Cost.** More modes are hidden by default, such as stop codes of nine digits or more that begin with 0. `--show-mode` and `--omit-mode` overrule that.

@@ -151,3 +151,12 @@ def test_an_outage_is_found_on_a_day_that_was_a_holiday_the_week_before(cluster)
     holiday = rows[(rows["time"].dt.day_of_week != 2) | (rows.index % 60 == 0)]
     result = fit(holiday, 3, modes=BY_HOUR, cluster=cluster)
     assert ("Stop 03", 2) in listed(result, closed(later(rows)))
+
+
+def test_the_dates_of_another_column_are_not_the_inputs_calendar(fitted):
+    first, second = (
+        rows.assign(expiry=(MONDAY + pd.to_timedelta(rows["card"] % 70, "D")).dt.date)
+        for rows in (taps(), taps(MONDAY + 7 * DAY, seed=1))
+    )
+    result = fitted(first, ["card", "expiry", "station", "time:hour-of-week"])
+    assert listed(result, closed(second)) == {("Stop 03", 2)}

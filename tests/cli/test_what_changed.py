@@ -153,3 +153,12 @@ def test_a_new_patterns_taps_are_not_credited_to_an_earlier_one(cluster):
     new = rows[:6000].assign(card=1000 + np.arange(6000) % 100, station="Stop 00", time=nights)
     for each in warm(cluster, taps(), pd.concat([rows, new])).summary.changes:
         assert each.after == pytest.approx(each.before, rel=0.05)
+
+
+def test_the_calendar_is_allowed_for_where_the_dates_are_kept_back(cluster):
+    months = (
+        rows.rename(columns={"time": "card_time"})
+        for rows in (taps("2014-09-01", 30), taps("2014-10-01", 31))
+    )
+    opening = what_changed(warm(cluster, *months, ["card", "station", "card_time:hour-of-week"]))
+    assert "None of these changed" in opening and "2014" not in opening

@@ -13,7 +13,7 @@ import pyarrow as pa
 from elastic_cp.client.anomalies.days import Timeline, spread_over_hours
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import is_of_dates
+from elastic_cp.client.results.modes import has_the_dates, is_of_dates
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
@@ -71,7 +71,8 @@ def counted(margin: Margin, axes: Sequence[Axis], clock: Clock | None) -> Period
 
 def modelled(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, now: Period) -> Period:
     """A margin too wide for the days has those of `now`."""
-    weekdays = np.array(result.summary.weekdays or [0] * DAYS_A_WEEK)
+    known = result.summary.weekdays if clock and has_the_dates(result, clock.days) else []
+    weekdays = np.array(known or [0] * DAYS_A_WEEK)
     times, timeline = np.ones((1, result.rank)), None
     if clock and now.timeline:
         hours = _by_hour(result, clock.days, clock.time, HOURS_A_WEEK)

@@ -200,6 +200,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         events=events_of(record),
         inputs=msgspec.convert(files, list[Fingerprint], from_attributes=True),
         dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
+        dated_by=dated.name if (dated := layout.schema.dated_mode) else None,
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
         spread={
             mode: Spread.of(

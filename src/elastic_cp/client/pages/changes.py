@@ -14,6 +14,7 @@ from elastic_cp.client.pages.periods import Periods, periods
 from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import mode_of_days, named, plural
+from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
 
@@ -72,10 +73,10 @@ class Changes:
     earlier_period: str | None
 
 
-def changes(result: ResultFolder, compared: Sequence[Comparison]) -> Changes | None:
-    if (origin := result.summary.warm_start) is None:
+def changes(result: ResultFolder, shown: Summary, compared: Sequence[Comparison]) -> Changes | None:
+    if (origin := shown.warm_start) is None:
         return None
-    summary, days, of_days = result.summary, periods(result, origin), mode_of_days(result)
+    summary, days, of_days = result.summary, periods(result, shown), mode_of_days(result)
     nouns = {mode: plural(result, mode) for mode in result.modes}
     now, before = result.weights, np.array(origin.weights)
     growth = days.growth if days.is_scaled and days.growth is not None else np.ones(result.rank)
@@ -126,9 +127,9 @@ def _by_label(mode: Comparison, now: Array, before: Array) -> list[Change]:
 
 def _by_time(mode: Comparison, hours: Array, now: Array, before: Array, days: Periods) -> Iterator[Group]:
     weekdays = hours // HOURS_A_DAY % DAYS_A_WEEK
-    amounts = now, before * (days.now / days.before)[weekdays]
+    amounts = now, before * (days.now / days.before)[weekdays] if days.is_scaled else before
     found = _largest(list(map(Change, DAY_NAMES, *(np.bincount(weekdays, a, DAYS_A_WEEK) for a in amounts))))
-    if days.unequal:
+    if days.is_scaled:
         counts = dict(zip(DAY_NAMES, days.now, strict=True))
         found = [Change(f"A {c.name}", c.now / counts[c.name], c.before / counts[c.name]) for c in found]
     yield Group("Days", found)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import DAYS, mode_of_days, time_of
+from elastic_cp.client.results.modes import DAYS, has_the_dates, mode_of_days, time_of
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, EPOCH, HOURS_A_DAY, days_of, hours_of
 
@@ -51,7 +51,7 @@ def _empty_weekdays(result: ResultFolder, mode: str | None, dates: list[datetime
     time = time_of(result, mode) if mode else None
     if not mode or not time or time == "date" or (hours := hours_of(result.labels(mode), time)) is None:
         return set()
-    if dates:
+    if dates and has_the_dates(result, mode):
         return set(range(DAYS_A_WEEK)) - {date.weekday() for date in dates}
     return set(range(DAYS_A_WEEK)) - set((hours[_have_counts(result, mode)] // HOURS_A_DAY).tolist())
 

@@ -7,8 +7,8 @@ import numpy as np
 
 from elastic_cp.client.results.comparison import Comparison, compare
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import mode_of_days, time_of
-from elastic_cp.client.results.summary import Origin, count_weekdays
+from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
+from elastic_cp.client.results.summary import Summary, count_weekdays
 from elastic_cp.model.block import Array
 from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
@@ -20,7 +20,7 @@ class Periods:
     before: Array
     """By weekday. Both are 1 for one that either lacks, so that its counts show as new or gone."""
     growth: Array | None
-    """What the calendar alone multiplies each earlier component by. None if no mode tells the days."""
+    """What the calendar alone multiplies each earlier component by. None if no mode tells their days."""
 
     @property
     def unequal(self) -> list[tuple[str, int, int]]:
@@ -31,18 +31,23 @@ class Periods:
         return bool(self.unequal) and self.growth is not None
 
 
-def periods(result: ResultFolder, origin: Origin) -> Periods:
+def periods(result: ResultFolder, shown: Summary) -> Periods:
+    """`shown` lacks the dates that are kept back. They still count if they are those of the mode of days."""
     mode = mode_of_days(result)
+    is_own = bool(mode and has_the_dates(result, mode))
+    summary = result.summary if is_own else shown
+    origin = summary.warm_start
+    assert origin is not None
     compared = compare(result, mode) if mode else None
-    counts = result.summary.weekdays, origin.weekdays or _spanned(origin.dates)
-    if not all(counts) and compared and compared.time == "date":
-        counts = _dated(compared, compared.now), _dated(compared, compared.before)
+    counts = summary.weekdays, origin.weekdays or _spanned(origin.dates)
+    if not (is_own and all(counts)) and compared and compared.time == "date":
+        counts, is_own = (_dated(compared, compared.now), _dated(compared, compared.before)), True
     known = np.array([each or [0] * DAYS_A_WEEK for each in counts])
     now, before = np.where(known.all(axis=0), known, 1)
     growth = None
-    if compared and (hours := compared.hours()) is not None:
+    if is_own and compared and (hours := compared.hours()) is not None:
         growth = _mean_by(compared.before, (now / before)[hours // HOURS_A_DAY % DAYS_A_WEEK])
-    elif mode and not compared:  # The long mode's earlier rows are not kept.
+    elif is_own and mode and not compared:  # The long mode's earlier rows are not kept.
         time = time_of(result, mode)
         if time and (hours := calendar.hours_of(result.labels(mode), time)) is not None:
             growth = 1 / _mean_by(result.matrix(mode), (before / now)[hours // HOURS_A_DAY % DAYS_A_WEEK])

@@ -62,7 +62,7 @@ class Component:
 
 
 def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
-    result = copy.copy(result)
+    whole, result = result, copy.copy(result)
     result.summary = result.summary.without_dates_of(hidden)
     summary, shown = with_similarities(result), [mode for mode in result.modes if mode not in hidden]
     compared = {mode: found for mode in shown if (found := compare(result, mode))}
@@ -74,7 +74,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
     spreads = {mode: held for mode in privacy.maybe_people(result) if (held := spread_of(result, mode))}
     spread = spreads.get(people or "")
 
-    shares, changed = _shares(summary.weights), changes(result, list(compared.values()))
+    shares, changed = _shares(summary.weights), changes(whole, result.summary, list(compared.values()))
     components = []
     for number, name in enumerate(result.components):
         own = [columns[number] for columns in by_mode]

@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 
 from elastic_cp.client.results import privacy
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people
 from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time
 
@@ -51,9 +52,23 @@ def time_of(result: ResultFolder, mode: str) -> Time | None:
 
 def mode_of_days(result: ResultFolder, among: Sequence[str] | None = None) -> str | None:
     """The mode that tells a count's day of the week, and if possible its hour. Days of birth do not."""
-    modes = [mode for mode in among or result.exported_modes if not privacy.speaks_of_people(mode)]
+    modes = [
+        mode
+        for mode in result.exported_modes
+        if mode in (among or result.modes) and not _is_of_people(result, mode)
+    ]
     times = {time_of(result, mode): mode for mode in reversed(modes)}
     return next((times[time] for time in _OF_DAYS if time in times), None)
+
+
+def has_the_dates(result: ResultFolder, mode: str) -> bool:
+    """Whether the result's `dates` are from this mode's column, and not from that of an expiry, say."""
+    summary = result.summary
+    dated = summary.dated_by or next(
+        (each for each in result.modes if summary.made_from(each)[1] or is_of_dates(result, each)), mode
+    )
+    own, theirs = (summary.made_from(each)[0].partition("+")[0].lower() for each in (mode, dated))
+    return own == theirs
 
 
 def is_of_dates(result: ResultFolder, mode: str) -> bool:
@@ -62,11 +77,8 @@ def is_of_dates(result: ResultFolder, mode: str) -> bool:
 
 
 def _certain_time(result: ResultFolder, mode: str) -> Time | None:
-    asked = result.summary.options.get("modes") or result.modes
-    column, _, part = asked[result.mode_index(mode)].strip().rpartition(":")
-    for time in calendar.TIMES:
-        if column and part == time and ":" not in mode.removeprefix(column):
-            return time
+    if part := result.summary.made_from(mode)[1]:
+        return part
     if mode not in result.exported_modes or result.shape[result.mode_index(mode)] > calendar.MOST_DATES:
         return None
     if calendar.days_of(labels := result.labels(mode)) is not None:
@@ -74,9 +86,14 @@ def _certain_time(result: ResultFolder, mode: str) -> Time | None:
     return None if calendar.named_weekdays(labels) is None else "weekday"
 
 
+def _is_of_people(result: ResultFolder, mode: str) -> bool:
+    column, part = result.summary.made_from(mode)
+    return speaks_of_birth(column) if part else speaks_of_people(mode)
+
+
 def _tells_days(result: ResultFolder, mode: str) -> bool:
     is_of_days = _certain_time(result, mode) in _OF_DAYS or privacy.is_among(mode, "weekday day dow date")
-    return is_of_days and not privacy.speaks_of_people(mode)
+    return is_of_days and not _is_of_people(result, mode)
 
 
 def _largest(result: ResultFolder, mode: str) -> float:

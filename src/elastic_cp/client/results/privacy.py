@@ -9,6 +9,7 @@ import re
 import pyarrow.compute as pc
 
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people
 from elastic_cp.tensor.arrays import is_text
 from elastic_cp.tensor.factor_files import LABEL
 
@@ -19,12 +20,6 @@ KINDS = "fare tariff product category class type kind direction channel"
 
 MOST_KINDS = 200
 
-_PEOPLE = re.compile(
-    "card|rider|user|custom|client|passenger|travell?er|person|member|account|holder|ticket|token|device|phone|"
-    "mail|driver|staff|employee|agent|worker|birth|born|dob",
-    re.IGNORECASE,
-)
-"""Anywhere in a name, also within a word."""
 _SORTS = "category class type kind"
 """Sorts of people are not people."""
 _QUALIFIERS = "id name code number no nr num key label index idx in out on off from to start end"
@@ -54,10 +49,6 @@ def subject(mode: str) -> str:
     return nouns[-1] if nouns else ""
 
 
-def speaks_of_people(mode: str) -> bool:
-    return _PEOPLE.search(mode) is not None
-
-
 def is_among(mode: str, *subjects: str) -> bool:
     return any(subject(mode) in (word, f"{word}s") for words in subjects for word in words.split())
 
@@ -66,7 +57,10 @@ def why_hidden(result: ResultFolder, mode: str) -> str | None:
     """None for a mode whose labels are safe to show, the earlier result's among them."""
     if mode not in result.exported_modes:
         return "the result does not hold them"
-    if _is_named_like_people(result, mode):
+    column, part = result.summary.made_from(mode)
+    # The hours of `card_tap_time` name nobody, but the dates of `customer_since` may.
+    is_personal = speaks_of_people(column) if part == "date" else bool(part) and speaks_of_birth(column)
+    if is_personal or _is_named_like_people(result, mode):
         return "they may stand for people"
     earlier = result.previous_factor(mode)
     for labels in (result.labels(mode), *([earlier[LABEL]] if earlier else [])):

@@ -10,10 +10,12 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.results.layout import SUMMARY
+from elastic_cp.client.results.names import speaks_of_people
 from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
+from elastic_cp.tensor.calendar import TIMES, Time
 from elastic_cp.tensor.source import DateOrder, InputOptions
 
 FORMAT = 2
@@ -157,6 +159,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     inputs: list[Fingerprint]
     date_orders: dict[str, DateOrder] = {}
     dates: list[datetime.date] = []
+    dated_by: str | None = None
     slight_dates: list[datetime.date] = []
     spread: dict[str, Spread] = {}
     similarities: list[float] = []
@@ -187,13 +190,28 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def events_without_paths(self) -> list[Event]:
         return [replace(event, text=without_paths(event.text)) for event in self.events]
 
+    def made_from(self, mode: str) -> tuple[str, Time | None]:
+        """The mode's column, and the part of its times that `--modes` asked for."""
+        asked = (self.options.get("modes") or self.modes)[self.modes.index(mode)]
+        column, _, part = asked.strip().rpartition(":")
+        for time in TIMES:
+            if column and part == time and ":" not in mode.removeprefix(column):
+                return column, time
+        return mode, None
+
     def without_dates_of(self, modes: Collection[str]) -> "Summary":
-        """`dates` lists the labels of a mode of dates, such as days of birth, which has just as many."""
-        if all(
-            size != len(self.dates)
-            for mode, size in zip(self.modes, self.shape, strict=True)
-            if mode in modes
-        ):
+        """`dates` are those of one mode's column. They go with that mode, and if they may be people's."""
+
+        def may_give(mode: str) -> bool:
+            """Format 1 does not say which. A mode of dates has as many labels as there are dates."""
+            has_as_many = self.shape[self.modes.index(mode)] == len(self.dates)
+            return mode == self.dated_by if self.dated_by else has_as_many or bool(self.made_from(mode)[1])
+
+        def is_private(mode: str) -> bool:
+            column, part = self.made_from(mode)
+            return mode in modes or (part not in (None, "date") and speaks_of_people(column))
+
+        if not any(may_give(mode) and is_private(mode) for mode in self.modes):
             return self
         origin = self.warm_start and replace(self.warm_start, dates=[], weekdays=[])
         return replace(self, dates=[], slight_dates=[], warm_start=origin)
@@ -213,7 +231,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def check_unchanged(self, folder: Path) -> None:
-        if Summary.read(folder).identity != self.identity:
+        found = Summary.read(folder)
+        if (found.identity, found.omitted_modes) != (self.identity, self.omitted_modes):
             raise InputError(f"{folder} was overwritten after it was opened; open it again")
 
     def write(self, folder: Path) -> None:
