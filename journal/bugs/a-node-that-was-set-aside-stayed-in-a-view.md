@@ -15,6 +15,6 @@ Cases: history-4; simulator seeds 1005062997, 1005004791 and 1077003238
 - A holdup shows in every state. A job that really waits for its turn has no view, and stays `queued`.
 - Looking for the same mistake found another: nobody is set aside for a cut of which one end is drained, and a job leaves a drained machine only at a save, which the cut prevents. So draining the faulty machine, as an operator would, stalled the job for good. Such a cut now ends the epoch after a patience.
 
-**Test.** `tests/simulation/test_changing_views.py`. The stories of the queued job and of the drained machine failed before their fixes. The first story passed already, since the watch had been mended with the drains.
+**Test.** `tests/simulation/test_changing_views.py`. Each story failed before its fix. A first version of the story of the share passed on the old code too: only an uploaded job takes its share before its first view.
 
 **Cost.** A job that lists its input shows `stalled` for a fault on any node, as it uses them all for that.

@@ -19,7 +19,7 @@ async def test_a_node_that_is_set_aside_while_the_share_is_written_gets_no_work(
         members(world)._set_aside(members(world).nodes[victim.id], for_cut=True)
 
     writing = world.when(written(lambda record: victim.id in record.workers), set_aside)
-    job = await users.submit(world, grid=(3, 2, 1))
+    job = await users.submit(world, grid=(3, 2, 1), upload=True)
     await writing
     assert victim.id not in (await finished(world, job, within_s=25)).workers
     mend()
