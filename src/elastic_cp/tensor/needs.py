@@ -7,7 +7,7 @@ import msgspec
 
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.search import samples
+from elastic_cp.model.search import grouping, samples
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.survey import Survey
@@ -18,6 +18,8 @@ CLIENT_BYTES = 150e6
 ROWS_IN_FLIGHT = 4_000_000
 SHARE_FOR_READING = 0.15
 """Of a host's memory. It matters where a host runs many more nodes than it has cores."""
+LABEL_BYTES = 96
+"""While labels are gathered, to build a block or to search: each with its margin, and their copies."""
 POISSON_COPIES = (4.25, 20)
 """Of a private row: the center's, the replica's, a pinned one, and its files on their way. Of a shared row:
 those, the running averages, and the proposals on their way."""
@@ -77,9 +79,10 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     if grid.counts[grid.slice_mode] == grid.blocks:
         copies[grid.slice_mode] = private
     factors = sum(
-        layer * (4 * settings.rank * each + 64) for layer, each in zip(extent.layers, copies, strict=True)
+        layer * (4 * settings.rank * each + 64)
+        for layer, each in zip(extent.layers, copies, strict=True)
     )
-    labels = sum(layer * (96 + 4 * length) for layer, length, _ in modes)
+    labels = sum(layer * (LABEL_BYTES + 4 * length) for layer, length, _ in modes)
     return Memory(
         reading=int(min(extent.rows, ROWS_IN_FLIGHT) * row_bytes),
         building=int(extent.rows * (entry_bytes + 3) + labels),
@@ -98,7 +101,10 @@ def _searching_bytes(extent: Extent, grid: Grid, settings: Settings, entry_bytes
     )
     row_bytes, work = 4 * settings.rank, SEARCH_WORK[0] * min(training + validation, SEARCH_WORK[1])
     if not loss_named(settings.loss).signed:
-        return 2 * (training + validation) * entry_bytes + SEARCH_COPIES[1] * row_bytes * shared_rows + work
+        longest = max(size for mode, size in enumerate(shape) if mode != grid.slice_mode)
+        # Rows are grouped before a trial has made its copies.
+        rows = max(SEARCH_COPIES[1] * row_bytes * shared_rows, grouping.BYTES_PER_ROW * longest)
+        return 2 * (training + validation) * entry_bytes + rows + LABEL_BYTES * shared_rows + work
     # Least squares grows twice the rank. It has its samples in 32 bits too, and one sorted by every mode.
     held = (training + validation) * entry_bytes + (len(shape) * training + validation) * 4 * len(shape)
     held += 16 * training  # The values are weighed in float64.

@@ -15,6 +15,10 @@ GROUPS = 150
 DIMENSIONS = 16
 ROUNDS = 8
 """Of the power method, and then of k-means."""
+ROWS_AT_ONCE = 1 << 14
+"""Are compared with the centres, which takes 600 bytes for each."""
+BYTES_PER_ROW = 20 * DIMENSIONS
+"""The peak while a mode is grouped, whatever the rank."""
 GLIMPSE = 16
 """With few rows to learn, more slices are worth more than all the entries of each. So the sample keeps only
 every few entries, and at least so many of a mean slice's."""
@@ -91,8 +95,9 @@ def _embedded(sample: Block, mode: int, size: int, random: np.random.Generator) 
 def _clustered(directions: Array, margin: Array, random: np.random.Generator) -> Array:
     centres = directions[np.argsort(random.standard_exponential(len(margin)) / (margin + 1e-30))[:GROUPS]]
     weighed = directions * (margin / margin.sum()).astype(np.float32)[:, None]
+    runs = np.split(directions, range(ROWS_AT_ONCE, len(directions), ROWS_AT_ONCE))
     for _ in range(ROUNDS):
-        groups = (directions @ centres.T).argmax(axis=1)
+        groups = np.concatenate([(some @ centres.T).argmax(axis=1) for some in runs])
         centres = _directions(_sums(groups, weighed, GROUPS))
     return np.unique(groups, return_inverse=True)[1]
 
