@@ -1,4 +1,4 @@
-"""A whole fit in one thread, of a tensor that is one small block: a trial of the search, and training."""
+"""A whole fit in one thread, of a tensor that is one small block: a search, and training."""
 
 import itertools
 from collections.abc import Callable
@@ -13,12 +13,14 @@ from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.prediction.splitting import margins_of
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search import samples, tournament
-from elastic_cp.model.search.searcher import make_searcher
+from elastic_cp.model.search.searcher import Searcher, make_searcher
 from elastic_cp.model.training.center import initial_rows, merge
 from elastic_cp.model.training.replica import make_replica
 
 EXCHANGES, MORE_EXCHANGES = 20, 8
 """From a trial's rows, and from those of a fit to nearly the same values."""
+SEARCHED_ENTRIES = 300_000
+"""Summed over the trials. The smaller a tensor, the further one trial ends from what the job will find."""
 
 
 def fitted(
@@ -59,10 +61,23 @@ def _first_rows(
     if samples.is_searched(problem):
         sample = samples.Sample(block, np.ones(block.sizes[own], np.float32))
         searcher = make_searcher(problem, sample, sample, margins[:own] + margins[own + 1 :])
-        trial = tournament.Trial(problem.settings.seed % 2**32, None, tournament.HEAT[0])
-        rows = searcher.run(trial, None, stopped)[1]
+        rows = _searched(problem, searcher, stopped)
         problem, found = replace(problem, warm=True), [*rows[:own], None, *rows[own:]]
     return [
         initial_rows(problem, mode, margin, np.arange(len(margin), dtype=np.uint64), found[mode])
         for mode, margin in enumerate(margins)
     ]
+
+
+def _searched(problem: Problem, searcher: Searcher, stopped: Callable[[], bool]) -> list[Array]:
+    """The best rows of a tournament with one searcher, as far as that is affordable."""
+    most = SEARCHED_ENTRIES // problem.totals.nnz if samples.searches_as_poisson(problem) else 1
+    standings, kept = tournament.Standings(), list[list[Array]]()
+    trial = tournament.Trial(problem.settings.seed % 2**32, None, tournament.HEAT[0])
+    while True:
+        score, rows = searcher.run(trial, None if trial.parent is None else kept[trial.parent], stopped)
+        standings, winners = tournament.judge(problem.settings.rank, standings, {0: (trial, score)}, None)
+        kept = [rows if each.earlier is None else kept[each.earlier] for each in winners]
+        if standings.done or standings.trials >= most or stopped():
+            return kept[0] if kept else rows
+        (trial,) = tournament.choose_trials(problem, standings, 1)
