@@ -79,8 +79,7 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     if grid.counts[grid.slice_mode] == grid.blocks:
         copies[grid.slice_mode] = private
     factors = sum(
-        layer * (4 * settings.rank * each + 64)
-        for layer, each in zip(extent.layers, copies, strict=True)
+        layer * (4 * settings.rank * each + 64) for layer, each in zip(extent.layers, copies, strict=True)
     )
     labels = sum(layer * (LABEL_BYTES + 4 * length) for layer, length, _ in modes)
     return Memory(
