@@ -7,7 +7,7 @@ Cases: clients-17
 
 **Cause.** The formula subtracted `x log(m)` from `x log(1 + m)`. Both are near `x log x`, and their difference is near 1.
 
-**Fix.** It is now `r log1p(m) + x log1p((1 - ε) / (m + ε))`, which is the same number. A long fault run also found a `gamma` loss that differed by 1.04e-6 of itself from a recomputation, probably because its terms summed to nearly 0. So `verify` now takes its 1e-6 of the deviance where that is larger than the loss. That run was not repeated.
+**Fix.** It is now `r log1p(m) + x log1p((1 - ε) / (m + ε))`, which is the same number. A long fault run also found a `gamma` loss that differed by 1.04e-6 of itself from a recomputation, probably because its terms summed to nearly 0. So `verify` now takes its 1e-6 of the deviance where that is larger than the loss. The fault tests' checker takes it of the deviance under `gamma` and `rayleigh`, whose losses shift with the unit. That run was not repeated.
 
 **Test.** `test_the_negative_binomial_loss_of_a_large_count_does_not_cancel` in tests/model/test_sampled_zeros.py.
 

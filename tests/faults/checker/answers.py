@@ -18,6 +18,8 @@ LOSSES = {
     "gamma": lambda x, m: x / m + np.log(m),
     "rayleigh": lambda x, m: 2 * np.log(m) + np.pi / 4 * (x / m) ** 2,
 }
+BEST_MODELS = {"gamma": 1.0, "rayleigh": math.sqrt(math.pi / 4)}
+"""For a cell, as a multiple of its value."""
 SIGNED_FACTORS = ("gaussian", "huber", "poisson-log", "bernoulli-logit")
 TOLERANCE = 1e-6
 LEAST_SHARE_OF_PLANTED_FIT = 0.9
@@ -69,6 +71,14 @@ class Tensor:
     def loss(self, name, factors):
         return LOSSES[name](self.cells, np.einsum("ir,jr,kr,lr->ijkl", *factors, optimize=True)).sum()
 
+    def size_of(self, name, loss):
+        """What its error is a share of. Under gamma and Rayleigh a loss shifts with the data's unit, and may
+        be 0 by chance, so there it is the deviance.
+        """
+        if name not in BEST_MODELS:
+            return abs(loss)
+        return loss - LOSSES[name](self.cells, BEST_MODELS[name] * self.cells).sum()
+
     @functools.cached_property
     def poisson_null_and_saturated(self):
         modes = range(self.cells.ndim)
@@ -107,7 +117,7 @@ def _check_fit(name, result, tensor, options, findings):
     factors[0] = factors[0] * result["weights"]
     loss = tensor.loss(options["loss"], factors)
     # These tensors are small enough to be summed exactly under every loss.
-    allowed = TOLERANCE * abs(loss)
+    allowed = TOLERANCE * tensor.size_of(options["loss"], loss)
     findings.require(
         abs(loss - result["loss"]) <= allowed,
         "P3 the loss matches a recomputation",
