@@ -18,7 +18,6 @@ def tensor(shape=(300, 20, 10), rows=5000):
     return Partitioned(*np.unique(coords, axis=0, return_counts=True), shape, (1, 1, 1))
 
 
-@pytest.mark.xfail(strict=True, reason="a period that the user gave is never cut short")
 @pytest.mark.parametrize("loss", ["poisson", "gaussian"])
 def test_a_given_period_ends_when_the_time_is_up(loss):
     job = Job(tensor(), Settings(rank=2, loss=loss, period=2000, batch=500), searchers=0, entry_s=1e-6)

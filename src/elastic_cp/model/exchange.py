@@ -24,7 +24,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     final: bool = False
     """With `refit`: no training follows, so negligible entries may be set to zero."""
     seconds: float | None = None
-    """With `refit`, under a time limit: make only as many rounds as this allows, and at least one."""
+    """Under a time limit. A refit makes only as many rounds as this allows, and at least one. A period that
+    the user gave ends after it."""
     passes: float = 1.0
     """The period's length in passes over the block, unless the user gave a period. With none, the step
     only gathers late blocks, which drop the period that they are in."""

@@ -204,8 +204,9 @@ class Controller:
         return now + took_s + (self._refit_s or took_s) >= self._deadline
 
     def _timed(self, plan: Plan, now: float) -> Plan:
-        seconds = min(REFIT_SHARE * self._limit_s, self._deadline - now)
-        return replace(plan, seconds=seconds) if plan.refit and math.isfinite(seconds) else plan
+        left_s = self._deadline - now
+        seconds = min(REFIT_SHARE * self._limit_s, left_s) if plan.refit else (1 - REFIT_SHARE) * left_s
+        return replace(plan, seconds=seconds) if math.isfinite(seconds) else plan
 
     def _adapt(self, tally: Tally, done: Plan) -> None:
         memory, gauges = self._memory, self._gauges
