@@ -1,6 +1,6 @@
 # Two stray quotes swallowed every row between them
 
-Status: fixed.
+Status: open in part.
 Cases: input-1
 
 Found by independent testing of the readers (model-run). Two ditto marks, two remarks that began with a quote, or Spark's `"gate 36\""`, in a column that was not even a mode: 1,500 of 4,000 taps were fitted, with no row dropped.
@@ -17,3 +17,9 @@ in such a file still lose a row; nothing in its bytes tells them from a remark.
 **Test.** `tests/tensor/test_lost_rows.py`, and the hazard `quotes` of `test_any_form.py`.
 
 **Cost.** Nothing measurable for quoted files without line breaks. With one in every hundredth row, 377 ns a row became 815 to 1,190 on a busy machine. A scan in Python's `re` took 1,540; Arrow now finds the lines that leave a quote open.
+
+**A false alarm.** A second independent test (model-run) had a valid file refused for one JSON cell of two lines, whose commas made it as wide as a row. Such a cell holds doubled quotes beside ordinary characters,
+which rows between stray quotes do not, so it is now believed. The test against the opposite error found a miss: a cell with neither letters nor digits, such as `""` or `-`, counted as a number and as a word,
+so no rows that had one were alike, and ditto marks swallowed them. Both are in `tests/tensor/test_ordinary_tables.py`.
+
+**Open.** The two adjacent ditto marks: `test_adjacent_ditto_marks_lose_no_row_in_a_file_with_line_breaks_in_cells` there is expected to fail.

@@ -11,3 +11,7 @@ Found by independent testing of the readers (model-run). Under `%H%M`, the integ
 Anything else does not fit. An order that the user states holds for points too. A format that ends in `Z`, `UTC` or an offset has that zone, and so needs `--timezone`, as ISO times do.
 
 **Test.** `tests/tensor/test_right_hour.py`, with every minute of 26 hours.
+
+**The fix moved other hours.** A second independent test (model-run) used `%Y-%m-%d_%H-00-00`, as in file names. Its `-00` was taken for UTC, so `--timezone` was demanded and then moved 8 to 3.
+A dash now begins an offset only where it cannot part the clock's fields: after a clock with colons, whole seconds that touch, a fraction or a space; or, with four digits, after the minutes.
+Test: `test_a_dash_within_a_clock_begins_no_offset` in `tests/tensor/test_ordinary_tables.py`.

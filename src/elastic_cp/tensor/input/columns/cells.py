@@ -1,5 +1,6 @@
 """From a column as its file holds it to labels and values. A cell that cannot be one raises `BadCell`."""
 
+import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
@@ -23,6 +24,7 @@ from elastic_cp.tensor.spellings import (
 
 _LARGEST_EXACT = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): 2**53}
 _SHOWN_CHARACTERS = 60
+_PLAIN_NUMBER = r"(?!-0$)-?((0|[1-9][0-9]*)(\.[0-9]+)?|[1-9](\.[0-9]+)?e[-+]?[0-9]{2,}|inf|infinity|nan)"
 _THOUSANDS = r"^[-+]?[1-9][0-9]{0,2}(%s[0-9]{3})+$"
 
 
@@ -50,7 +52,7 @@ def refuse(column: pa.Array, bad: np.ndarray, complaint: str) -> None:
 
 
 def missing_cells(column: pa.Array, options: InputOptions, *, nan_is_empty: bool) -> np.ndarray | None:
-    """As `empty_cells`. A marker that was given, such as -1, counts in any type and spelling."""
+    """As `empty_cells`. A marker that was given, such as -1, counts in any type that spells it so."""
     if not options.missing or options.reader_edition < 5:
         return empty_cells(column, options.markers, nan_is_empty=nan_is_empty)
     given, kind = text_array(options.missing), words_of(column).type
@@ -62,11 +64,19 @@ def missing_cells(column: pa.Array, options: InputOptions, *, nan_is_empty: bool
     empty, column = empty_cells(column, (), nan_is_empty=nan_is_empty), decoded(column)
     if pa.types.is_timestamp(kind) and kind.tz:
         markers += [f"{marker}{end}" for marker in markers for end in ("Z", "T00Z")]
-    for marker in set(markers):
+    for marker in {marker for marker in markers if _may_spell(marker, kind)}:
         with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
             marked = as_numpy(pc.is_in(column, text_array([marker]).cast(kind)))
             empty = marked if empty is None else empty | marked
     return empty if empty is not None and empty.any() else None
+
+
+def _may_spell(marker: str, kind: pa.DataType) -> bool:
+    """Arrow also makes 0 of `0000` and false of `0`, which are markers meant for other columns."""
+    if pa.types.is_boolean(kind):
+        return marker.lower() in ("true", "false")
+    is_number = pa.types.is_integer(kind) or pa.types.is_floating(kind) or pa.types.is_decimal(kind)
+    return not is_number or bool(re.fullmatch(_PLAIN_NUMBER, marker, re.IGNORECASE))
 
 
 def empty_cells(column: pa.Array, markers: Sequence[str], *, nan_is_empty: bool) -> np.ndarray | None:

@@ -49,6 +49,7 @@ _IN_FULL = {
 """Where numbers touch, only the first may lack its leading zero, or none could tell where they part."""
 _BEFORE_ONE = {"%H%M": "[1-5]?[0-9]", "%H%M%S": "(?:[1-5]?[0-9][0-5][0-9]|[1-5]?[0-9])"}
 """Clocks that are kept as integers, in the first hour of the day."""
+_BEFORE_AN_OFFSET = r":(%[MS]|[0-9]{2})|%M%S|%[fp]|\.0+|\s|UTC|GMT"
 
 
 class Spelling(NamedTuple):
@@ -103,9 +104,19 @@ def spelling_of(time_format: str, *, wary: bool = True) -> Spelling:
     absent = "".join(f"(?P<{name}>)" for name, count in clock.items() if not count)
     groups = tuple(f"day{number}" for number in range(len(used)))
     day_format = " ".join(f"%{name}" for name in used) or None
-    zone = re.search(f"(?<!%)({_OFFSET})$", time_format)
-    spelled_out = zone[1] if zone and wary and used and clock["hour"] and not clock["zone"] else ""
+    spelled_out = _zone_at_end(time_format) if wary and used and clock["hour"] and not clock["zone"] else ""
     return Spelling(f"(?i)^{pattern}{absent}$", groups, day_format, hour_may_lack, spelled_out)
+
+
+def _zone_at_end(time_format: str) -> str:
+    """A dash may also part the fields of a clock, as in `%H-00-00`. Then it is no offset's sign."""
+    if not (found := re.search(f"(?<!%)({_OFFSET})$", time_format)):
+        return ""
+    zone, before = found[1], time_format[: found.start()]
+    if zone.startswith("-"):
+        may_follow = _BEFORE_AN_OFFSET + r"|%[MS]|%[HM][-_.]?[0-9]{2}" * (len(zone) > len("-00"))
+        return zone if re.search(f"({may_follow})$", before) else ""
+    return zone
 
 
 def day_number(

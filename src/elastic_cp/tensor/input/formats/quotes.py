@@ -31,6 +31,8 @@ class _Patterns(NamedTuple):
     line_end: re.Pattern[bytes]
     lone_cell: re.Pattern[bytes]
     """A cell and its delimiter, in a line that is read by itself."""
+    doubled: re.Pattern[bytes]
+    """A quote that was doubled within a cell, which no row has. It is not an empty cell, nor after a `\\`."""
 
 
 @cache
@@ -47,6 +49,7 @@ def _patterns(delimiter: str) -> _Patterns:
         re.compile(rb"[ ]*+(?:[%b]|\Z)" % ends),
         re.compile(rb"[\r\n]|\Z"),
         re.compile(rb"(%b *+|[^%b]*+)%b" % (within_a_line, mark, mark)),
+        re.compile(rb'[^"\\ %b]""|""[^" %b]' % (ends, ends)),
     )
 
 
@@ -80,7 +83,8 @@ def _spanning_cells(text: bytes, delimiter: str, width: int) -> Iterator[tuple[i
                 yield start, math.inf
                 return
             rows, last = 0, patterns.line_end.search(text, stop)
-            if last and at == line and found[1].count(mark) >= width - 1:
+            is_wide = found[1].count(mark) >= width - 1
+            if last and at == line and is_wide and not patterns.doubled.search(text, start + 1, stop - 1):
                 rows = _count_rows(
                     text[line:start], text[start : last.start()], patterns.lone_cell, mark, width
                 )
@@ -115,9 +119,8 @@ def _are_alike(one: bytes, other: bytes) -> bool:
     """Prose has a space after its commas, and words where a row has numbers."""
     if not (one.strip() and other.strip()):
         return True
-    is_number = (not re.search(rb"[A-Za-z\x80-\xff]", each) for each in (one, other))
-    is_word = (not re.search(rb"[0-9]", each) for each in (other, one))
-    differ = any(number and word for number, word in zip(is_number, is_word, strict=True))
+    kinds = {(bool(re.search(rb"[A-Za-z\x80-\xff]", c)), bool(re.search(rb"[0-9]", c))) for c in (one, other)}
+    differ = kinds == {(True, False), (False, True)}
     return one.startswith(b" ") == other.startswith(b" ") and not differ
 
 

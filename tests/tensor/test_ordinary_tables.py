@@ -1,0 +1,65 @@
+"""Tables that only resemble a flawed one are read as they are."""
+
+import csv
+import io
+import json
+
+import pytest
+
+from elastic_cp.errors import InputError
+
+from .reading_support import read, write
+
+
+@pytest.mark.parametrize("marker", ["00000000", "0x0", "+0", "-0", "00.0", "0E12", "01", "1E0"])
+@pytest.mark.parametrize("cells", [[0, 1, 0], [0.0, 1.0, 0.0], [False, True, False]])
+def test_a_marker_for_text_drops_no_number_that_is_spelled_otherwise(tmp_path, marker, cells):
+    path = write(tmp_path / "a.parquet", {"card": ["a", "b", marker], "way": cells})
+    assert read(path, modes=["card", "way"], missing=[marker], drop_incomplete=True).dropped == 1
+
+
+@pytest.mark.parametrize(("marker", "dropped"), [("0", 0), ("1", 0), ("False", 2)])
+def test_only_a_word_marks_a_boolean_as_missing(tmp_path, marker, dropped):
+    path = write(tmp_path / "a.parquet", {"card": ["a", "b", "c"], "transfer": [False, True, False]})
+    assert read(path, modes=["card", "transfer"], missing=[marker], drop_incomplete=True).dropped == dropped
+
+
+@pytest.mark.parametrize(
+    ("clock", "hour"),
+    [
+        *((clock, 8) for clock in ("%H-00-00", "%H-00", "%H-%M-00", "%H%M-00", "%H-0000", "%H-%M-%S-00")),
+        *((clock, 9) for clock in ("%H:%M-05", "%H:00:00-05:00", "%H%M-0500", "%H-%M-%S-0500", "%H -05")),
+        ("%H%M%S-05", 9),
+    ],
+)
+def test_a_dash_within_a_clock_begins_no_offset(tmp_path, clock, hour):
+    cell = clock.replace("%H", "08").replace("%M", "00").replace("%S", "00")
+    path = write(tmp_path / "a.csv", f"stop,t\nElm,2025-03-17_{cell}\n")
+    options = {"time_format": f"%Y-%m-%d_{clock}", "timezone": "America/New_York"}
+    assert read(path, modes=["stop", "t:hour"], **options).rows == [("Elm", hour, 1)]
+
+
+@pytest.mark.parametrize("lines", [2, 6])
+def test_json_over_several_lines_is_one_cell(tmp_path, lines):
+    note = "{" + ",\n".join(f'"a{n}":1,"b{n}":2,"c{n}":3' for n in range(lines)) + "}"
+    assert json.loads(note)
+    rows = [(n, n % 7, note if n == 150 else "") for n in range(400)]
+    csv.writer(text := io.StringIO()).writerows([("card", "stop", "note"), *rows])
+    assert len(read(write(tmp_path / "a.csv", text.getvalue()), modes=["card", "stop"]).rows) == 400
+
+
+def test_empty_quoted_cells_do_not_vouch_for_ditto_marks(tmp_path):
+    rows = "".join(f'{n},"",S1,' + ('"' if n in (20, 30) else "ok") + "\n" for n in range(50))
+    with pytest.raises(InputError, match="quote"):
+        read(write(tmp_path / "a.csv", "card,gate,stop,note\n" + rows), modes=["card", "stop"])
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells two adjacent ditto marks from a remark of two lines")
+def test_adjacent_ditto_marks_lose_no_row_in_a_file_with_line_breaks_in_cells(tmp_path):
+    cells = {5: '"one\ntwo"', 20: '"', 21: '"'}
+    rows = "".join(f"{n},S1,{cells.get(n, 'ok')},adult\n" for n in range(50))
+    try:
+        found = read(write(tmp_path / "a.csv", "card,stop,note,fare\n" + rows), modes=["card", "stop"])
+    except InputError:
+        return
+    assert len(found.rows) == 50
