@@ -11,7 +11,6 @@ from tests.simulation.scenarios import finished, followers, request, scenario, s
 ENDLESS = 10**6
 
 
-@pytest.mark.xfail(strict=True, reason="the wait of a stalled job counts against its time limit")
 @scenario()
 async def test_a_job_that_waits_for_a_machine_keeps_its_time(world):
     absent = followers(world)[0]

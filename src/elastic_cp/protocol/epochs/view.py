@@ -1,11 +1,12 @@
 """What the coordinator's parts share during one epoch: its nodes, and its writer for the job's record."""
 
 import asyncio
+import contextlib
 import dataclasses
 import functools
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -94,7 +95,7 @@ class JobWriter:
         self._undecided = False
         """A write was cancelled on its way, so the ledger may be ahead of `record`."""
         self._unbooked: dict[str, float] = defaultdict(float)
-        self._booked_at = now()
+        self._booked_at, self._is_idle = now(), False
         self._unwritten: list[Phase] = []
         self._booked_until = cluster.host.wall_clock()
 
@@ -110,6 +111,17 @@ class JobWriter:
         if phase != self.phase:
             log.info("job %s, epoch %d: %s", self.record.id, self.record.epoch, phase)
         self.phase, self.done = phase, None
+
+    @contextlib.contextmanager
+    def idle(self) -> Iterator[None]:
+        """Time in which no node works for the job, which counts for no phase and against no limit."""
+        self._book()
+        self._is_idle = True
+        try:
+            yield
+        finally:
+            self._book()
+            self._is_idle = False
 
     def seconds(self) -> float:
         """How long the job has been worked on."""
@@ -166,13 +178,16 @@ class JobWriter:
         )
 
     def _book(self) -> None:
-        self._unbooked[self.phase] += now() - self._booked_at
+        self._unbooked[self.phase] += self._since_booking_s()
         self._booked_at = now()
         self._unwritten.append(Phase(self.phase, self._booked_until, self._cluster.host.wall_clock()))
         self._booked_until = self._unwritten[-1].end
 
+    def _since_booking_s(self) -> float:
+        return 0.0 if self._is_idle else now() - self._booked_at
+
     def _pending(self) -> dict[str, float]:
-        spent = {**self._unbooked, self.phase: self._unbooked.get(self.phase, 0.0) + now() - self._booked_at}
+        spent = {**self._unbooked, self.phase: self._unbooked.get(self.phase, 0.0) + self._since_booking_s()}
         spent.pop(QUEUE_PHASE, None)
         return spent
 

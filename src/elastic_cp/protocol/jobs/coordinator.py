@@ -288,7 +288,8 @@ class Coordinator:
         self._cluster.allocation.leave(self._claim)
         if isinstance(stall, Hindrance):
             self._stalls.note(str(stall), room_bytes)
-        await self._stalls.wait_out(stall, view)
+        with self._writer.idle():
+            await self._stalls.wait_out(stall, view)
         self._stalled_in, self._blind = self._writer.record.epoch, Blind()
         return str(stall)
 
