@@ -13,7 +13,8 @@ Status: fixed. Cases: analyst-1, analyst-6, analyst-10, pages-1.
 
 **Fix.** `time_of` in `client/results/modes.py` decides, and the pages, `anomalies` and the command's table ask it. It goes by `--modes` first, then by the labels, and by the name only for plain integers.
 `tensor/calendar.py` says which labels are dates, for nodes and clients alike. So dates that Parquet holds as text, or as GTFS's `20250303`, now work under any name; a warm start used to refuse them as renamed.
-Missing weekdays come from the result's `dates` where it has them. Modes of one noun keep their other words. A report works out anew the similarities of a result with dates, since the stored ones may be wrong.
+Missing weekdays come from the result's `dates` where it has them. Without dates and under a log link an empty hour's row is far from zero, so the export records `unused_labels` from the load's own sums.
+Modes of one noun keep their other words. A report works out anew the similarities of a result with dates, since the stored ones may be wrong.
 
 **A wrong guess.** The first plan was a new field for each mode's meaning. But every release has recorded `--modes` among the options, so earlier results need no migration and no second rule.
 
@@ -21,4 +22,4 @@ Missing weekdays come from the result's `dates` where it has them. Modes of one 
 
 **Tests.** tests/cli/test_what_changed.py: `dates_under_any_name...`, `service_hours_and_quarter_hours...`, `missing_days_are_named...` and `a_start_and_an_end_station...`.
 
-**Cost.** None measured. Deciding reads the labels of modes with up to 100,000 of them.
+**Cost.** None measured. An export of signed factors fetches the labels of short declared modes. Deciding reads the labels of modes with up to 100,000 of them.

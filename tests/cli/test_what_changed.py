@@ -162,3 +162,13 @@ def test_the_calendar_is_allowed_for_where_the_dates_are_kept_back(cluster):
     )
     opening = what_changed(warm(cluster, *months, ["card", "station", "card_time:hour-of-week"]))
     assert "None of these changed" in opening and "2014" not in opening
+
+
+@pytest.mark.parametrize("loss", ["poisson-log", "bernoulli-logit"])
+def test_missing_days_are_named_where_their_rows_are_far_from_zero(cluster, tmp_path, loss):
+    rows = taps(days=4, scale=0.2)
+    rows["hour"] = 24 * rows["time"].dt.day_of_week + rows["time"].dt.hour
+    options = {"modes": ["card", "station", "hour"], "shape": [0, 0, 168], "loss": loss, "time_limit": 3}
+    result = fit(rows, 2, cluster=cluster, **options)
+    assert "nothing on Friday, Saturday, Sunday." in text_of(result)
+    assert result.strip(tmp_path / "stripped", omit=["hour"]).summary.unused_labels == {}

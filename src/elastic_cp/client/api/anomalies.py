@@ -19,7 +19,7 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.verify.entries import files_of
-from elastic_cp.errors import InputError
+from elastic_cp.errors import ElasticError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
@@ -66,7 +66,7 @@ def anomalies(
 
 
 def _own_margin(result: ResultFolder, asked: Question, cluster: Cluster | None) -> Margin | None:
-    """Of the very files that the result was fitted to. None if they have gone or changed."""
+    """Of the very files that the result was fitted to. None if they have changed or cannot be read."""
     summary = result.summary
     options = replace(msgspec.convert(summary.options, InputOptions), value=summary.value)
     paths = [file.path for file in summary.inputs]
@@ -78,7 +78,7 @@ def _own_margin(result: ResultFolder, asked: Question, cluster: Cluster | None) 
             margin = _sum_here(files, options, result.modes, asked, is_refit=True)
         else:
             margin = cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
-    except InputError:
+    except (ElasticError, OSError):
         return None
     total = summary.total or result.weights.sum()
     return margin if math.isclose(margin.sums.sum(), total, rel_tol=1e-3) else None

@@ -14,6 +14,7 @@ import msgspec
 
 from elastic_cp.client.api import warm_start
 from elastic_cp.client.api.previous import keep_previous
+from elastic_cp.client.api.unused_labels import unused_labels
 from elastic_cp.client.results.comparison import with_similarities
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import FACTORS, WANTED
@@ -75,7 +76,8 @@ async def export_into(
         inputs = await patience.during(patience.with_ledger(partial(control.inputs, record)))
         if inputs and not inputs.sources:
             raise InputError(f"job {job} was deleted during its export")
-        summary = _summary(exported, inputs)
+        unused = await patience.during(unused_labels(control, record, patience))
+        summary = msgspec.structs.replace(_summary(exported, inputs), unused_labels=unused)
         summary = summary.without(omit) if omit else summary
         if record.warm_start:
             names = [mode.name for mode in layout.schema.modes]

@@ -57,7 +57,9 @@ def _empty_weekdays(result: ResultFolder, mode: str | None, dates: list[datetime
 
 
 def _have_counts(result: ResultFolder, mode: str) -> Array:
-    """Under most losses an empty label's row only tends to zero."""
+    """Under most losses an empty label's row only tends to zero, and under a log link not even that."""
+    if unused := result.summary.unused_labels.get(mode):
+        return np.isin(result.labels(mode).to_numpy(), unused, invert=True)
     sizes = np.abs(result.matrix(mode)) @ np.abs(result.weights)
     return np.asarray(sizes > NEGLIGIBLE * sizes.max())
 

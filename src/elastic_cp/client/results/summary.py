@@ -161,6 +161,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     dates: list[datetime.date] = []
     dated_by: str | None = None
     slight_dates: list[datetime.date] = []
+    unused_labels: dict[str, list[int]] = {}
     spread: dict[str, Spread] = {}
     similarities: list[float] = []
     changed_components: list[int] = []
@@ -227,6 +228,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             omitted_modes=[mode for mode in self.modes if mode in omit],
             events=self.events_without_paths(),
             inputs=[],
+            unused_labels={mode: own for mode, own in self.unused_labels.items() if mode not in omit},
             warm_start=summary.warm_start and replace(summary.warm_start, path=""),
         )
 
