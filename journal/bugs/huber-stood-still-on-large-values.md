@@ -7,11 +7,13 @@ Cases: fits-2
 
 **Cause.** There were three. A step divides a slope that is clipped at `δ` by the squares' curvature, so it moves a cell by about `δ`. The stopping rule's floor was a part of the slice's sum of values, while the loss is only `δ` times that sum. And the zeros' gradient was the squares' closed form less a sampled remainder, so far beyond `δ` its noise was that of the squares.
 
-**Fix.** The steps' threshold starts at the size of the values and is quartered at each plateau (`solvers/thresholds.py`). They are not precise, so the fit cannot end, until it is the user's. The size is a quantile, or the largest median of a slice, since outliers would lift a mean until the first steps were least squares. The floor is in the loss's own unit. And the closed form is weighed by the share of the slope that it predicts.
+**Fix.** The steps' threshold starts at the size of the values and is quartered at each plateau (`solvers/thresholds.py`). They are not precise, so the fit cannot end, until it is the user's. The size is the median, or what 12 entries of one slice all exceed, since outliers would lift a mean until the first steps were least squares. The floor is in the loss's own unit. And the closed form is weighed by the share of the slope that it predicts.
 
-**What failed.** The continuation alone mended the blocks, and left sparse counts times 1,000 at 0.058, drifting down from 0.195. Weighing the closed form gave 0.219, and drawing the zeros by the model's size instead of its square 0.226. With every cell listed it is 0.231, so 2 to 6% stay lost to the sample, the most at 1e9. A slower continuation changed nothing, and 12 times the draws little.
+**What failed.** The continuation alone mended the blocks, and left sparse counts times 1,000 at 0.058, drifting down from 0.195. Weighing the closed form gave 0.219, and drawing the zeros by the model's size instead of its square 0.226. With every cell listed it is 0.231, so 2 to 8% stay lost to the sample, the most at 1e9. A slower continuation changed nothing, and 12 times the draws little.
 
 The first version of the fix had a bug of its own. A refit of lost rows, or for the predictive fit, has a step of 1, and so kept the first threshold: its loss was 60% too high. A refit now comes all the way down by itself (`test_huber_refits_lost_rows_to_its_own_threshold`).
+
+And an independent test (model-run) found that it lost all its patterns to 15% of gross outliers. The size was then the largest median of 8 entries of a slice, and among 1,500 slices some have five outliers in eight (`test_huber_keeps_its_patterns_among_many_gross_outliers`).
 
 **Test.** `test_huber_fits_values_far_above_its_threshold` in tests/model/test_magnitudes.py: sampled and listed, up to 1e30, and rows in mixed units.
 

@@ -20,6 +20,8 @@ With it mended, counts that are no blocks still drifted down. At large odds ever
 
 It takes 12. Damping and shorter steps alone reached 0.29 on the first row.
 
+**A bug of the fix.** The new prior first applied to `bernoulli-odds` too, and an independent test (model-run) found that it diverged on clustered ones, which had converged before. Its rise is over the absent cells alone, and a component's typical cell is a nonzero with huge odds, so nothing held an entry back. It has its old prior again (`test_bernoulli_odds_converges_where_the_ones_are_nearly_sure`).
+
 **Test.** `test_the_negative_binomial_loss_fits_large_counts` and `..._counts_in_a_large_unit` in tests/model/test_magnitudes.py. At 1e17 the fit ends as `stopped`, 5% short after 150 exchanges: the optimum's entries span more than float32 does.
 
 **Cost.** Such tensors draw 12 zeros for each nonzero, where they drew up to 2.

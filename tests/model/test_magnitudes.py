@@ -150,3 +150,26 @@ def test_huber_refits_lost_rows_to_its_own_threshold(sides):
     replica = make_replica(job.problem, 0, job.tensor.blocks[0], job.tensor.block_margins(0))
     again = refit_private(job.problem, replica, [0 * rows, *shared], bool)
     assert replica.score([again, *shared]).loss < 1.01 * replica.score([rows, *shared]).loss
+
+
+def test_bernoulli_odds_converges_where_the_ones_are_nearly_sure():
+    random = np.random.default_rng(31)
+    patterns = [random.gamma(0.03, 1, (size, 6)).T + 1e-12 for size in (1500, 200, 60, 5)]
+    drawn = [[random.choice(len(p[r]), 10_000, p=p[r] / p[r].sum()) for p in patterns] for r in range(6)]
+    cells = np.unique(np.hstack(drawn).T, axis=0)
+    cells = np.column_stack([np.unique(each, return_inverse=True)[1] for each in cells.T])
+    tensor = Partitioned(cells, np.ones(len(cells)), cells.max(axis=0) + 1, (2, 1, 1, 1))
+    job = Job(tensor, Settings(rank=6, loss="bernoulli-odds"), entry_s=1e-5, searchers=1)
+    while job.verdict is Verdict.CONTINUE:
+        assert not job.setbacks and job.exchanges < 300
+        job.step()
+    assert job.verdict is Verdict.CONVERGED
+
+
+def test_huber_keeps_its_patterns_among_many_gross_outliers():
+    random = np.random.default_rng(1)
+    means = full([random.normal(size=(size, 4)) for size in (1500, 15, 10)])
+    data = means + random.normal(0, 0.1, means.shape)
+    data += (random.random(means.shape) < 0.15) * random.normal(0, 1000, means.shape)
+    found = full(fitted(data, (2, 1, 1), loss="huber", rank=4).factors())
+    assert np.median(np.abs(found - means)) < 0.1

@@ -201,7 +201,10 @@ class MultiplicativeSteps(Steps):
 
     def _slope_alone(self, rows: Array, rest: Array) -> Array:
         """For each entry, at a cell of its component where the other modes' rows multiply to `rest`."""
-        return self._loss.rise(rows * _narrow(rest)) if self._discounted else rows ** (self._power - 1)
+        if not self._discounted:
+            return np.asarray(rows ** (self._power - 1))
+        # Binary data has its large odds at the nonzeros, and its rise is that of the absent cells.
+        return self._loss.rise(np.zeros_like(rows) if self._loss.binary else rows * _narrow(rest))
 
     def _discount(
         self,

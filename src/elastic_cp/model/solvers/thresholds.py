@@ -13,10 +13,9 @@ from elastic_cp.model.block import Block
 from elastic_cp.model.losses import Huber
 
 SAMPLED_VALUES = 1 << 16
-USUAL = 0.75
-"""The quantile of the magnitudes that stands for their size. Outliers do not move it."""
-LEAST_ENTRIES = 8
-"""Of a slice whose median counts as a size too, since it may be in a unit of its own."""
+LEAST_ENTRIES = 12
+"""The values' size is their median, or what so many entries of one slice all exceed, since it may be in a
+unit of its own. Outliers must move neither, or the first steps would be least squares and follow them."""
 POWER = 2
 """Of the controller's step, which is halved at a plateau."""
 REFIT_FALL = 0.6
@@ -51,5 +50,5 @@ def _size(block: Block) -> float:
     lengths = np.diff(block.starts)
     firsts, lengths = block.starts[:-1][lengths >= LEAST_ENTRIES], lengths[lengths >= LEAST_ENTRIES]
     spread = firsts[:, None] + lengths[:, None] * np.arange(LEAST_ENTRIES) // LEAST_ENTRIES
-    medians = np.sort(np.abs(block.values[spread], dtype=np.float64), axis=1)[:, LEAST_ENTRIES // 2 - 1]
-    return float(max(np.quantile(some, USUAL), medians.max(initial=0)))
+    least = np.abs(block.values[spread], dtype=np.float64).min(axis=1)
+    return float(max(np.median(some), least.max(initial=0)))
