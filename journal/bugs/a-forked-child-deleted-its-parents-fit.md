@@ -13,3 +13,5 @@ Found by independent testing of the clients (model-run). After `result = fit(...
 The client's loop now resolves addresses without it.
 
 **Test.** `test_a_forked_child_leaves_its_parents_fit_and_cluster_alone`. No cost.
+
+**One more form,** found by the independent test of this fix (model-run): a child that was forked inside `on_status` left `fit` through its `with` blocks, and so stopped and removed the fit's own cluster. Only the scratch folders had been given an owner. `local.starting` now cleans up only in the process that entered it (tests/cli/test_leaving.py).

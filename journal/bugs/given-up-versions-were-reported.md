@@ -12,3 +12,5 @@ Found by the check of clients' histories and by independent testing of storage (
 **Test.** `tests/simulation/test_restarted_history.py`. No cost.
 
 **It broke a rule of the fault checker,** which was seen only when the fault tests ran afterwards. "Versions never go back" read "no version" as 0, and so had required the bug: that a restarted job go on naming the version that it had given up. The rule was replaced. A numbered version still never goes back. "None" is allowed only while a restart that was sent, and not refused, can have given up all that had been seen. A new rule forbids a given-up version after the restart's answer. Each has forgeries that it must catch.
+
+A second reader (model-run) agreed that the old rule required the bug, and found that one unanswered restart excused any number of returns to "none". It now excuses one.

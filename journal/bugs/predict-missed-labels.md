@@ -14,3 +14,5 @@ We did not send the cells through the readers themselves. They refuse what is do
 **Test.** tests/cli/test_predict_labels.py, of which 13 of 15 failed before.
 
 **Cost.** Floats and bytes are spelled in Python, one at a time. Integers and text are not.
+
+**After the fix,** its independent test (model-run) got only NaN for pandas periods in a dict or an Arrow table. `predict` had its own rule for UUIDs and none for periods. It now asks the Parquet reader's `of_extension` for both.

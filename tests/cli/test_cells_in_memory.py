@@ -92,3 +92,11 @@ def test_odd_columns_that_are_no_modes():
     assert inspect(frame.assign(note=[{}, {}]), modes=["card", "stop"]).rows == 2
     with pytest.raises(InputError, match="note"):
         inspect(pd.concat([frame, *[pd.Series("x", frame.index, object, "note")] * 2], axis=1))
+
+
+@pytest.mark.parametrize("table", [pd.DataFrame, dict])
+def test_objects_whose_text_is_their_address_are_no_labels(table):
+    data = table({"card": [object(), object()], "stop": [1, 2], "fare": [1, 2]})
+    with pytest.raises(InputError, match="'card'"):
+        inspect(data, modes=["card", "stop"])
+    assert inspect(data, modes=["fare", "stop"]).rows == 2

@@ -4,6 +4,7 @@ import uuid
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 from elastic_cp import fit
@@ -59,3 +60,9 @@ def test_timestamps_as_labels(cluster, unit):
         "stop": CARDS % 3,
     }
     assert (fit(data, 1, cluster=cluster, modes=["card", "stop"]).predict(data) > 0).all()
+
+
+@pytest.mark.parametrize("form", [lambda data: dict(data.items()), pa.Table.from_pandas])
+def test_periods_outside_a_frame(cluster, form):
+    data = form(frame(pd.period_range("2020-01", periods=20, freq="M")[CARDS]))
+    assert (fit(data, 1, cluster=cluster).predict(data) > 0).all()

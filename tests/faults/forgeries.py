@@ -272,6 +272,13 @@ def no_version_after_the_restarted_job_had_one(story):
     _later(story, status, 3, None)
 
 
+@breaks("P3 versions never go back")
+def no_version_twice_after_one_unanswered_restart(story):
+    status = _restart(story, reply=None, error="the ledger is unavailable")
+    for hours, version in enumerate((None, 1000, None), 2):
+        _later(story, status, hours, version)
+
+
 @breaks("a restart gives up its versions")
 def a_version_from_before_a_restart(story):
     _later(story, status := _restart(story), 2, status["reply"]["version"])

@@ -149,7 +149,13 @@ def _column(name: object, cells: Any) -> Any:
     except (pa.ArrowInvalid, pa.ArrowTypeError, OverflowError):
         if isinstance(cells, np.ndarray) and cells.ndim != 1:
             raise
-    return pa.array([None if _is_missing(cell) else str(cell) for cell in cells], pa.string())
+    return pa.array([None if _is_missing(cell) else _text(cell) for cell in cells], pa.string())
+
+
+def _text(cell: object) -> str | None:
+    """An object whose only text is its address says nothing of what it stands for, so it counts as empty."""
+    kind: Any = type(cell)
+    return None if kind.__str__ is object.__str__ and kind.__repr__ is object.__repr__ else str(cell)
 
 
 def _is_missing(cell: object) -> bool:
@@ -187,7 +193,7 @@ def _from_pandas(frame: Any) -> pa.Table:
         if _holds_spans(kind):
             frame[name] = frame[name].astype("category").cat.rename_categories(str)
         elif _holds_objects(kind) and not _converts(frame[name]):
-            frame[name] = frame[name].astype(object).map(str, na_action="ignore")
+            frame[name] = frame[name].astype(object).map(_text, na_action="ignore")
     table = pa.Table.from_pandas(frame, preserve_index=False)
     axes = [{"name": str(name)} for name in frame.columns.names if name is not None]
     described = {"index_columns": list(map(str, ahead)), "column_indexes": axes}

@@ -134,7 +134,12 @@ def starting(
         )
         launch = _launch(folder, plan, entry)
         cleanup.callback(launch.stop)
-        yield Starting(folder, launch.wait)
+        owner = os.getpid()
+        try:
+            yield Starting(folder, launch.wait)
+        finally:
+            if os.getpid() != owner:  # A forked child that exits passes through here too.
+                cleanup.pop_all()
 
 
 @contextlib.contextmanager

@@ -45,6 +45,7 @@ def _check_order(job, told, restarts, findings):
     It may see none only if a restart can have given up all that had been seen.
     """
     newest, ended, last_seen = 0, 0, -math.inf
+    spans = [[each["began"], _done_by(each)] for each in restarts]
     for event in sorted(told, key=lambda event: event["began"]):
         while told[ended]["t"] < event["began"]:
             if _version(told[ended]):
@@ -54,10 +55,12 @@ def _check_order(job, told, restarts, findings):
         if event["kind"] == "export" and event["version"] is not None:
             findings.require(_version(event) == event["version"], "P3 an export is the version asked", detail)
         else:
-            is_anew = not _version(event) and any(
-                each["began"] < event["t"] and last_seen < _done_by(each) for each in restarts
-            )
-            is_in_order = is_anew or _version(event) >= newest
+            is_in_order = _version(event) >= newest
+            if not (is_in_order or _version(event)):
+                for span in spans:
+                    if span[0] < event["t"] and last_seen < span[1]:
+                        is_in_order, span[1] = True, min(span[1], event["t"])  # It has landed by now.
+                        break
             findings.require(is_in_order, "P3 versions never go back", f"{detail} < {newest}")
         if event["kind"] == "versions":
             pairs = itertools.pairwise(line["version"] for line in event["reply"])

@@ -89,12 +89,15 @@ class Bridge:
         work.close()
         raise ElasticError(_CLOSED if is_ours else _FORKED)
 
-    def close(self) -> None:
-        """Other threads that are in `run` get an error."""
+    def close(self, last: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        """Other threads that are in `run` get an error. `last` runs once none of them can start more work."""
         with self._starting:
             self._is_closed = True
         for future in self._running.copy():
             future.cancel()
-        self._loop.call_soon_threadsafe(self._loop.call_soon, self._loop.stop)  # After the cancelled work.
-        self._thread.join()
-        self._loop.close()
+        try:
+            asyncio.run_coroutine_threadsafe(last(), self._loop).result()
+        finally:
+            self._loop.call_soon_threadsafe(self._loop.call_soon, self._loop.stop)  # After what it cancelled.
+            self._thread.join()
+            self._loop.close()

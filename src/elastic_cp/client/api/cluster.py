@@ -57,9 +57,8 @@ class Cluster:
         self.config = ClusterConfig.load(Path(path))
         with contextlib.ExitStack() as cleanup:
             bridge, connection = Bridge(), contextlib.AsyncExitStack()
-            cleanup.callback(bridge.close)
+            cleanup.callback(bridge.close, connection.aclose)
             network, ledger = bridge.run(connection.enter_async_context(connect(self.config)))
-            cleanup.callback(lambda: bridge.run(connection.aclose()))
             self._close = scratch.finalize(self, cleanup.pop_all().close)
         self._bridge, self._run = bridge, bridge.run
         self._control = Control(

@@ -25,6 +25,7 @@ from elastic_cp.tensor.arrays import (
     plain_text,
     text_array,
 )
+from elastic_cp.tensor.input.formats.parquet_types import of_extension
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.spellings import as_read, without_idle_zeros
 
@@ -44,7 +45,8 @@ class RowsByLabel:
         column = cells[self._mode]
         if column.null_count:
             raise InputError(f"the column {self._mode!r} has an empty label")
-        asked = decoded(plain_text(column.combine_chunks()))
+        meaning, asked = of_extension(cells.field(self._mode)), column.combine_chunks()
+        asked = decoded(plain_text(meaning.convert(asked) if meaning else asked))
         try:
             rows = self._rows(asked)
         except pa.ArrowException as error:
@@ -64,8 +66,6 @@ class RowsByLabel:
             return self._lookup.rows(
                 _comparable((as_read(asked) if is_text(asked.type) else asked).cast(own))
             )
-        if isinstance(asked.type, pa.UuidType):
-            asked = as_hex(asked.storage, (8, 12, 16, 20))
         if is_bytes(asked.type):
             # The fit took a column for hashes if any of its cells was not text.
             texts = text_array([cell.decode(errors="replace") for cell in asked.to_pylist()])

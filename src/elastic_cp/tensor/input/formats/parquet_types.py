@@ -49,12 +49,16 @@ def meanings(footer: pq.FileMetaData, schema: pa.Schema, edition: int) -> dict[s
         if pa.types.is_decimal(stored) and stored.bit_width < 128:  # Few of Arrow's functions take these.
             wide = pa.decimal128(stored.precision, stored.scale)
             found[field.name] = Meaning(wide, partial(_as_type, wide))
-        extension, details = _extension(field)
-        if extension == "arrow.uuid":
-            found[field.name] = Meaning(pa.string(), lambda column: as_hex(_storage(column), (8, 12, 16, 20)))
-        elif extension == "pandas.period":
-            found[field.name] = _periods(json.loads(details)["freq"], field.type)
+        if meaning := of_extension(field):
+            found[field.name] = meaning
     return found
+
+
+def of_extension(field: pa.Field) -> Meaning | None:
+    extension, details = _extension(field)
+    if extension == "arrow.uuid":
+        return Meaning(pa.string(), lambda column: as_hex(_storage(column), (8, 12, 16, 20)))
+    return _periods(json.loads(details)["freq"], field.type) if extension == "pandas.period" else None
 
 
 def date_span(statistics: pq.Statistics | None) -> tuple[int, int] | None:
