@@ -12,7 +12,7 @@ Cases: history-4; simulator seeds 1005062997, 1005004791 and 1077003238
 **Fix.**
 - The watch compares the view's members with the present state at every tick.
 - The share is taken again after each write until the record agrees, so nothing is awaited between the choice and the view. That also closes the same window for a node that joins.
-- A holdup shows in every state. A job that really waits for its turn has no view, and stays `queued`.
+- A holdup shows in every state. A job that really waits for its turn stays `queued`, unless every job that has nodes has been stalled for 3 s. Then it names one of them, so that its own `--stall-timeout` fires too.
 - Looking for the same mistake found another: nobody is set aside for a cut of which one end is drained, and a job leaves a drained machine only at a save, which the cut prevents. So draining the faulty machine, as an operator would, stalled the job for good. Such a cut now ends the epoch after a patience.
 
 **Test.** `tests/simulation/test_changing_views.py`. Each story failed before its fix. A first version of the story of the share passed on the old code too: only an uploaded job takes its share before its first view.

@@ -93,3 +93,16 @@ async def test_a_try_on_disks_that_were_emptied_is_no_stall(world):
     moving = await world.when(written(lambda record: record.state != "stalled"))
     assert moving.detail.state == "loading" and not moving.detail.layout
     await finished(world, job)
+
+
+@scenario(machines=3)
+async def test_a_job_that_waits_for_a_stalled_one_shows_that_and_is_queued_again(world):
+    """The first keeps its nodes, since it trains on while its version is refused."""
+    ahead, behind = await training(world, exchanges=200), await users.submit(world, exchanges=2)
+    await asyncio.sleep(1)
+    fill(world.places)
+    await stalled(world, ahead, "No space left")
+    await stalled(world, behind, f"waiting for job {ahead}, which is stalled", within_s=5)
+    fill(world.places, False)
+    await users.until(world, lambda: world.records[behind].state == "queued", 5)
+    assert (await world.control.progress(behind)).queue_place == 1

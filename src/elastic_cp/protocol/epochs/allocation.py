@@ -140,6 +140,11 @@ class Allocation:
         """Among the jobs that wait, from 1."""
         return 1 + sum(not other.share and other.order < claim.order for other in self._line.values())
 
+    def stalled_holder(self) -> str | None:
+        """A job that has a share, if all that have one are stalled. Then the line does not move."""
+        holders = [claim.record for claim in self._line.values() if claim.share]
+        return holders[0].id if holders and all(each.state == "stalled" for each in holders) else None
+
     def hungriest_on(self, node: Member) -> str | None:
         """Of the jobs that have used the node, the one with the most memory on its host."""
         users = [job for job, claim in self._line.items() if node.id in claim.used]

@@ -47,6 +47,8 @@ BRIEF_EPOCH_S = 1.0
 BATCH_FAILURES_S = 0.1
 """Failures come in groups, and one epoch can mend them all."""
 LONGEST_BATCH_S = 2.0
+QUEUE_STALLS_AFTER_S = 3.0
+"""The recovery of a job ahead is no stall of those that wait for it."""
 COORDINATOR_LOST = "the coordinator was lost"
 
 log = logging.getLogger(__name__)
@@ -264,8 +266,14 @@ class Coordinator:
         await writer.set_state("queued")
         if writer.record.fruitless_epochs <= MOST_FRUITLESS_EPOCHS:
             await writer.write(lambda record: replace(record, waited_in=record.epoch))
+        allocation, moved_at = self._cluster.allocation, now()
         while not (share := await self._take_share()):
-            await self._cluster.allocation.until_changed()
+            await allocation.until_changed()
+            if (holder := allocation.stalled_holder()) is None:
+                await writer.set_state("queued")
+                moved_at = now()
+            elif now() - moved_at >= QUEUE_STALLS_AFTER_S:
+                await writer.set_state("stalled", f"waiting for job {holder}, which is stalled")
         writer.enter(phase)
         return share
 
