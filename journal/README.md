@@ -3,6 +3,8 @@
 One entry for each key decision: the problem, the options with their numbers, and the choice. An entry's figures are those of its day.
 Today's are in [docs/](../README.md#documentation), and the alternatives that lost are in `experiments/`.
 
+[bugs/](bugs/README.md) has one file for each bug, and [checking-the-fixes](checking-the-fixes.md) what independent testers made of the fixes.
+
 ## Finding and training the model
 
 | Entry | Subject | Today |

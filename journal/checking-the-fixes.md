@@ -1,0 +1,31 @@
+# Independent checks of the fixes
+
+Each group of fixes in [bugs/](bugs/README.md) went to a new tester, a model that had not written it, for 20 to 35 minutes. It read the change, tried to break it on the real programs, and was the second reader of each changed test.
+
+**Every group came back with finds,** and about a third of them were new faults that a fix had brought. All the original cases had passed by then. What the testers found is recorded with the fix that it broke.
+
+| Group | Broken | Held | Not tried |
+|---|---|---|---|
+| Drains, leaders and formats | A refused twin took the name at the first one's reboot, and twins at one address passed for one machine: both fitted part of a tensor. On three machines "safe to stop" read no copy. `up` ignored an upload under way. Three smaller ones. | Five machines wiped at "safe" beside jobs; the ledger's majority; input on a drained machine; a restore under a living leader; repair round a hung holder; `forget`; the upgrade from `b34adea` on etcd | Slow links and slow saves; a failing record; the scrub of a late node; the load of ended jobs |
+| The ledger and backups | Backups of running machines were torn on all hosts once the database had 20 MB. The newest log was judged superseded after a restore, which `b34adea` got right. A backup put at the path of a running local cluster lost its files. Three smaller ones. | Resuming with three and five hosts; 25 restarts and 16 power cuts with no false alarm of a damaged database; copied and moved local clusters; a host-by-host upgrade | Forks, foreign disks and clones; a failing heir; a flipped bit. etcd 3.5 could not be had. |
+| Input | A stopped machine's files were left out where two others shared a folder. `--missing` dropped rows by Arrow's casts. A format ending in `-00` was taken for UTC. Sound files were refused as overlapping, or as numbering their rows. Overlapping exports sorted by card still counted twice. Four smaller ones. | The bike trips split four ways; 35 earlier inputs; own disks, globs, links and uploads; `loaded` | Lakes; names in S3; dead and hung disks; second headers, zero bytes and rare types |
+| Results, clients and privacy | Birth dates leaked through a part of a time. A slow report landed in a folder that had been exported again without a mode. Dates were hidden by a chance of sizes. A forked child, periods in `predict`, and an exception at `close`. | 378 late requests; 42 signalled exports; `verify` on 17 close fits; `predict` on about 35 kinds of column | Long throttling; keys that cannot delete; a suspended client; the warm export's wait |
+
+## Changed tests
+
+The second readers found each changed test and each adapted script of a case as strict as before, with these remarks:
+
+- Four old tests had required a bug: that a job fail on a nearly full disk, that etcd 3.4.16 be accepted, that a queued job without nodes not be stalled, and that a restarted job name its given-up version.
+- The first replacement of that last rule let one unanswered restart excuse any number of returns to "no version". It was tightened.
+- In the adapted script for late S3 requests, one case no longer tests anything, since its request is never sent. A stricter script, in which every write is late, stands in for it.
+- The script that replaces hosts in turn passes only with the manual's new steps. One that goes by `alive` alone is not protected.
+
+## The recorded check
+
+The testers' checker of clients' records held 42 of its rules on the fixed code, with clients that cancel, restart and delete. Three failed. They expect a restarted job to go on listing the versions that it gave up, which is [itself a bug](bugs/given-up-versions-were-reported.md). No numbered version went back. Of the 65 failures of "saved versions stay listed", the tester saw that every short list was a restarted job's, and did not match them one by one.
+
+## What we take from it
+
+- A case that passes shows one form. Most finds were the next form of the same cause.
+- A new guard is a new guess. Most of the new faults were refusals of ordinary input, or a rule that inferred from sizes or spellings what could have been recorded.
+- Many tests were written after their fix and then run on the earlier source, not first as expected failures. A few were never run that way: the last three of `test_repair.py`, `test_replacing.py`, the local cluster's full disk, and some of the exports' tests.
