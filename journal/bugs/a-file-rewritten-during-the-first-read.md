@@ -1,6 +1,6 @@
 # A file that was rewritten during the first read, with its time put back, gave a mixture
 
-Status: fixed.
+Status: open in part.
 Cases: none; the project's records had it as a stated limit
 
 **How it showed.** On a local cluster the nodes were paused in the shuffle of a 30-million-row CSV. 300 counts outside the fingerprint's samples were raised by 8, and the file's time was put back.
@@ -23,3 +23,5 @@ had read that file before it is lost in the same load. A program that writes thr
 **Test.** `input_that_is_written_to_behind_its_time_is_read_again` in `tests/simulation/test_machine_faults.py`.
 
 **Cost.** Two more opens of each file on each node that reads it, and one round of calls beside the counting of labels. A `chmod` during the shuffle costs a second reading.
+
+**Open.** A file that is rewritten during three readings in a row: `test_input_that_is_written_to_during_three_readings_is_read_a_fourth_time`, in the same file, is expected to fail.

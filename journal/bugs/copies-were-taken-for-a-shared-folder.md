@@ -23,3 +23,17 @@ a disk of its own: the server, or the host of all the containers. Files that are
 `tests/tensor/test_whereabouts.py`. No real NFS server was tried.
 
 **Cost.** One more `stat` a file in a listing. A folder that is mirrored to every machine now waits for an absent one; naming the files, or `cluster forget`, avoids that.
+
+**One disk seen twice.** A second independent test (model-run) ran two `node` commands on one computer. Their equal answers were taken for a shared folder, and a stopped computer's half of the week was left out, as in the last release.
+
+| Option | Why not |
+|---|---|
+| Share nothing that lies on a computer's own disk | Containers with one volume, and every trial cluster on one computer, would wait for each absent machine |
+| Compare host names or addresses | Clones have one name, and containers have their own of both |
+| Compare boot ids alone | Containers of one computer can have different volumes at one path |
+| **Each node leaves, when it joins, a hash of its computer's boot and of each own disk in the data folders** | Chosen |
+
+If all answers come from one computer's disk, a machine without an answer is done without only if it had the same disks wherever the input's patterns lead (`Member.disks`).
+Test: `test_one_computers_disk_is_shared_only_with_machines_that_have_it` in `tests/simulation/test_census.py`.
+The cost: a machine that has been away since before the computer's last boot, or since before the upgrade, is waited for. So is a network client, while only its server's machines answer.
+A volume that is mounted for one container of the same computer after its node has started is not seen.

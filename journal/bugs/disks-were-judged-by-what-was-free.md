@@ -16,3 +16,7 @@ The second roomiest machine counts, since a file needs two and copies go round t
 `a_job_that_no_disk_has_room_for_is_refused_with_the_estimate` required the first bug, a failure with one byte free. Its disks now also have a size of one byte.
 
 **Cost.** The estimate counts on no compression. Sparse Poisson factors compress, so a job that would just have fitted is refused or waits: the tester saw one end with 1.5 versions' room.
+
+**That cost was understated.** A second independent test (model-run) had a default fit of `generate`'s data, at rank 32, refused on 41 MB as needing 47. It stores 7.9 MB of blocks, and 0.8 MB for a version of 7.7 MB.
+Poisson versions now count half. A quarter would suit that job, but small ranks have fewer zeros, and a job that is accepted wrongly stalls for good. The estimate is still about three times that job's peak,
+so disks between the two refuse a job that the last release finished. Test: the case of four versions in `a_job_is_refused_unless_the_disks_hold_all...`.

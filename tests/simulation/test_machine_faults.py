@@ -109,7 +109,7 @@ async def test_a_job_waits_for_room_on_disks_that_are_nearly_full(world):
     await finished(world, job)
 
 
-@pytest.mark.parametrize(("versions", "fits"), [(0.001, False), (2, False), (8, True)])
+@pytest.mark.parametrize(("versions", "fits"), [(0.001, False), (2, False), (4, True), (8, True)])
 def test_a_job_is_refused_unless_the_disks_hold_all_that_it_keeps_at_once(versions, fits):
     rows = sum(len(set(labels)) for labels in zip(*inputs.ENTRIES, strict=True))
     world, size = World(0, 3, 1), max(1, int(versions * 4 * users.counting.RANK * rows))
@@ -195,14 +195,16 @@ async def test_a_small_job_tries_all_nodes_when_its_own_lose_the_mount(world):
 
 
 @scenario(machines=5)
-async def test_a_folder_that_most_machines_share_does_without_the_rest(world):
+async def test_a_folder_that_one_machine_lacks_waits_for_the_absent_and_does_without_the_bare(world):
     absent, bare = followers(world)[:2]
     world.unmounted.append(bare.machine)
     absent.kill()
-    record = await finished(world, await users.submit(world))
+    job = await users.submit(world)
+    await stalled(world, job, f"waiting for {absent.machine}")
+    absent.start()
+    record = await finished(world, job)
     assert all(source.machines is None for source in (await world.control.inputs(record)).sources)
     await users.check_margin(world)
-    absent.start()
 
 
 @pytest.mark.parametrize(("changes", "readings"), [(0, 1), (1, 2), (100, 3)])
@@ -222,3 +224,8 @@ def test_input_that_is_written_to_behind_its_time_is_read_again(changes, reading
         assert len(epochs) == readings
 
     play(story, World(0, 4, 1))
+
+
+@pytest.mark.xfail(strict=True, reason="the third reading is taken as it is")
+def test_input_that_is_written_to_during_three_readings_is_read_a_fourth_time(monkeypatch):
+    test_input_that_is_written_to_behind_its_time_is_read_again(3, 4, monkeypatch)

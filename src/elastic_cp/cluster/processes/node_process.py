@@ -23,6 +23,7 @@ from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.cluster.storage import disk
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
+from elastic_cp.tensor.input import whereabouts
 
 SWITCH_INTERVAL_S = 0.0005
 """The loop gives up the interpreter lock for each TLS record, and may wait this long to get it back."""
@@ -55,6 +56,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         on_ledger_host=plan.on_ledger_host,
         killed_for_memory=plan.killed_for_memory,
         home=f"{plan.advertise} {Path(plan.data_dir).parent.resolve()}",
+        disks=whereabouts.disks_of([each for each in config.data_folders or () if each.startswith("/")]),
     )
     disk.claim(Path(me.data_dir), me)
     log_to(Path(me.data_dir, "node.log"))

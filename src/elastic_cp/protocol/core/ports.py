@@ -147,6 +147,8 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     """Whether that is how the previous start ended."""
     home: str = ""
     """Its machine's address and data folder, which tell apart two machines with one name."""
+    disks: tuple[tuple[str, str], ...] = ()
+    """Its computer's own disks in the data folders, as `whereabouts.disks_of` gives them."""
 
 
 def fail_together(addresses: Iterable[str]) -> bool:

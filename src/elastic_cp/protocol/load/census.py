@@ -2,6 +2,8 @@
 
 The input is every file that any machine has, each counted once. A machine that is silent or cannot tell may
 hold more, so nothing is decided without it, unless the others show that the input lies in a shared place.
+A machine that has nothing there shows that not all share it. One computer's own disk, however many machines
+see it, is shared only with those that had it too. An error on a file that the others list shows sharing.
 """
 
 from collections import defaultdict
@@ -34,7 +36,7 @@ class Census:
     troubles: dict[str, Trouble]
     """By machine, also of those that the input can do without."""
     bare: frozenset[str] = frozenset()
-    """The machines that do not see the input, although it counts as shared."""
+    """The machines that do not see the input, although its files are recorded as being on all."""
 
     def whole(self) -> list[Source] | None:
         """None while a machine must be waited for. Raises InputError if waiting would not help."""
@@ -67,22 +69,35 @@ def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequenc
     unmatched = search.unmatched(patterns, copies)
 
     outside = {pattern for answer in answers.values() for pattern in answer.outside}
-    is_shared = (
+    are_alike = (
         len(listings) > 1
         and outside.issuperset(unmatched)
         and all(source.machines is None for source in sources)
-        and (
-            all(pattern in outside or objects.is_url(pattern) for pattern in searched)
-            or whereabouts.are_one(listing.whereabouts for listing in listings.values())
-        )
     )
+    open_ended = [pattern for pattern in searched if not (pattern in outside or objects.is_url(pattern))]
+    places = [listing.whereabouts for listing in listings.values()]
+    disks = {node.machine: node.disks for node in known}
+
+    def has_no_more(machine: str) -> bool:
+        if not are_alike or not open_ended:
+            return are_alike
+        if not whereabouts.are_one(places):
+            return False
+        if machine in troubles and troubles[machine].path in copies:
+            return True
+        if bare:
+            return False
+        return not all(place.disk for place in places) or any(
+            whereabouts.have_same_disks(disks.get(machine, ()), disks.get(other, ()), open_ended)
+            for other in listings
+        )
 
     def is_of_its_own(path: str) -> bool:
         return bool(search.matching(patterns, [path])) and not any(is_within(each, path) for each in copies)
 
-    unknown = {machine for machine, each in troubles.items() if not is_shared or is_of_its_own(each.path)}
-    if not is_shared and not (listings and placement.share_a_host(known)):
-        unknown |= {node.machine for node in known} - answers.keys()
+    unknown = {name for name, each in troubles.items() if not has_no_more(name) or is_of_its_own(each.path)}
+    if not (listings and placement.share_a_host(known)):
+        unknown |= {machine for machine in disks.keys() - answers.keys() if not has_no_more(machine)}
     return Census(sources, unmatched, sorted(unknown), troubles, bare)
 
 

@@ -15,6 +15,8 @@ from elastic_cp.tensor import needs
 
 VERSIONS_AT_ONCE = KEPT_VERSIONS + 2
 """With the best, and the one that is being written."""
+POISSON_SHARE = 0.5
+"""Of a version's bytes, what is stored under the Poisson loss, whose factors are mostly zeros."""
 SQUEEZED_SHARE = 0.5
 """Of a block's bytes in memory, what its stored copy takes."""
 
@@ -62,10 +64,12 @@ def check_room(view: View, by_block: Sequence[needs.Memory], shape: Sequence[int
 
 
 def _disk_bytes_a_host(view: View, by_block: Sequence[needs.Memory], shape: Sequence[int]) -> int:
-    """At the job's peak, on the host with the most blocks. It counts on no compression of the factors."""
+    """At the job's peak, on the host with the most blocks."""
     *earlier, largest = view.writer.record.ranks
     versions = 2 if view.spec.assigns else VERSIONS_AT_ONCE
     stored = needs.version_bytes(shape, sum(earlier) + versions * largest)
+    if view.spec.settings.is_poisson:
+        stored = int(POISSON_SHARE * stored)
     if not (
         is_one_host := placement.share_a_host(view.members)
     ):  # There, blocks are copied only after a failure.

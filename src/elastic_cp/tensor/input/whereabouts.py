@@ -4,7 +4,9 @@ A copy can have the same names, sizes and times. It cannot have the same time of
 unless the whole disk was cloned. A disk that belongs to one computer is also known by that computer's boot.
 """
 
+import codecs
 import os
+import re
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
@@ -12,10 +14,15 @@ import msgspec
 import xxhash
 
 from elastic_cp import objects, resources
-from elastic_cp.tensor.input.access import readable
+from elastic_cp.tensor.input.access import is_within, readable
 
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+_MOUNTS = Path("/proc/self/mountinfo")
+_MOST_DISKS = 8
 _ONE_COMPUTERS = resources.DISK_FILE_SYSTEMS + resources.MEMORY_FILE_SYSTEMS
+
+Disks = tuple[tuple[str, str], ...]
+"""Mount points, each with a hash of the computer and of what is mounted there."""
 
 
 class Whereabouts(msgspec.Struct, frozen=True, array_like=True):
@@ -42,8 +49,37 @@ def of(
             changed.append(status.st_ctime_ns)
         if is_own[status.st_dev]:
             inodes.append((status.st_dev, status.st_ino))
-    boot = _BOOT_ID.read_text() if _BOOT_ID.exists() else ""
-    return Whereabouts(_hash(changed), _hash((boot, inodes)) if inodes else "")
+    return Whereabouts(_hash(changed), _hash((_boot(), inodes)) if inodes else "")
+
+
+def disks_of(folders: Sequence[str]) -> Disks:
+    """For a node to leave behind, so that it can be asked while the node is away. It touches no mount."""
+    mounts = {"/": _hash(_boot())}
+    for line in _MOUNTS.read_bytes().split(b"\n")[:-1] if _MOUNTS.exists() else ():
+        _, _, device, root, point, *rest = line.split(b" ")
+        if rest[rest.index(b"-") + 1].decode() in _ONE_COMPUTERS:
+            mounts[os.fsdecode(codecs.escape_decode(point)[0])] = _hash((_boot(), device, root))
+    disks = _holding(tuple(mounts.items()), folders)
+    return disks if len(disks) <= _MOST_DISKS else (("/", _hash(disks)),)
+
+
+def have_same_disks(one: Disks, other: Disks, patterns: Sequence[str]) -> bool:
+    """Whether two machines are on one computer, with the same disks wherever the patterns may lead."""
+    roots = [re.sub(r"/[^/]*[*?[].*", "", pattern) or "/" for pattern in patterns]
+    return bool(one) and _holding(one, roots) == _holding(other, roots)
+
+
+def _holding(disks: Disks, folders: Sequence[str]) -> Disks:
+    """Those that the folders lie on, and those that are mounted within them."""
+    found = set()
+    for folder in folders:
+        found.update(sorted(disk for disk in disks if is_within(folder, disk[0]))[-1:])
+        found.update(disk for disk in disks if is_within(disk[0], folder))
+    return tuple(sorted(found))
+
+
+def _boot() -> str:
+    return _BOOT_ID.read_text() if _BOOT_ID.exists() else ""
 
 
 def stamp(path: str) -> tuple[int, int, int] | None:
