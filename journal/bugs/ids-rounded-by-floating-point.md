@@ -14,3 +14,8 @@ shorter than the number and stands among ids written in full; or one beside a ne
 vouched for another's `1.23E+07` when both were read in one run, so a neighbour must be in the same notation. An id that a spreadsheet cut to 15 digits and wrote in full shows nothing, and is still read.
 
 **Test.** `test_ids_that_lost_digits_are_refused` and `test_ids_that_kept_their_digits_are_spelled_in_full` in `tests/tensor/test_one_id.py`.
+
+**`72,0` is no longer respelled.** A second independent test (model-run) had a map's cells `0,0` and `1,0` exported as `0` and `1`, beside `0,1`. Nothing in one label tells a pair from a decimal comma,
+and a decision for each batch would spell one label in two ways in a sorted file. So the guess is gone. `72,0` stays as it is, and is refused if `72` occurs anywhere too, by the search for
+[two labels of one number](one-number-under-two-labels.md). It still matches a result's `72`, and a list that has `72` refuses it. The cost: files that mix the two spellings are refused, where the first fix joined them.
+The property test has that spelling as a hazard now. Test: `test_pairs_of_numbers_are_labels_as_they_are` in `tests/tensor/test_ordinary_tables.py`.

@@ -16,3 +16,8 @@ Only if these allow a pair does the coordinator fetch the mode's distinct labels
 **Test.** `tests/tensor/test_one_id.py`, and `test_two_spellings_that_first_meet_in_the_cluster_are_refused` in `tests/cli/test_any_form.py`.
 
 **Cost.** Four integer modes in CSV went from 207 to 293 ns a row, together with the search for shared rows.
+
+**A false alarm.** A second independent test (model-run) had routes `01` and `1` read from an unsorted file, and refused from the same file sorted by route, where no batch has both.
+Signs for each file would grow with the input, and believing any batch of mixed widths would miss lost zeros. So a file whose first rows are sorted by a few labels, one of them padded, is sampled all over when it is opened.
+A pair there settles it for the mode. A file that is sorted downwards is still refused, with `--exact-labels` as the advice.
+Test: `test_routes_that_a_sorted_file_keeps_apart_stay_apart` in `tests/tensor/test_ordinary_tables.py`.

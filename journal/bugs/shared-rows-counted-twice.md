@@ -1,6 +1,6 @@
 # Rows that two files shared were counted twice
 
-Status: fixed.
+Status: open in part.
 Cases: input-10, input-11, input-20, input-18 (the table beside its own partitions)
 
 Found by independent testing of the readers (model-run). A table beside a later part of itself gave 90,000 taps for 60,000; beside its small parts or its partitions, twice its total. `--since` switched off even the checks that existed, and
@@ -17,3 +17,22 @@ content settles it. A refusal names the line at which the other file begins.
 **Test.** `tests/tensor/test_counted_once.py`; the hazards `copy`, `part`, `whole` and `overlap` of `test_any_form.py`, also on a cluster.
 
 **Cost and limits** are in the design entry.
+
+**False alarms.** A second independent test (model-run) had ordinary files refused. 28 days of a timetable, fitted by station and hour, began with the same 140 entries. A month's partition had 24 pairs of bike and subscription
+that the file of earlier months also had. The search saw only the fitted columns, and the rows differed in their dates. `anomalies` then advised an option that it does not have.
+
+Now a landmark also keeps the other cells of its first and last row (`tensor/input/other_columns.py`). Where it seems to be found, the piece's other columns are read, and one that has neither cell rules it out.
+The comparison of openings does the same. A file counts as lying above a partition only if it has that column. The advice names `fit`, from whose result the later commands have the option.
+
+| Option | Why not |
+|---|---|
+| Hash all columns into every key | Reads columns that no fit needs, and one time in two spellings would hide a copy |
+| Go back to 256 entries | Moves the false alarm from 7 stations to 13 |
+| Let any other column decide, always | Two exports differ in their row numbers and their time of export. So running numbers, cells of different forms and timed single events are exempt |
+
+The cost: up to 12 more columns of each file's first rows are read, and a piece's other columns after a match. Untimed exports that overlap, and have a column such as the time of the export, are added up again.
+
+**A miss.** The same test had two exports of real trips, each sorted by bike, with two days in both: 2,411 trips counted twice. Only a quarter of either's first rows were shared, and a group needs all 24.
+Accepting a share of a group would have given up the bound on chance. Instead a timed file that is not in order of time has two more groups: the earliest and the latest of its first 2,048 entries.
+
+**Open.** A shuffled copy of a table of several pieces, and such exports where no time is fitted. Each has an expected failure in `tests/tensor/test_shared_rows.py`, beside the tests of the above.

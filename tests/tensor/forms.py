@@ -27,8 +27,9 @@ def java(number):
     return f"{digits[0]}.{digits[1:].rstrip('0') or '0'}E{len(digits) - 1}"
 
 
-CARDS = [str, "{}.0".format, "{},0".format, " {} ".format, java, "{:.18e}".format]
+CARDS = [str, "{}.0".format, " {} ".format, java, "{:.18e}".format]
 SPOILT = {"rounded": "{:g}".format, "scientific": "{:.2E}".format, "padded": "{:012}".format}
+SPOILT["comma"] = "{},0".format
 HAZARDS = [*SPOILT, "quotes", "joined", "zeros", "one line", "copy", "part", "whole", "overlap", "serials"]
 
 

@@ -47,6 +47,14 @@ def write(path, content, **parquet_options):
     return path
 
 
+def save(path, columns):
+    """As Parquet or as CSV, by the name."""
+    if path.suffix == ".parquet":
+        return write(path, columns)
+    rows = [columns, *zip(*columns.values(), strict=True)]
+    return write(path, "".join(",".join(map(str, row)) + "\n" for row in rows))
+
+
 def cut_finely(monkeypatch):
     """Gives files of a few kilobytes the many pieces and blocks of large ones."""
     for name, size in {"SMALLEST_PIECE_BYTES": 1100, "BLOCK_BYTES": 600, "SMALL_BLOCK_BYTES": 600}.items():

@@ -57,7 +57,6 @@ def test_ids_that_lost_digits_are_refused(tmp_path, cells):
     ("cells", "ids"),
     [
         (["1.2345001E7", "1.2345E7", "12345001"], [12345001, 12345000]),
-        (["1072,0", "1072", "7,00"], [1072, 7]),
         (["1e+05", "1.2e+07", "12000001"], [100000, 12000000, 12000001]),
         (["1.2345678e+07", "1.234567e+07"], [12345678, 12345670]),
         (["1.2E+3", "1200"], [1200]),
@@ -139,7 +138,9 @@ def test_lost_zeros_are_noticed_late_in_a_run_of_small_files(tmp_path, monkeypat
         size(tmp_path)
 
 
-@pytest.mark.parametrize(("one", "other"), [("4120.1", "4120.10"), ("7", "007"), ("007", "07")])
+@pytest.mark.parametrize(
+    ("one", "other"), [("4120.1", "4120.10"), ("7", "007"), ("007", "07"), ("1072,0", "1072"), ("7", "7,00")]
+)
 def test_two_spellings_that_first_meet_deep_in_the_input_are_refused(tmp_path, monkeypatch, one, other):
     cut_finely(monkeypatch)
     save(tmp_path / "a.csv", ["Elm"] * 300 + [one])

@@ -7,8 +7,10 @@ import json
 import pytest
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.inspection import inspect
+from elastic_cp.tensor.source import InputOptions
 
-from .reading_support import read, write
+from .reading_support import cut_finely, read, save, write
 
 
 @pytest.mark.parametrize("marker", ["00000000", "0x0", "+0", "-0", "00.0", "0E12", "01", "1E0"])
@@ -63,3 +65,34 @@ def test_adjacent_ditto_marks_lose_no_row_in_a_file_with_line_breaks_in_cells(tm
     except InputError:
         return
     assert len(found.rows) == 50
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_a_file_for_each_hour_may_list_its_stations_in_order(tmp_path, suffix):
+    for hour in range(4):
+        table = {"day": ["Mon"] * 3000, "hour": [hour] * 3000, "station": range(1, 3001)}
+        save(tmp_path / f"{hour}.{suffix}", table | {"count": [(n * (hour + 2)) % 97 for n in range(3000)]})
+    assert len(read(tmp_path).rows) == 12_000
+
+
+def test_pairs_of_numbers_are_labels_as_they_are(tmp_path):
+    cells = ["0,0", "0,1", "1,0", "12,00"]
+    path = write(tmp_path / "a.parquet", {"cell": cells, "stop": list("aabb")})
+    assert [row[0] for row in read(path).rows] == cells
+    assert [row[0] for row in read(path, leave_out={"cell": ["1,0"]}).rows] == ["0,0", "0,1", "12,00"]
+
+
+def test_an_id_with_a_decimal_comma_is_not_passed_over_by_a_list(tmp_path):
+    path = write(tmp_path / "a.csv", "card;stop\n1072,0;a\n1073,0;b\n")
+    with pytest.raises(InputError, match="--strip-zeros"):
+        read(path, leave_out={"card": ["1072"]})
+    assert read(path, leave_out={"card": ["1072"]}, strip_zeros=True).dropped == 1
+
+
+def test_routes_that_a_sorted_file_keeps_apart_stay_apart(tmp_path, monkeypatch):
+    cut_finely(monkeypatch)
+    rows = "".join(f"{route},c{n % 9}\n" for route in ("01", "02", "1", "2") for n in range(900))
+    write(tmp_path / "a.csv", "route,card\n" + rows)
+    write(tmp_path / "b.csv", "route,card\n1,c1\n2,c2\n")
+    found = inspect([str(tmp_path)], InputOptions.for_new_job({}))
+    assert found.modes[0].size == 4

@@ -13,7 +13,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_numpy, is_text, text_array
 from elastic_cp.tensor.float_ids import ROUNDED, SPOILT
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.spellings import as_read, without_idle_zeros
+from elastic_cp.tensor.spellings import as_read, without_comma_and_zeros, without_idle_zeros
 
 _SIEVE_PLACES = 1 << 20
 _UNPADDED = np.uint64(1 << 63)
@@ -31,7 +31,7 @@ def refuse_rounded(mode: str, labels: Sequence[str]) -> None:
 
 def packed(labels: Sequence[str]) -> str:
     """Each label counts as it is written, as the readers would spell it, and as an integer."""
-    spelled = as_read(text_array(labels))
+    spelled = without_comma_and_zeros(as_read(text_array(labels)))
     texts = spelled.to_pylist()
     numbers = [int(label) for label in texts if re.fullmatch("-?0*[0-9]{1,19}", label)]
     integers = np.array([number for number in numbers if abs(number) < 2**63], np.int64)
@@ -48,6 +48,7 @@ def among(column: pa.Array, listed: str, *, but_for_zeros: bool = False) -> np.n
     if pa.types.is_dictionary(column.type):
         return among(column.dictionary, listed, but_for_zeros=but_for_zeros).take(as_numpy(column.indices))
     if but_for_zeros and is_text(column.type):
+        column = without_comma_and_zeros(column)
         return _found(without_idle_zeros(column), listed, _UNPADDED)
     return _found(column, listed, None)
 

@@ -1,4 +1,4 @@
-"""One number under two labels, such as `007` and `7` or `4120.1` and `4120.10`, anywhere in the input.
+"""One number under two labels, anywhere in the input: `007` and `7`, `4120.1` and `4120.10`, `72,0` and `72`.
 
 The two may be read on different machines. So each batch reports a few signs, and only if those allow such a
 pair are the mode's distinct labels searched. `07` and `7` side by side are two ids, as their writer meant.
@@ -14,16 +14,26 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Mode, Numerals, Seen
-from elastic_cp.tensor.spellings import TWO_SPELLINGS, first_bytes, fractions_in, words_of
+from elastic_cp.tensor.spellings import (
+    COMMA_AND_ZEROS,
+    TWO_SPELLINGS,
+    first_bytes,
+    fractions_in,
+    holds_byte,
+    words_of,
+)
 
 _DIGITS = "^[0-9]+$"
-_IDLE_FRACTION = r"^(-?[0-9]+\.[0-9]*[1-9])0+$"
+_IDLE_FRACTION = rf"^(-?[0-9]+\.[0-9]*[1-9])0+$|{COMMA_AND_ZEROS}"
 
 
 def signs_in(mode: Mode, column: pa.Array) -> Numerals | None:
     words = words_of(column)
     firsts = first_bytes(words)
     numeric, idle = firsts - np.uint8(ord("0")) <= 9, any(label[-1] == "0" for label in fractions_in(words))
+    idle = idle or (
+        holds_byte(words, b",") and pc.any(pc.match_substring_regex(words, COMMA_AND_ZEROS)).as_py()
+    )
     if not numeric.any():
         return Numerals(mode.name, idle_fractions=True) if idle else None
     lengths = as_numpy(pc.binary_length(words))
@@ -46,7 +56,8 @@ class PairSearch:
         shortest = min((each.shortest for each in signs if each.shortest), default=0)
         longest = max((each.longest_padded for each in signs), default=0)
         self._mode, self._fractions = mode, any(each.idle_fractions for each in signs)
-        self._width = longest if shortest < longest and not any(each.are_apart for each in signs) else 0
+        are_apart = mode.keeps_zeros_apart or any(each.are_apart for each in signs)
+        self._width = longest if shortest < longest and not are_apart else 0
         self._odd: list[pa.Array] = []
 
     @property
@@ -65,12 +76,12 @@ class PairSearch:
         others = odd.take(pc.index_in(_keys(texts), _keys(odd)))
         if (row := _first(pc.not_equal(others, texts))) is not None:
             one, other = others[row].as_py(), texts[row].as_py()
-            joining = "" if "." in one else ". --strip-zeros joins them"
+            joining = "" if not (one + other).isdecimal() else ". --strip-zeros joins them"
             raise InputError(f"column {self._mode.source!r}: {one!r} and {other!r} {TWO_SPELLINGS}{joining}")
 
     def _numbers(self, labels: Labels) -> pa.Array:
         texts = labels.as_text().to_arrow().cast(pa.large_string())
-        kinds = [_DIGITS] * bool(self._width) + [r"^-?[0-9]+\.[0-9]+$"] * self._fractions
+        kinds = [_DIGITS] * bool(self._width) + [r"^-?[0-9]+([.,][0-9]+)?$"] * self._fractions
         return texts.filter(pc.match_substring_regex(texts, "|".join(kinds)))
 
 
@@ -83,8 +94,8 @@ def refuse_pairs(modes: Sequence[Mode], labels: Iterable[Labels | None], seen: S
 
 
 def _keys(texts: pa.Array) -> pa.Array:
-    bare = pc.replace_substring_regex(texts, _IDLE_FRACTION, r"\1")
-    return pc.if_else(pc.ascii_is_decimal(texts), pc.ascii_ltrim(texts, "0"), bare)
+    bare = pc.replace_substring_regex(texts, _IDLE_FRACTION, r"\1\2\3")
+    return pc.if_else(pc.ascii_is_decimal(bare), pc.ascii_ltrim(bare, "0"), bare)
 
 
 def _first(flags: pa.Array) -> int | None:

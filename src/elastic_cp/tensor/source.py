@@ -16,6 +16,8 @@ from elastic_cp.tensor.calendar import DayHours, joined_hours
 DateOrder = Literal["dmy", "mdy", "ymd"]
 Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
+OtherCells = tuple[tuple[str, str, str], ...]
+"""Columns that are not fitted, each with two rows' cells. input/other_columns.py explains them."""
 
 MOST_MODES = 8
 MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "null", "None", "\\N")
@@ -144,6 +146,10 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     unrepeated: Unrepeated | None = None
     counts_rows: bool = False
     """The column's first cells go up by one, from 0 or 1. In joined files they may begin again in each."""
+    is_constant: bool = False
+    """The file has one label. That is looked into only if another column `counts_rows`."""
+    keeps_zeros_apart: bool = False
+    """The file has a pair like `07` and `7`, far from each other since it is sorted."""
 
 
 class Mode(msgspec.Struct, frozen=True, kw_only=True):
@@ -167,6 +173,8 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     """The column has only times of day."""
     as_hex: bool = False
     """The labels are bytes that are not text."""
+    keeps_zeros_apart: bool = False
+    """Some file does, so such pairs are two labels."""
     evidence: Evidence | None = None
     """`merge_schemas` removes it."""
 
@@ -191,6 +199,7 @@ class Landmark(msgspec.Struct, frozen=True, array_like=True):
     """The entries are single events, with times that are not those of slots."""
     windows: tuple[int, ...]
     groups: bytes
+    other_cells: OtherCells = ()
 
 
 class Schema(msgspec.Struct, frozen=True, kw_only=True):
@@ -272,3 +281,5 @@ class Batch:
     seen: Seen = NOTHING_SEEN
     seconds: Mapping[str, np.ndarray] = field(default_factory=dict)
     """Each row's local time, for the modes that are made from times."""
+    others: Mapping[str, pa.Array] = field(default_factory=dict)
+    """Columns that were asked for besides, as the file has them."""

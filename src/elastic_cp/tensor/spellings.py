@@ -15,8 +15,9 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 
 TWO_SPELLINGS = "may be the same ids; write them alike, or say --exact-labels to keep them apart"
 _WITH_FRACTION = r"^-?[0-9]+\.[0-9]*[1-9]0*$"
-_WITH_ZEROS = r"^(-?[0-9]+)(?:\.0+|,00?|,00000*)$|^(-?[0-9]{4,}),000$"
-"""`1,000` is a thousand."""
+_WITH_ZEROS = r"^(-?[0-9]+)\.0+$"
+COMMA_AND_ZEROS = r"^(-?[0-9]+),(?:00?|00000*)$|^(-?[0-9]{4,}),000$"
+"""A whole number with a decimal comma, or a pair such as a map's cell. `1,000` is a thousand."""
 
 
 def trimmed(texts: pa.Array) -> pa.Array:
@@ -53,7 +54,7 @@ def with_whole_numbers(column: pa.Array, *, wary: bool = True) -> pa.Array:
         long = words.filter(pc.match_substring_regex(words, float_ids.LONG_WITH_ZEROS))
         if float_ids.are_rounded(long.to_pylist()):
             return words
-        words = pc.replace_substring_regex(words, _WITH_ZEROS, r"\1\2")
+        words = pc.replace_substring_regex(words, _WITH_ZEROS, r"\1")
         found = pc.match_substring_regex(words, float_ids.ANY_EXPONENT)
         if not (short := words.filter(found).to_pylist()):
             return words
@@ -61,7 +62,7 @@ def with_whole_numbers(column: pa.Array, *, wary: bool = True) -> pa.Array:
         return pc.replace_with_mask(words, found, text_array(float_ids.in_full(short, longest)))
 
     def respell_trustingly(words: pa.Array) -> pa.Array:
-        words = pc.replace_substring_regex(words, r"^(-?[0-9]+)\.0+$", r"\1")
+        words = pc.replace_substring_regex(words, _WITH_ZEROS, r"\1")
         found = pc.match_substring_regex(words, float_ids.WITH_EXPONENT)
         exact = list(map(float_ids.in_full_before_fifth_edition, words.filter(found).to_pylist()))
         return pc.replace_with_mask(words, found, text_array(exact)) if exact else words
@@ -78,6 +79,10 @@ def without_idle_zeros(column: pa.Array) -> pa.Array:
     if (words := words_of(column)) is not column:
         return _by_word(column, strip)
     return strip(words) if (_ends(words)[0] == ord("0")).any() else words
+
+
+def without_comma_and_zeros(texts: pa.Array) -> pa.Array:
+    return pc.replace_substring_regex(texts, COMMA_AND_ZEROS, r"\1\2") if holds_byte(texts, b",") else texts
 
 
 def as_read(texts: pa.Array) -> pa.Array:
@@ -113,7 +118,7 @@ def same_number(fractions: Iterable[str]) -> tuple[str, str] | None:
 
 def loosely(texts: pa.Array) -> pa.Array:
     """A key for labels that are probably one id: it also ignores case, idle zeros and a UUID's dashes."""
-    keys = pc.utf8_lower(without_idle_zeros(as_read(texts.cast(pa.string()))))
+    keys = pc.utf8_lower(without_idle_zeros(without_comma_and_zeros(as_read(texts.cast(pa.string())))))
     for spelling, meaning in (
         (r"^(-?[0-9]+\.[0-9]*[1-9])0+$", r"\1"),
         (r"^(\w{8})-(\w{4})-(\w{4})-(\w{4})-(\w{12})$", r"\1\2\3\4\5"),

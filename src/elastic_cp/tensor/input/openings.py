@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import decoded
-from elastic_cp.tensor.input import overlaps, small_files
+from elastic_cp.tensor.input import other_columns, overlaps, small_files
 from elastic_cp.tensor.input.columns.rows import batches
 from elastic_cp.tensor.input.columns.samples import spread_pieces
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Table
@@ -29,11 +29,13 @@ _LIKELY_ORDERS: tuple[DateOrder, ...] = ("dmy", "mdy")
 
 def of_file(table: Table, file: InputFile, schema: Schema, options: InputOptions) -> Schema:
     marks: list[Landmark] = []
+    also = other_columns.names_in(table, schema)
     opened, unfiltered = schema, replace(options, since=None, until=None, leave_out=())
     for ordered in _in_each_order(schema):
         count = len(marks)
         with suppress(InputError):
-            first = next(batches(table, 0, ordered, unfiltered, _any_value, most=_OPENING_ROWS), None)
+            found = batches(table, 0, ordered, unfiltered, _any_value, most=overlaps.FIRST_ROWS, also=also)
+            first = next(found, None)
             opened = opened if opened.opening or not first else _with_opening(schema, first)
             if first and not options.may_drop_rows:
                 marks += overlaps.landmarks(first, schema, [file], [len(first.values)])
@@ -53,7 +55,9 @@ def of_run(
     marks: list[Landmark] = []
     for ordered in _in_each_order(schema):
         with suppress(InputError):
-            found = list(batches(table, 0, ordered, options, _any_value))
+            found = list(
+                batches(table, 0, ordered, options, _any_value, also=other_columns.names_in(table, schema))
+            )
             if (rows := small_files.rows_by_file(found, lines)) is None:
                 return None
             marks += overlaps.landmarks(found[0], schema, files, rows)
@@ -76,9 +80,9 @@ def _in_each_order(schema: Schema) -> Iterator[Schema]:
 
 def _first_kept(table: Table, schema: Schema, options: InputOptions) -> Batch | None:
     """The first batch with enough rows, or else the fullest. A large file is tried in several places."""
-    fullest = None
+    fullest, also = None, other_columns.names_in(table, schema)
     for piece, wanted in spread_pieces(table):
-        for batch in batches(table, piece, schema, options, _any_value, most=BATCH_ROWS):
+        for batch in batches(table, piece, schema, options, _any_value, most=BATCH_ROWS, also=also):
             if len(batch.values) >= _OPENING_ROWS:
                 return batch
             fullest = max(fullest or batch, batch, key=lambda each: len(each.values))
@@ -89,11 +93,16 @@ def _first_kept(table: Table, schema: Schema, options: InputOptions) -> Batch | 
 
 def _with_opening(schema: Schema, first: Batch) -> Schema:
     """Times count by date and hour, since one week's timetable has the same hours as the next's."""
-    if len(first.values) < _FEWEST_OPENING_ROWS:
+    values = first.values[
+        : _OPENING_ROWS if first.kept_at is None else first.kept_at.searchsorted(_OPENING_ROWS)
+    ]
+    if len(values) < _FEWEST_OPENING_ROWS:
         return schema
     columns = sorted(zip(schema.modes, first.labels, strict=True), key=lambda pair: pair[0].name.lower())
-    entries = [decoded(column).cast(pa.string()).to_pylist() for _, column in columns]
-    entries += [(first.seconds[mode.name] // _DAY_S).tolist() for mode, _ in columns if mode.time_part]
-    opening = xxhash.xxh3_64_hexdigest(repr((entries, first.values.astype(float).tolist())).encode())
-    is_long = bool(np.count_nonzero(first.values) >= _OPENING_ROWS // 2)
+    entries = [decoded(column[: len(values)]).cast(pa.string()).to_pylist() for _, column in columns]
+    entries += [
+        (first.seconds[mode.name][: len(values)] // _DAY_S).tolist() for mode, _ in columns if mode.time_part
+    ]
+    opening = xxhash.xxh3_64_hexdigest(repr((entries, values.astype(float).tolist())).encode())
+    is_long = bool(np.count_nonzero(values) >= _OPENING_ROWS // 2)
     return replace(schema, opening=opening, opening_is_long=is_long)

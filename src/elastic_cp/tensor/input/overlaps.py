@@ -6,7 +6,10 @@ the labels and values that are fitted, so formats, codecs, filters and readers m
 
 A landmark is found if WINDOW of its entries follow each other. A part that was picked out by some column
 lies scattered in its table, so GROUP of its entries suffice, in any order, where chance cannot explain them.
-Each landmark has two windows and two groups, since the end of a batch may cut through one.
+Each landmark has two windows and two groups, since the end of a batch may cut through one. Timed events have
+two more groups, the earliest and the latest: exports that are sorted by card share only some of their days.
+
+Entries that are not timed events can be the same in different rows, so the other columns may rule them out.
 """
 
 from collections.abc import Sequence
@@ -18,13 +21,18 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
+from elastic_cp.tensor.input import other_columns
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Batch, InputFile, Landmark, Schema
 
 WINDOW = 128
 GROUP = 24
+FIRST_ROWS = 2048
+"""Among which the earliest and the latest are chosen."""
 MOST_LANDMARKS = 512
 """They are stored with the job, and sent to every node."""
+ADD_THEM_UP = "fit with --allow-overlap to add them up"
+"""Later commands have the option from the result."""
 _REPEATS_IN_A_GROUP = 2
 """Where entries repeat more often than this, they are common enough to occur in any file."""
 _SLOT_S = 300
@@ -42,7 +50,7 @@ class Overlap(NamedTuple):
     def cause(self) -> str:
         return (
             f"here are the same entries as {self.landmark.path} begins with, so they would count twice. "
-            "Leave one of the files out, or say --allow-overlap to add them up"
+            f"Leave one of the files out, or {ADD_THEM_UP}"
         )
 
 
@@ -53,23 +61,40 @@ def landmarks(
     found, bounds = [], np.cumsum([0, *rows]).tolist()
     has_integers = any(mode.kind == "integer" and not mode.time_part for mode in schema.modes)
     dated = batch.seconds.get(schema.dated_mode.name) if schema.dated_mode else None
+    spans = {
+        file: (start, stop)
+        for file, start, stop in zip(files, bounds, bounds[1:], strict=False)
+        if start < stop
+    }
+    firsts = [slice(start, min(stop, start + 2 * WINDOW)) for start, stop in spans.values()]
+    others = other_columns.cells_of(batch.others, firsts)
     for as_text in (True, False)[: 1 + has_integers] if len(batch.values) else ():
         all_keys = _keys(batch, schema, as_text)
-        for file, start, stop in zip(files, bounds, bounds[1:], strict=False):
-            own = slice(start, min(stop, start + 2 * WINDOW))
+        for (file, (start, stop)), own, cells in zip(spans.items(), firsts, others, strict=True):
             keys, counts = all_keys[own], batch.values[own] != 0
             ends = (slice(WINDOW), slice(-WINDOW, None)) if len(keys) >= WINDOW else ()
             windows = {
                 int(keys[e].sum()) for e in ends if len(set(keys[e][counts[e]].tolist())) >= WINDOW // 2
             }
             is_timed = dated is not None and bool((dated[own] % _SLOT_S).any())
-            distinct = list(dict.fromkeys(_short(keys[counts]).tolist()))
-            has_groups = len(distinct) >= GROUP and (is_timed or file.partitions)
-            groups = np.array(distinct[:GROUP] + distinct[-GROUP:] if has_groups else [], "<u4").tobytes()
+            groups = _groups(keys[counts]) if is_timed or file.partitions else b""
+            if is_timed and dated is not None:
+                some = start + np.flatnonzero(batch.values[start : min(stop, start + FIRST_ROWS)])
+                if (np.diff(dated[some]) < 0).any():
+                    groups += _groups(all_keys[some[dated[some].argsort(kind="stable")]])
             if windows or groups:
                 home = file.path, file.fingerprint, file.partitions
-                found.append(Landmark(*home, as_text, is_timed, tuple(sorted(windows)), groups))
+                found.append(
+                    Landmark(
+                        *home, as_text, is_timed, tuple(sorted(windows)), groups, () if is_timed else cells
+                    )
+                )
     return tuple(found)
+
+
+def _groups(keys: np.ndarray) -> bytes:
+    distinct = list(dict.fromkeys(_short(keys).tolist()))
+    return np.array(distinct[:GROUP] + distinct[-GROUP:] if len(distinct) >= GROUP else [], "<u4").tobytes()
 
 
 def chosen(schemas: Sequence[Schema], merged: Schema) -> tuple[Landmark, ...]:
@@ -84,9 +109,16 @@ def chosen(schemas: Sequence[Schema], merged: Schema) -> tuple[Landmark, ...]:
 
 
 def first_overlap(
-    batch: Batch, schema: Schema, files: Sequence[InputFile], rows: Sequence[int]
+    batch: Batch,
+    schema: Schema,
+    files: Sequence[InputFile],
+    rows: Sequence[int],
+    unfitted: other_columns.Piece | None = None,
 ) -> Overlap | None:
-    """Where another file's landmark is, among the files that have so many `rows` each in the batch."""
+    """Where another file's landmark is, among the files that have so many `rows` each in the batch.
+
+    Without `unfitted` that is only a suspicion.
+    """
     if not schema.landmarks or len(batch.values) < GROUP:
         return None
     keys, ends = _keys(batch, schema, schema.landmarks[0].as_text), np.cumsum(rows)
@@ -95,19 +127,26 @@ def first_overlap(
     def file_at(row: int) -> InputFile:
         return files[int(ends.searchsorted(row, "right"))]
 
+    def stands(mark: Landmark) -> bool:
+        return not (unfitted and unfitted.rules_out(mark))
+
     sums = np.zeros(len(keys) + 1, np.uint64)
     np.cumsum(keys, out=sums[1:])
     for window, found in windows.rows_with(sums[WINDOW:] - sums[:-WINDOW]).items():
         for mark in windows.owners[window]:
-            for row in found:
-                if _may_repeat(file_at(row), mark):
-                    return Overlap(row, mark)
+            first = next((row for row in found if _may_repeat(file_at(row), mark)), None)
+            if first is not None and stands(mark):
+                return Overlap(first, mark)
     met = groups.rows_with(_short(keys)) if groups.owners else {}
     for mark in dict.fromkeys(mark for key in met for mark in groups.owners[key]):
         for group in np.frombuffer(mark.groups, "<u4").reshape(-1, GROUP).tolist():
             if all(key in met for key in group) and any(_may_repeat(file, mark) for file in files):
                 places = [[row for row in met[key] if _may_repeat(file_at(row), mark)] for key in group]
-                if all(places) and _is_no_chance(places, file_at(places[0][0]), mark):
+                if (
+                    all(places)
+                    and _is_no_chance(places, file_at(places[0][0]), mark, unfitted)
+                    and stands(mark)
+                ):
                     return Overlap(places[0][0], mark)
     return None
 
@@ -119,10 +158,15 @@ def _may_repeat(file: InputFile, mark: Landmark) -> bool:
     return not is_own and all(cells.get(name, cell) == cell for name, cell in file.partitions)
 
 
-def _is_no_chance(places: list[list[int]], file: InputFile, mark: Landmark) -> bool:
-    """Single events, each with its minute; or a partition's entries in a file above the partitions."""
+def _is_no_chance(
+    places: list[list[int]], file: InputFile, mark: Landmark, unfitted: other_columns.Piece | None
+) -> bool:
+    """Single events, each with its minute; or a partition's entries in a file above it, with its columns."""
     are_rare = sum(map(len, places)) <= GROUP + _REPEATS_IN_A_GROUP
-    return (mark.is_timed and are_rare) or len(file.partitions) < len(mark.partitions)
+    has_columns = (
+        mark.is_timed or not unfitted or all(unfitted.has_column(name) for name, _ in mark.partitions)
+    )
+    return (mark.is_timed and are_rare) or (len(file.partitions) < len(mark.partitions) and has_columns)
 
 
 class _Wanted:

@@ -8,7 +8,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input import overlaps
+from elastic_cp.tensor.input import other_columns, overlaps
 from elastic_cp.tensor.input.columns.doubts import advice, of_price
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
@@ -51,13 +51,16 @@ def merge_schemas(
     _refuse_lone_rows(rowless, first_file, first)
     if not is_refit:
         _refuse_overlaps(found, options)
-    modes = []
+    modes, constant = [], {mode.name.lower() for mode in first.modes}
+    constant -= {
+        mode.name.lower() for _, own in found for mode in own.modes if not _evidence(mode).is_constant
+    }
     for mode in first.modes:
         views = [(file, _alike(mode.name, {m.name: m for m in schema.modes})) for file, schema in found]
         views = [view for view in views if not _evidence(view[1]).blank] or views
         if fitted is None:
             _refuse_nearly_unique(views, first)
-            _refuse_row_numbers(views, first)
+            _refuse_row_numbers(views, first, constant)
         if not is_refit:
             _refuse_two_spellings(views)
             _refuse_two_labels_of_one_meaning(views)
@@ -101,11 +104,15 @@ def _refuse_overlaps(found: Found, options: InputOptions) -> None:
     So do a table and the first of the parts that it was split into.
     """
     seen: dict[object, InputFile] = {}
+    cells = {file: schema.landmarks[0].other_cells if schema.landmarks else () for file, schema in found}
     for file, schema in found:
         suffix = table_suffix(file.path)
         stem = file.path[: file.path.lower().rindex(suffix)] if suffix else file.path
         for key in [stem, *([(schema.opening, file.partitions)] if schema.opening else [])]:
-            if table_suffix((other := seen.setdefault(key, file)).path) != suffix:
+            other = seen.setdefault(key, file)
+            if key != stem and other_columns.differ(cells[file], cells[other]):
+                continue
+            if table_suffix(other.path) != suffix:
                 raise InputError(
                     f"{other.path} and {file.path} look like one table in two formats, whose entries would "
                     f"count twice; name one kind, as in '{os.path.dirname(file.path)}/*{suffix}'"
@@ -113,7 +120,7 @@ def _refuse_overlaps(found: Found, options: InputOptions) -> None:
             if key != stem and other != file and schema.opening_is_long and not options.allow_overlap:
                 raise InputError(
                     f"{other.path} and {file.path} begin with the same entries, so one may be a copy or a "
-                    "part of the other. Leave it out, or say --allow-overlap to add them up"
+                    f"part of the other. Leave it out, or {overlaps.ADD_THEM_UP}"
                 )
 
 
@@ -130,14 +137,15 @@ def _refuse_nearly_unique(views: _Views, schema: Schema) -> None:
     raise _no_mode(views, schema, "is nearly unique by row")
 
 
-def _refuse_row_numbers(views: _Views, schema: Schema) -> None:
-    """Unless it is one of a file's only two modes: a day's file may list its zones in order."""
+def _refuse_row_numbers(views: _Views, schema: Schema, constant: set[str]) -> None:
+    """Unless at most one other mode varies within a file: an hour's file may list its zones in order."""
     file, _ = views[0]
     enough = _ROWS_TO_JUDGE if schema.value is None else _ROWS_TO_JUDGE_WITH_VALUES
     evidence = [_evidence(mode) for _, mode in views]
     rows = sum(each.unrepeated.rows for each in evidence if each.unrepeated)
     folders = {name for name, _ in file.partitions}
     stored = [mode for mode in schema.modes if mode.source not in folders and not mode.time_part]
+    stored = [mode for mode in stored if mode.name.lower() not in constant]
     dated = schema.dated_mode is not None and schema.value is None
     if len(stored) + dated > 2 and rows >= enough and all(each.counts_rows for each in evidence):
         raise _no_mode(views, schema, "numbers the rows of each file")
@@ -158,6 +166,8 @@ def _refuse_two_spellings(views: _Views) -> None:
     if pair := same_number(homes):
         places = " and ".join(sorted({homes[label] for label in pair}))
         raise InputError(f"{places}, column {column!r}: {pair[0]!r} and {pair[1]!r} {TWO_SPELLINGS}")
+    if any(_evidence(mode).keeps_zeros_apart for _, mode in views):
+        return
     digits = [(file.path, found) for file, mode in views if (found := _evidence(mode).digits)]
     padded = {label: path for path, own in digits for label in own.padded}
     plain = {label: path for path, own in digits if not own.padded for label in own.plain}
@@ -239,5 +249,6 @@ def _merge_mode(views: _Views, options: InputOptions) -> Mode:
         time_part=modes[0].time_part if all(mode.time_part for mode in modes) else None,
         date_order=next((mode.date_order for mode in modes if mode.date_order), None),
         as_hex=any(mode.as_hex for mode in modes),
+        keeps_zeros_apart=any(_evidence(mode).keeps_zeros_apart for mode in modes),
         evidence=None,
     )

@@ -128,12 +128,21 @@ def _modes(
         mode = _with_size(table, mode, options.shape[position] if options.shape else 0)
         if part is None and mode.declared is None and not options.labels_as_written:
             evidence = _with_spellings(evidence, cells, options, are_all=len(sample[own]) >= table.rows)
+            evidence = replace(evidence, keeps_zeros_apart=samples.keeps_zeros_apart(table, own, cells))
         if not options.modes and mode.declared is None and table.first_index is None and len(cells):
             counts = options.reader_edition >= 5 and samples.counts_rows(cells, table.stored.files)
             unrepeated = samples.unrepeated(table, own, sample[own])
             evidence = replace(evidence, unrepeated=unrepeated, counts_rows=counts)
         modes.append(replace(mode, column=None if column == name else column, evidence=evidence))
+    if any(mode.evidence and mode.evidence.counts_rows for mode in modes):
+        return tuple(_with_constancy(table, mode, sample) for mode in modes)
     return tuple(modes)
+
+
+def _with_constancy(table: Table, mode: Mode, sample: dict[str, pa.Array]) -> Mode:
+    own = table.find(mode.source)
+    is_constant = samples.is_constant(table, own, sample[own])
+    return replace(mode, evidence=replace(mode.evidence or Evidence(), is_constant=is_constant))
 
 
 def _with_spellings(evidence: Evidence, cells: pa.Array, options: InputOptions, *, are_all: bool) -> Evidence:

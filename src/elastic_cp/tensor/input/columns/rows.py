@@ -1,6 +1,7 @@
 """One batch's rows on their way from a chunk, and the way back to their places in the file."""
 
-from collections.abc import Callable, Collection, Iterator
+import dataclasses
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import date
 from functools import partial
@@ -13,6 +14,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.calendar import DayHours
+from elastic_cp.tensor.input import other_columns
 from elastic_cp.tensor.input.columns import cells
 from elastic_cp.tensor.input.columns.timestamps import hours_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
@@ -34,10 +36,12 @@ def batches(
     *,
     most: int = 0,
     alone: InputFile | None = None,
+    also: Sequence[str] = (),
 ) -> Iterator[Batch]:
     """With `most`, only that many rows from the start of each small chunk.
 
     `alone` is the table's file, if its rows are to be refused where another file has them too.
+    `also` names the columns for `Batch.others`.
     """
     names = [name for mode in schema.modes for name in mode.sources] + (
         [schema.value] if schema.value else []
@@ -47,14 +51,15 @@ def batches(
     if dated and (rows := table.rows_if_outside(piece, own[dated.source], options.since, options.until)):
         yield Batch(_no_labels(schema), np.empty(0), rows, np.empty(0, np.intp))
         return
-    for chunk in table.chunks(piece, list(dict.fromkeys(own.values())), small=bool(most)):
+    unfitted = other_columns.Piece(table, piece) if alone else None
+    for chunk in table.chunks(piece, list(dict.fromkeys([*own.values(), *also])), small=bool(most)):
         named = Chunk({name: chunk.columns[own[name]][: most or None] for name in names}, chunk.place)
         for start in range(0, len(named.columns[names[0]]), BATCH_ROWS):
             some = _Rows(table, named, start, options)
             batch = some.batch(schema, first_bad)
-            if alone and (overlap := first_overlap(batch, schema, [alone], [len(batch.values)])):
+            if alone and (overlap := first_overlap(batch, schema, [alone], [len(batch.values)], unfitted)):
                 raise InputError(f"{some.place(overlap.row)}: {overlap.cause}")
-            yield batch
+            yield dataclasses.replace(batch, others=some.kept_of(chunk, also)) if also else batch
 
 
 def _no_labels(schema: Schema) -> list[pa.Array]:
@@ -111,6 +116,10 @@ class _Rows:
         return Batch(
             labels, values, *dropped, Seen(self._hours, lists, frozenset(filter(None, signs))), self._seconds
         )
+
+    def kept_of(self, chunk: Chunk, names: Sequence[str]) -> dict[str, pa.Array]:
+        rows = self._start + (np.arange(self._count) if self._kept is None else self._kept)
+        return {name: chunk.columns[name].take(as_arrow(rows)) for name in names}
 
     def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:
         gaps = {

@@ -11,7 +11,7 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text
 from elastic_cp.tensor.input.columns.cells import missing_cells
 from elastic_cp.tensor.input.formats.table import Table
 from elastic_cp.tensor.source import Digits, InputOptions, Unrepeated
-from elastic_cp.tensor.spellings import as_read
+from elastic_cp.tensor.spellings import as_read, without_idle_zeros
 
 REPEAT_SHARE = 0.05
 """A column is nearly unique if fewer of its rows than this repeat a label."""
@@ -86,6 +86,30 @@ def counts_rows(cells: pa.Array, files: int) -> bool:
         starts = numbers[np.append(True, np.diff(numbers) != 1)]
         return len(starts) <= files and bool(np.isin(starts, (0, 1)).all())
     return False
+
+
+def is_constant(table: Table, column: str, sample: pa.Array) -> bool:
+    if len(label := pc.unique(sample)) > 1:
+        return False
+    return len(sample) >= table.rows or all(
+        pc.unique(cells).equals(label) for cells in spread_rows(table, column)
+    )
+
+
+def keeps_zeros_apart(table: Table, column: str, sample: pa.Array) -> bool:
+    """Whether a file that is sorted by a column of few labels has both `07` and `7`, which no batch shows."""
+    if (
+        not is_text(sample.type)
+        or len(sample) >= table.rows
+        or len(labels := pc.unique(sample)) > _DIGITS_KEPT
+    ):
+        return False
+    changes = pc.sum(pc.not_equal(sample[1:], sample[:-1])).as_py() or 0
+    if changes >= len(labels) or not pc.any(pc.match_substring_regex(labels, "^0[0-9]+$")).as_py():
+        return False
+    labels = pc.unique(pa.concat_arrays([labels, *map(pc.unique, spread_rows(table, column))]))
+    labels = labels.cast(pa.string()).drop_null()
+    return len(pc.unique(without_idle_zeros(labels))) < len(labels)
 
 
 def digits_of(cells: pa.Array, *, are_all: bool) -> Digits | None:

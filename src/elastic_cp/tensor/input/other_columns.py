@@ -1,0 +1,114 @@
+"""What the columns that are not fitted say about two files whose fitted entries are the same.
+
+Two days of a timetable have the same stations, hours and counts, and only their dates set them apart. So a
+landmark keeps its first and its last row's other cells. Rows that have neither, in a column of that name,
+are other rows. Cells that are written in different forms prove nothing, nor does a running number.
+"""
+
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
+from elastic_cp.tensor.input.formats.table import Table
+from elastic_cp.tensor.source import MISSING, Landmark, OtherCells, Schema
+
+_MOST_COLUMNS = 12
+_LONGEST_CELL = 40
+_KINDS = (is_text, pa.types.is_integer, pa.types.is_date, pa.types.is_timestamp, pa.types.is_boolean)
+_RESPELLINGS = (
+    (r"^\s+|\s+$", ""),
+    (r"(\.[0-9]*[1-9])0+\b|[.,]0+\b", r"\1"),
+    (r"[ t]00:00:00$", ""),
+    (r"\b0+([0-9])", r"\1"),
+    (r"^t(rue)?$", "1"),
+    (r"^f(alse)?$", "0"),
+)
+
+
+def names_in(table: Table, schema: Schema) -> list[str]:
+    """Those that are worth keeping cells of. The columns of folders come first."""
+    fitted = {name.lower() for mode in schema.modes for name in (*mode.sources, schema.value) if name}
+    names = [name for name in table.types if name.lower() not in fitted and _is_plain(table.types[name])]
+    return sorted(names, key=lambda name: name in table.stored.types)[:_MOST_COLUMNS]
+
+
+def cells_of(columns: Mapping[str, pa.Array], parts: Sequence[slice]) -> list[OtherCells]:
+    """For each part of the rows. None may be empty."""
+    found: list[list[tuple[str, str, str]]] = [[] for _ in parts]
+    ends = as_arrow(np.array([(part.start, part.stop - 1) for part in parts], np.int64).ravel())
+    for name, column in columns.items():
+        with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+            column = decoded(column)
+            cells, rises = _spelled(column.take(ends)).to_pylist(), _rises(column)
+            for own, part, first, last in zip(found, parts, cells[::2], cells[1::2], strict=True):
+                is_running = rises is not None and rises[part.start : part.stop - 1].all()
+                if first and last and max(len(first), len(last)) <= _LONGEST_CELL and not is_running:
+                    own.append((name.lower(), first, last))
+    return list(map(tuple, found))
+
+
+def differ(one: OtherCells, other: OtherCells) -> bool:
+    """Whether two files begin with different rows."""
+    theirs = {name: first for name, first, _ in other}
+    pairs = ((first, theirs[name]) for name, first, _ in one if theirs.get(name, first) != first)
+    return any(len(pc.unique(_forms(text_array(pair)))) == 1 for pair in pairs)
+
+
+class Piece:
+    """The other columns of a piece that is searched. Each is read only once a landmark seems to be there."""
+
+    def __init__(self, table: Table, piece: int) -> None:
+        self._table, self._piece = table, piece
+        self._names = {name.lower(): name for name, kind in table.types.items() if _is_plain(kind)}
+        self._known: dict[str, tuple[pa.Array, set[str]]] = {}
+
+    def has_column(self, name: str) -> bool:
+        return name.lower() in self._names
+
+    def rules_out(self, mark: Landmark) -> bool:
+        return any(self._lacks(name, cells) for name, *cells in mark.other_cells if name in self._names)
+
+    def _lacks(self, name: str, wanted: Sequence[str]) -> bool:
+        if name not in self._known:
+            own, cells = self._names[name], text_array([])
+            with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+                chunks = self._table.chunks(self._piece, [own])
+                parts = [_spelled(pc.unique(decoded(chunk.columns[own]))) for chunk in chunks]
+                cells = pc.unique(pa.concat_arrays([cells, *parts]))
+            self._known[name] = cells, set(pc.unique(_forms(cells)).to_pylist())
+        (cells, forms), asked = self._known[name], text_array(wanted)
+        return not pc.any(pc.is_in(cells, asked)).as_py() and forms.issuperset(_forms(asked).to_pylist())
+
+
+def _is_plain(kind: pa.DataType) -> bool:
+    return any(test(kind) for test in _KINDS)
+
+
+def _spelled(cells: pa.Array) -> pa.Array:
+    """Without what one writer adds and another leaves out. Missing cells are null."""
+    texts = cells.cast(pa.string())
+    texts = pc.utf8_lower(
+        pc.if_else(pc.is_in(texts, text_array(MISSING)), pa.nulls(len(texts), pa.string()), texts)
+    )
+    for spelling, meaning in _RESPELLINGS:
+        texts = pc.replace_substring_regex(texts, spelling, meaning)
+    return texts
+
+
+def _forms(texts: pa.Array) -> pa.Array:
+    """`2025-3-17` has the form of `2024-12-1`, and `17-3-2025` has another."""
+    for run, sign in (("[0-9]{4}([-/.])", r"Y\1"), ("[0-9]+", "9"), (r"[\p{Ll}\p{Lo} ]+", "a")):
+        texts = pc.replace_substring_regex(texts, run, sign)
+    return texts
+
+
+def _rises(column: pa.Array) -> np.ndarray | None:
+    """For whole numbers: whether each row's is below the next one's."""
+    if not column.null_count and (is_text(column.type) or pa.types.is_integer(column.type)):
+        with suppress(pa.ArrowInvalid):
+            return np.diff(as_numpy(column.cast(pa.int64()))) > 0
+    return None

@@ -1,0 +1,93 @@
+"""Equal entries are the same rows only if the other columns agree; shared days are found in any order."""
+
+import random
+from datetime import date, timedelta
+
+import pytest
+
+from elastic_cp.errors import InputError
+
+from .reading_support import read, save
+from .test_counted_once import NAMES, TIMED, TWICE, UNTIMED, look, taps
+
+TIMETABLE = {"modes": ["station", "hour"], "value": "trains"}
+
+
+def columns(rows):
+    return dict(zip(NAMES, map(list, zip(*rows, strict=True)), strict=True))
+
+
+def timetable(day, planned):
+    """Its first rows ran as planned."""
+    cells = range(800)
+    table = {"date": [date(2025, 3, 1) + timedelta(day) for _ in cells], "hour": [n % 20 for n in cells]}
+    table["station"] = [f"S{n // 20}" for n in cells]
+    return table | {"trains": [1 + n % 11 + (day if n >= planned else 0) for n in cells]}
+
+
+@pytest.mark.parametrize("planned", [140, 800])
+@pytest.mark.parametrize(("days", "suffixes"), [(3, ["parquet"]), (20, ["csv"]), (4, ["csv", "parquet"])])
+def test_days_of_one_timetable_share_no_rows(tmp_path, planned, days, suffixes):
+    for day in range(days):
+        save(tmp_path / f"day-{day:02}.{suffixes[day % len(suffixes)]}", timetable(day, planned))
+    assert look(tmp_path, **TIMETABLE) == 800 * days
+    save(tmp_path / "again.csv", {name: cells[100:] for name, cells in timetable(1, planned).items()})
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, **TIMETABLE)
+
+
+@pytest.mark.parametrize("spelling", ["%Y-%m-%d 00:00:00", "%d.%m.%Y", "%d-%m-%Y", "%Y-%m-%dT00:00:00.000Z"])
+def test_a_date_in_another_spelling_or_a_running_number_sets_no_rows_apart(tmp_path, spelling):
+    table = timetable(0, 800)
+    save(tmp_path / "a.parquet", table | {"n": range(5000, 5800)})
+    part = {name: cells[300:] for name, cells in table.items()}
+    save(tmp_path / "b.csv", part | {"date": [f"{day:{spelling}}" for day in part["date"]], "n": range(500)})
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, **TIMETABLE)
+
+
+@pytest.mark.parametrize("has_column", [True, False])
+def test_a_partition_beside_the_other_months_shares_no_rows(tmp_path, has_column):
+    history = columns(taps(30_000)) | ({"month": ["2025-02"] * 30_000} if has_column else {})
+    save(tmp_path / "history.parquet", history)
+    save(tmp_path / "month=2025-03/part.parquet", columns(taps(500, 2)))
+    assert look(tmp_path, modes=["card", "fare"]) == 30_500
+
+
+def test_a_partition_beside_its_table_is_found_by_a_column_that_is_not_fitted(tmp_path):
+    rows = taps(3000)
+    save(tmp_path / "all.parquet", columns(rows))
+    part = columns([row for row in rows if row[3] == "pass"])
+    save(tmp_path / "fare=pass/part.parquet", {name: part[name] for name in NAMES[:3]})
+    with pytest.raises(InputError, match=TWICE):
+        read(tmp_path, modes=UNTIMED)
+
+
+def exports_by_card(folder, last_of_first, first_of_second):
+    rows = sorted(taps(8000), key=lambda row: row[0])
+    save(folder / "a.csv", columns([row for row in rows if row[2].day <= last_of_first]))
+    save(folder / "b.csv", columns([row for row in rows if row[2].day >= first_of_second]))
+
+
+def test_exports_that_are_sorted_by_card_are_refused_if_they_share_a_day(tmp_path):
+    exports_by_card(tmp_path, 5, 6)
+    assert look(tmp_path, modes=TIMED) == 8000
+    exports_by_card(tmp_path, 6, 6)
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=TIMED)
+
+
+@pytest.mark.xfail(strict=True, reason="without times, only entries that follow each other are looked for")
+def test_exports_that_are_sorted_by_card_are_refused_where_no_time_is_fitted(tmp_path):
+    exports_by_card(tmp_path, 6, 6)
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=UNTIMED)
+
+
+@pytest.mark.xfail(strict=True, reason="a group of entries is looked for within one batch")
+def test_a_shuffled_copy_of_a_large_table_is_refused(tmp_path):
+    rows = taps(100_000)
+    for seed in range(2):
+        save(tmp_path / f"{seed}.csv", columns(random.Random(seed).sample(rows, len(rows))))
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=TIMED)
