@@ -14,9 +14,11 @@ Cases: fits-12, fits-18a
 - Starts spread by 0.3 around the margins killed three components of eight (0.67 against 0.954). The spread is now the fourth root of the loss for each count.
 - Without momentum, six patterns in four modes reached 0.704 of 0.750, and with it 0.745.
 - Heavy slices came to the search in pieces of single events, whose noise hid the patterns (0.12 against 0.97). A half full tensor now keeps them whole.
+- An independent test (model-run) found rank 5 resting at 0.22 to 0.45 of 0.98, at 2e-8 to 2e-7 for each count. The sweeps' float32 sums were the cause, and below 2e-6 they are now in float64 (`test_poisson_finds_patterns_that_float32_sums_would_hide`).
+- It also found that one giant slice made a sparse tensor count as faint. Most slices must now be faint too (`test_one_giant_slice_does_not_make_a_sparse_tensor_faint`).
 
 **What is left** is in [its own entry](faint-tables-beyond-poisson.md).
 
 **Test.** `test_poisson_finds_faint_patterns` in tests/model/test_magnitudes.py.
 
-**Cost.** The search of such a table takes 1 to 13 core-seconds, for 1,600 to 430,000 cells. Other tensors pay one logarithm for each gauged value, once an epoch.
+**Cost.** The search of such a table takes 1 to 13 core-seconds, for 1,600 to 430,000 cells, and in float64 about 20 for 38,000. Other tensors pay one logarithm for each gauged value, once an epoch.

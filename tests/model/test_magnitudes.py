@@ -173,3 +173,19 @@ def test_huber_keeps_its_patterns_among_many_gross_outliers():
     data += (random.random(means.shape) < 0.15) * random.normal(0, 1000, means.shape)
     found = full(fitted(data, (2, 1, 1), loss="huber", rank=4).factors())
     assert np.median(np.abs(found - means)) < 0.1
+
+
+def test_poisson_finds_patterns_that_float32_sums_would_hide():
+    random = np.random.default_rng(0)
+    means = faint_table(random, 1e9, 0.02, (90, 35, 12), 5)
+    assert_as_good_as_planted(random.poisson(means).astype(float), means, rank=5)
+
+
+def test_one_giant_slice_does_not_make_a_sparse_tensor_faint():
+    cells, values = events((300, 30, 12), [2000] * 4)
+    data = np.zeros((301, 30, 12))
+    data[tuple(cells.T)] = values
+    data[300] = np.round(np.outer(data.sum(axis=(0, 2)), data.sum(axis=(0, 1))) * 10)
+    tensor = partitioned(data, (1, 1, 1))
+    replica = make_replica(tensor.problem(Settings(rank=4)), 0, tensor.blocks[0], tensor.block_margins(0))
+    assert not replica._is_faint

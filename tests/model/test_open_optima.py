@@ -9,7 +9,7 @@ from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.training.dividing import divided
 from tests.model.inprocess import Job, Partitioned
-from tests.model.planted import fitted
+from tests.model.planted import fitted, full
 from tests.model.test_magnitudes import faint_table, fit_of
 
 
@@ -79,3 +79,16 @@ def test_a_faint_table_predicts_about_as_well_as_it_fits(tmp_path):
     data = faint_counts()
     result = fit((np.argwhere(data), data.ravel()), 3, tmp_path / "out", nodes=2)
     assert result.predictive_fit > result.fit - 0.2
+
+
+@pytest.mark.xfail(strict=True, reason="heat and floors go by the loss for each count, which a giant dilutes")
+def test_a_giant_slice_hides_no_pattern():
+    for seed in (6, 7, 5):
+        random = np.random.default_rng(seed)
+        factors = [random.gamma(0.15, 1, (size, 6)) for size in (2000, 40, 24)]
+        factors = [rows / rows.sum(axis=0) for rows in factors]
+        means = full(factors) * (1e5 / 6)
+        means[0] = 1e8 * np.outer(factors[1].mean(axis=1), factors[2].mean(axis=1))
+        data = random.poisson(means).astype(float)
+        job = fitted(data, (2, 1, 1), rank=7)
+        assert job.verdict is Verdict.STOPPED or job.fit() > 0.95 * fit_of(job, data, means)

@@ -20,6 +20,9 @@ SWEEPS = (20, 200)
 VISITED = 20_000_000
 """Nonzeros, by the sweeps between those."""
 SCORING_STEPS = 3
+FAINTEST_IN_FLOAT32 = 2e-6
+"""Of loss for each count. Below it, the native loop's sums err by as much as the components differ."""
+CHUNK = 1 << 14
 
 
 class AlternatingSearcher:
@@ -36,9 +39,11 @@ class AlternatingSearcher:
             order = np.argsort(keys, kind="stable")
             starts = np.searchsorted(keys[order], np.arange(len(self._roots[mode]) + 1))
             rest = np.column_stack([each[order] for each in columns[:mode] + columns[mode + 1 :]])
-            self._by_mode.append((Cells(starts, rest.astype(np.uint32)), x[order].astype(np.float32)))
+            self._by_mode.append((Cells(starts, rest.astype(np.uint32)), x[order]))
         self._null = self._loss(self._shares)
-        self._spread = (max(self._null / float(common.values.sum(dtype=np.float64)), 0) + 1e-12) ** (1 / 4)
+        contrast = max(self._null / float(common.values.sum(dtype=np.float64)), 0) + 1e-12
+        self._is_wide = contrast < FAINTEST_IN_FLOAT32
+        self._spread = contrast ** (1 / 4)
         """Of a random start around the margins: about the patterns' own. With more, some components die."""
 
     def run(
@@ -76,9 +81,11 @@ class AlternatingSearcher:
 
     def _sweep(self, factors: list[Array]) -> list[Array]:
         for mode, (cells, x) in enumerate(self._by_mode):
-            others = [rows.astype(np.float32) for rows in factors[:mode] + factors[mode + 1 :]]
+            kind = np.float64 if self._is_wide else np.float32
+            others = [rows.astype(kind) for rows in factors[:mode] + factors[mode + 1 :]]
             gram = np.asarray(math.prod(rows.T.astype(np.float64) @ rows for rows in others))
-            factors[mode] = faint.nonnegative(gram, cells.sum_into_slices(x, others), factors[mode])
+            sums = _wide_sums(cells, x, others) if self._is_wide else cells.sum_into_slices(x, others)
+            factors[mode] = faint.nonnegative(gram, sums, factors[mode])
             if mode:
                 lengths = np.linalg.norm(factors[mode], axis=0)
                 factors[mode], factors[0] = factors[mode] / lengths, factors[0] * lengths
@@ -89,3 +96,17 @@ class AlternatingSearcher:
         rows = np.repeat(slice_totals(self._common)[:, None] / rank, rank, axis=1)
         shared = [each.astype(np.float32) for each in shared]
         return float(faint.refitted(self._common, 1.0, rows, shared, SCORING_STEPS)[1].sum())
+
+
+def _wide_sums(cells: Cells, x: Array, others: list[Array]) -> Array:
+    """`Cells.sum_into_slices` in float64."""
+    sums = np.zeros((len(cells.starts) - 1, others[0].shape[1]))
+    for first in range(0, len(x), CHUNK):
+        run = slice(first, first + CHUNK)
+        terms = x[None, run] * others[0].T.take(cells.indices[run, 0], axis=1)
+        for rows, indices in zip(others[1:], cells.indices[run, 1:].T, strict=True):
+            terms *= rows.T.take(indices, axis=1)
+        starts = np.clip(cells.starts - first, 0, terms.shape[1])
+        used = starts[:-1] < starts[1:]
+        sums[used] += np.add.reduceat(terms, starts[:-1][used], axis=1).T
+    return sums

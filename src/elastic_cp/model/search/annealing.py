@@ -21,7 +21,7 @@ from elastic_cp.model.search.alternating import AlternatingSearcher
 from elastic_cp.model.search.grouping import Grouping
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample
 from elastic_cp.model.search.tournament import Trial
-from elastic_cp.model.solvers.faint import FAINT
+from elastic_cp.model.solvers.faint import FAINT, most_are_faint
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.slice_rows import slice_totals
 
@@ -53,14 +53,16 @@ class AnnealingSearcher:
         margins = [margin / unit for margin in margins]
         self._problem, self._whole = problem, validation.values.sum() > 0.99 * problem.totals.nnz
         self._common = _Oven(problem, Grouping(validation, margins, None), 1.0)
-        self._null = float(self._common.null_losses(validation).sum())
+        nulls = self._common.null_losses(validation)
+        self._null = float(nulls.sum())
         x = validation.values[validation.values > 0].astype(np.float64)
         unexplained = (self._null - x @ (1 - np.log(x))) / (x.sum() + 1e-30)
         self._common.contrast = self._contrast = float(np.clip(unexplained, 1e-9, 1))
         self._plain = _Oven(problem, Grouping(training, margins, None), self._contrast)
         self._scoring_memory = 2 * self._plain.memory
         self._alternating = None
-        if len(x) and len(training.values) and unexplained < FAINT and not problem.settings.ridge:
+        may_be_faint = len(x) and len(training.values) and unexplained < FAINT and not problem.settings.ridge
+        if may_be_faint and most_are_faint(validation, 1.0, nulls):
             self._alternating = AlternatingSearcher(problem.settings.rank, training, validation, margins)
 
     @functools.cached_property

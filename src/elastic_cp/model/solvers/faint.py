@@ -27,6 +27,18 @@ CHUNK = 1 << 16
 TINY = 1e-300
 
 
+def most_are_faint(block: Block, unit: float, nulls: Array) -> bool:
+    """Of the leading slices, which have these losses under the null model, as the kernel gives them.
+
+    The tensor's own ratio does not tell, since one giant slice that follows the margins makes any look faint.
+    """
+    cells = Cells.of_slices(block, 0, len(nulls))
+    x = block.values[: len(cells.indices)] / np.float64(unit)
+    totals = cells.per_slice(x)
+    deviances = nulls - cells.per_slice(x * (1 - np.log(x + TINY)))
+    return bool(np.mean(deviances[totals > 0] < 10 * FAINT * totals[totals > 0]) >= 0.5)
+
+
 def refitted(
     block: Block, unit: float, rows: Array, shared: Sequence[Array], steps: int
 ) -> tuple[Array, Array]:

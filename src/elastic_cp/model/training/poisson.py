@@ -206,7 +206,8 @@ class PoissonReplica:
             return False
         total = float(values.sum(dtype=np.float64))
         saturated = saturated_loss(loss_of(self._problem), values) + total * math.log(self._unit)
-        return bool(self._rough_nulls.sum() * self._unit - saturated < faint.FAINT * total)
+        is_faint = bool(self._rough_nulls.sum() * self._unit - saturated < faint.FAINT * total)
+        return is_faint and faint.most_are_faint(self._block, self._unit, self._rough_nulls)
 
     @functools.cached_property
     def _nulls(self) -> Array:
