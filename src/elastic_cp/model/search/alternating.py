@@ -82,7 +82,7 @@ class AlternatingSearcher:
     def _sweep(self, factors: list[Array]) -> list[Array]:
         for mode, (cells, x) in enumerate(self._by_mode):
             kind = np.float64 if self._is_wide else np.float32
-            others = [rows.astype(kind) for rows in factors[:mode] + factors[mode + 1 :]]
+            others: list[Array] = [rows.astype(kind) for rows in factors[:mode] + factors[mode + 1 :]]
             gram = np.asarray(math.prod(rows.T.astype(np.float64) @ rows for rows in others))
             sums = _wide_sums(cells, x, others) if self._is_wide else cells.sum_into_slices(x, others)
             factors[mode] = faint.nonnegative(gram, sums, factors[mode])
