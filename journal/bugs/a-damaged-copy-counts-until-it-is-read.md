@@ -12,3 +12,15 @@ Cases: none; from the project's records (fault-tests.md, finding 4)
 **What cannot be.** If every copy but the damaged one is lost between two readings, the file is gone. Reading more often shortens that time and never closes it. It is the loss of every copy, which is not promised against. The job stalls, and nothing damaged is ever used.
 
 **Cost.** A repair reads each affected file once more on each of its holders.
+
+## The fix missed three machines, and was mended
+
+Independent testing of this fix (model-run) drained one of three machines whose two fellows had damaged copies. It was called safe, and after its replacement the job could not be exported.
+
+**Cause.** Copies were read only for a file with too few. Two machines are asked for two copies, so nothing was wanting. A file with a spare copy had the same gap.
+
+**Fix.** The reading now goes by what happened: a file has a holder, found or recorded, that is no longer usable. A drain counts only copies whose reading succeeded; before, a failed request to read was ignored. The leader remembers what was read in each generation of the membership, or a machine that stays drained would have everything read every 2 minutes.
+
+**Test.** The first three of `tests/simulation/test_replacing_machines.py`.
+
+**Cost.** On three machines too, a loss or a drain has every file read once on each remaining holder. While a drained machine runs, its files are read again whenever a node comes or goes.

@@ -14,3 +14,15 @@ Cases: t3-1
 `alive` in the JSON stays what it was, since such a node does work and serve. So a script must also wait for `catching_up` to be false. The case's script went by `alive`; a copy of it reads the word `up` from `status`, which is the sign that the find names.
 
 **Test.** `machines_that_are_wiped_in_turn_as_soon_as_all_are_up_lose_nothing` and `a_node_that_cannot_catch_up_says_for_which_job` in `tests/simulation/test_repair.py`.
+
+## The fix was broken, and mended
+
+Independent testing of this fix (model-run) found two more ways to be `up` too soon.
+
+**During an upload.** A record names its uploads only when all are sent, and one without files counted as whole. Three machines were wiped in turn during one upload; `submit` succeeded, and no disk had its first pieces. Now a node that starts during an upload is catching up until that has ended and its files have their copies. The client tells the leader of the job before it sends anything, since the leader's own scan may come 5 s later. The case's script kept its client paused until all were up, which now never comes; a copy of it resumes the client after 40 s without `up`.
+
+**After `drain --undo`.** On three machines, the count made during the drain asked for two copies, and still stood for the empty replacement. An undo now counts as the node's coming.
+
+**Test.** `wiped_in_turn_when_all_are_up_lose_no_upload` and `a_replacement_whose_drain_is_undone` in `tests/simulation/test_replacing_machines.py`.
+
+**Cost.** An upload whose client has died keeps such a node catching up until the job is deleted, by the leader or by hand. An upload takes one more request.

@@ -16,3 +16,9 @@ Cases: design-3
 **Result.** In the same case on a loaded machine, `status` took 1 s, and the leader did not change. etcd still peaked at 1.8 GB. That grew with the submissions, by 4.5 MB a job, so it is probably the writes that etcd keeps in its log.
 
 **What stays.** `jobs` and a new leader read every record once. When a node comes or goes, every job's files are counted.
+
+## The fix caused a bug, which was mended
+
+Independent testing of this fix (model-run) made one folder of one job unlistable. The node's answer to the audit then failed as a whole, and a missing answer added nothing to the sums, which so never changed. Another job's lost files were not back after 250 s.
+
+Now a folder that cannot be listed counts as lost, and the rest is answered. If a live node gives no answer at all, every job is looked at in that audit, at the old cost in requests. Test: `what_a_node_cannot_list_hides_no_loss` in `tests/simulation/test_replacing_machines.py`.

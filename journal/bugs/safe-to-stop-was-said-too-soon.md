@@ -19,3 +19,9 @@ Cases: history-1, storage-2, operator-1, operator-10, design-6, t3-4
 **Test.** `tests/simulation/test_drains.py` destroys each machine at the moment it is called safe, and looks at the disks. `tests/cli/test_draining.py` has the ledger. `test_random_drains.py` drains a machine beside the random seeds; of 440 that were run once, 364 reached "safe", and none too soon.
 
 **Cost.** A drain takes one more round of 2 s. A lone ledger host is never safe to stop. After a change of leader or a further drain, a safe machine shows as draining for some seconds.
+
+## The fix was broken, and mended
+
+Independent testing of this fix (model-run) paused the node of the only ledger host, which was drained. The JSON then had `safe_to_stop: true`. The ledger's check had left out nodes that were not alive, as if their machines had stopped, but a member votes without its node. Now it takes every drained host, and only the hosts' reports say who has stopped. Likewise, a dead node that was not drained no longer exempts its machine from the check. Test: `nor_is_it_while_its_node_is_given_up` in `tests/cli/test_draining.py`.
+
+The same testing found a drain that [ended on damaged copies](a-damaged-copy-counts-until-it-is-read.md).

@@ -16,3 +16,17 @@ Refusing is not enough, since the next job would still fit three files of four. 
 **Test.** `tests/cli/test_twins.py`, on real processes.
 
 **Cost.** A machine that changes its address or data folder within seconds joins only when its earlier self is given up. If the first machine is paused for that long as the clone starts, it is the first that is refused when it wakes.
+
+## The fix was broken, and mended
+
+Independent testing of this fix (model-run) got 21,884 of 27,339 nonzeros, converged, in two ways.
+
+**A refused twin took the name.** The manual's unit starts a refused machine again every 5 s. When the first machine rebooted or paused, the twin was judged afresh, taken for a machine that had moved, and its stand-in was dropped. The refusal had been evidence that there are two, and it was not used. Now a node that has a stand-in under its name stays refused until it is renamed, or one of the two is forgotten. It is refused at once, so its restarts no longer hold up epochs for a patience. A new leader hears heartbeats before it has read the roster, so it turns such a node out when it does.
+
+Letting the twin in, with a stand-in for the first, would also keep the count. But the name would then change hands at each reboot, under jobs that have listed files by it.
+
+**Twins behind one address** had the same `home`. It now has the machine's first port too, and a second stand-in at one address is named with its port.
+
+**Test.** `tests/simulation/test_namesakes.py`, and the refusal in `tests/cli/test_twins.py` at the first machine's own address.
+
+**Cost.** If the wrong one of the two was refused, stopping the other is not enough: it must be forgotten too.

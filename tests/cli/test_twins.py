@@ -37,6 +37,16 @@ def test_the_second_is_refused_and_waited_for_until_it_has_its_own_name(tmp_path
         eventually(lambda: states() == dict.fromkeys(("m1", "m2", "m3", "m4"), True))
 
 
+def test_a_second_at_the_same_address_and_folder_is_told_apart_by_its_port(tmp_path):
+    with three_machines(tmp_path, tmp_path) as (path, _), Cluster(path) as cluster:
+        address, _, port = cluster.nodes()[2].address.rpartition(":")
+        (tmp_path / "m3").rename(tmp_path / "out of sight")
+        options = f"--nodes 1 --machine m3 --address {address} --port {int(port) + 100}".split()
+        command = [*COMMAND, "node", "--cluster", path, "--data-dir", tmp_path / "m3", *options]
+        assert subprocess.run(command, capture_output=True, timeout=120).returncode == 2
+        assert [node.machine for node in cluster.nodes() if not node.alive] == [f"m3@{address}"]
+
+
 def test_a_machine_that_has_moved_is_taken_in(tmp_path):
     with three_machines(tmp_path, tmp_path) as (path, machines), Cluster(path) as cluster:
         address = cluster.nodes()[0].address.rpartition(".")[0] + ".4"

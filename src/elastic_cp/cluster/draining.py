@@ -18,11 +18,11 @@ async def with_ledger(
     config: ClusterConfig, network: Network, nodes: Sequence[NodeStatus]
 ) -> list[NodeStatus]:
     """The nodes, with the ledger in the way of drained hosts that it needs. All of them may be stopped."""
-    staying = {node.member.machine for node in nodes if not node.drained}
+    staying = {node.member.machine for node in nodes if node.alive and not node.drained}
     leaving = {
         node.member.machine: sockets.split_address(node.member.address)[0]
         for node in nodes
-        if node.member.on_ledger_host and node.alive and node.member.machine not in staying
+        if node.member.on_ledger_host and node.drained and node.member.machine not in staying
     }
     if not leaving:
         return list(nodes)

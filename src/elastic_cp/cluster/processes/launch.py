@@ -29,6 +29,8 @@ class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
     listen: str = "127.0.0.1"
     advertise: str = "127.0.0.1"
     port: int = 0
+    first_port: int = 0
+    """Of its machine's nodes. The parent fills it in."""
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):

@@ -55,7 +55,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         works=plan.works,
         on_ledger_host=plan.on_ledger_host,
         killed_for_memory=plan.killed_for_memory,
-        home=f"{plan.advertise} {Path(plan.data_dir).parent.resolve()}",
+        home=f"{plan.advertise} {plan.first_port} {Path(plan.data_dir).parent.resolve()}",
         disks=whereabouts.disks_of([each for each in config.data_folders or () if each.startswith("/")]),
     )
     disk.claim(Path(me.data_dir), me)

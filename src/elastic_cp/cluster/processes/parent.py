@@ -110,7 +110,7 @@ class _Parent:
             signal.signal(number, lambda *_: None)
         try:
             for node in self._plan.nodes:
-                self._fork(node)
+                self._fork(replace(node, first_port=min(each.port for each in self._plan.nodes)))
             _let_go_of_output()
             while (self._children or self._due or self._plan.ends_with_launcher) and self._sleep():
                 self._memory_kills.look()

@@ -251,6 +251,7 @@ class Control:
         files: Sequence[InputFile],
         warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
     ) -> None:
+        await self.ask_leader(Nudge(job))  # A node that starts from now on may have lost some of the files.
         uploader = Uploader(job, self.network, self.nodes)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None

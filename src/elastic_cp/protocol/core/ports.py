@@ -146,7 +146,7 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     killed_for_memory: bool = False
     """Whether that is how the previous start ended."""
     home: str = ""
-    """Its machine's address and data folder, which tell apart two machines with one name."""
+    """Its machine's address, first port and data folder, which tell apart two machines with one name."""
     disks: tuple[tuple[str, str], ...] = ()
     """Its computer's own disks in the data folders, as `whereabouts.disks_of` gives them."""
 

@@ -43,11 +43,15 @@ class Upkeep:
         self._repaired: dict[str, tuple[object, float]] = {}
         """By job: the occasion of its last repair, and when the next is due even without a new one."""
         self._whole_in: dict[str, int] = {}
+        self._sound: dict[tuple[str, int], set[tuple[str, Member]]] = {}
+        """By job and generation of the membership: the copies that its repairs have read or written."""
         self.short_of_copies: set[str] = set()
         """Jobs whose last repair could not make every copy."""
         self._audit = 0
         self._stock: Counter[str] = Counter()
         """By job, the sum of the nodes' answers at that audit."""
+        self._blind_audit = 0
+        """The last one that a live node did not answer. Then every job is looked at."""
 
     async def repair(self) -> None:
         """Replaces every job's lost copies, when nodes come or go, when the job ends, and now and then."""
@@ -57,8 +61,9 @@ class Upkeep:
                 await asyncio.sleep(REPAIR_AFTER_S)
                 await self._duties.turn("looking at the drains", self._drains.look())
                 if (audit := int(members.clock / AUDIT_EVERY_S)) != self._audit:
-                    await self._duties.turn("the audit", self._take_stock())
+                    await self._duties.turn("the audit", self._take_stock(audit))
                     self._audit = audit
+                self._sound = {key: each for key, each in self._sound.items() if key[1] == members.generation}
                 records = self._catalog.records
                 for job in sorted(records, key=lambda job: records[job].ended):
                     if members.settled() and job not in self._repairing and self._is_due(records[job]):
@@ -100,23 +105,30 @@ class Upkeep:
         jobs = (job for job, record in self._catalog.records.items() if not record.deleted)
         return min((self._whole_in.get(job, -1) for job in jobs), default=math.inf)
 
+    def uploads_in_the_way(self) -> list[str]:
+        """Jobs that keep a node catching up, since their files cannot be counted before all are sent."""
+        latest = max((each.joined_in for each in self._members.nodes.values() if each.alive), default=-1)
+        uploading = (job for job, each in self._catalog.records.items() if each.uploading and not each.ended)
+        return sorted(job for job in uploading if self._whole_in.get(job, -1) < latest)
+
     def _down(self) -> Downward:
         return Downward(self._cluster.forwarder, self._root.tree)
 
-    async def _take_stock(self) -> None:
+    async def _take_stock(self, audit: int) -> None:
         down, members, stock = self._down(), self._members, Counter[str]()
 
         async def add(node: Member) -> None:
-            stock.update(
-                await members.while_alive(node, ask(down, node.address, TakeStock(), STOCK_TIMEOUT_S))
-            )
+            answer = await members.while_alive(node, ask(down, node.address, TakeStock(), STOCK_TIMEOUT_S))
+            stock.update(answer)
+            if answer is None and members.is_alive(node):
+                self._blind_audit = audit
 
         await every(map(add, members.alive()))
         self._stock = stock
 
     def _occasion(self, record: JobRecord) -> object:
         rests = record.ended and not record.holds
-        audit = self._stock[record.id] if rests else self._audit
+        audit = (self._stock[record.id], self._blind_audit) if rests else self._audit
         return self._members.generation, audit, record.ended, record.uploading, self._drains.closed_to(record)
 
     def _is_due(self, record: JobRecord) -> bool:
@@ -136,15 +148,18 @@ class Upkeep:
         members, closed, down = self._members, self._drains.closed_to(record), self._down()
         generation = members.generation
         if not files:
-            self._whole_in[record.id] = generation
+            if record.ended or not record.uploading:  # Until then only the client knows of its files.
+                self._whole_in[record.id] = generation
             self.short_of_copies.discard(record.id)
             self._drains.note_copies(record.id, closed, (), Inventory({}), [])
             return math.inf if record.ended else 0.0
         alive, usable = members.alive(), members.usable()
+        sound = {copy for copy in self._sound.pop((record.id, generation), ()) if copy[0] in files}
 
         async def mend() -> tuple[Inventory, bool]:
             found = await Inventory.for_files(down, alive, files, members.patience_s)
-            if not await inventory.replace_copies(down, files, found, usable, members.known()):
+            has_copied = await inventory.replace_copies(down, files, found, usable, members.known(), sound)
+            if not (await inventory.prove(down, files, found, usable, sound) or has_copied):
                 return found, False
             return await Inventory.for_files(down, alive, files, members.patience_s), True
 
@@ -154,21 +169,24 @@ class Upkeep:
         if (outcome := await first(mend(), members.changed.until(has_lost_one))) is None:
             return 0.0
         found, has_tried = outcome
+        unproven = set(inventory.unproven(files, found, usable, sound))
         mended, wanting = inventory.tally(files, found, usable)
+        if sound:
+            self._sound[record.id, generation] = sound
 
         def change(old: JobRecord) -> JobRecord:
             return inventory.with_holders(old, mended).pruned(self._catalog.expired_holds(old.id))
 
         if change(known := self._catalog.records[record.id]) is not known:
             self._cluster.learn(await self._cluster.registry.update_job(record.id, change))
-        self._drains.note_copies(record.id, closed, files, found, alive)
+        self._drains.note_copies(record.id, closed, files, found.without(unproven), alive)
         kept = self._catalog.records[record.id].files() if wanting else {}
         if any(name in kept and (found.of(name) or found.silent) for name in wanting):
             self.short_of_copies.add(record.id)
         else:
             self._whole_in[record.id] = generation
             self.short_of_copies.discard(record.id)
-        if wanting and (has_tried or found.silent):
+        if unproven or (wanting and (has_tried or found.silent)):
             return REPAIR_AGAIN_S
         # If a new copy is lost again, the nodes' answers are the same as before it was made.
         return AUDIT_EVERY_S if has_tried else math.inf

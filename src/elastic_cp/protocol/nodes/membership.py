@@ -22,7 +22,7 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal, first
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, TICK_S, Line
-from elastic_cp.protocol.nodes.twins import Twin, are_twins, is_stand_in, stand_in
+from elastic_cp.protocol.nodes.twins import Twin, are_twins, is_stand_in, stand_in, stands_for
 
 T = TypeVar("T")
 
@@ -65,7 +65,7 @@ class Presence:
     voucher: str = ""
     """The address from which it was last heard of."""
     joined_in: int = 0
-    """The generation that began when it last came or returned."""
+    """The generation that began when it last came, returned, or had its drain undone."""
     gone_at: float = -math.inf
     losses: list[float] = field(default_factory=list)
     aside_until: float = 0.0
@@ -89,6 +89,8 @@ class Membership:
         self._on_machine: dict[str, set[str]] = defaultdict(set)
         self.twins: dict[Member, Twin] = {}
         """Nodes that are heard, and not taken in because their machine's name is in use."""
+        self._stand_ins: set[str] = set()
+        """The ids of those that have been entered."""
         self._forgotten_at: dict[str, float] = {}
         """Nodes that were forgotten while they seemed alive. That may be old news, so they must prove it."""
         self.on_lost: Callable[[Member], None] = lambda _: None
@@ -130,9 +132,13 @@ class Membership:
             if node not in self.nodes:
                 self._enter(member, False if node in roster.absent else None)
         before, self.roster = self.roster, roster
+        self._turn_out_twins()
         self.drain_serial += before.drained != roster.drained
         if (before.members.keys(), before.drained) != (roster.members.keys(), roster.drained):
             self._change()
+        for presence in self.nodes.values():
+            if before.is_drained(presence.member) and not roster.is_drained(presence.member):
+                presence.joined_in = self.generation
 
     def enrolled(self, alive: Sequence[Member], roster: Roster) -> Roster:
         """With those of these nodes that are still alive. The same object if that is no news."""
@@ -276,7 +282,7 @@ class Membership:
     def refuses(self, member: Member) -> bool:
         """Not before the next leader would know of it."""
         twin = self.twins.get(member)
-        return twin is not None and twin.is_refused and stand_in(member).id in self.roster.members
+        return twin is not None and twin.is_refused and self._stand_in_of(member) in self.roster.members
 
     @functools.cached_property
     def hears_most(self) -> bool:
@@ -369,20 +375,41 @@ class Membership:
 
     def _is_twin(self, member: Member) -> bool:
         namesakes = (self.nodes[node] for node in self._on_machine[member.machine] if node in self.nodes)
-        rivals = [each for each in namesakes if each.alive is not False and are_twins(each.member, member)]
-        if not rivals:
+        rivals = [each for each in namesakes if are_twins(each.member, member)]
+        was_refused = self._stand_in_of(member) is not None
+        if not any(was_refused or each.alive is not False for each in rivals):
             self.twins.pop(member, None)
             return False
         twin = self.twins.setdefault(member, Twin(self.clock, self.clock))
         twin.heard_at = self.clock
-        if not twin.is_refused and any(
-            self._watching(each).heard_at > twin.since + self.patience_s for each in rivals
+        if was_refused:
+            twin.is_refused = True
+        elif not twin.is_refused and any(
+            each.alive and self._watching(each).heard_at > twin.since + self.patience_s for each in rivals
         ):
             log.info("%s at %s is refused: another machine has its name", member.id, member.address)
             twin.is_refused = True
-            self._enter(stand_in(member), False)
+            self._enter(stand_in(member, self.nodes), False)
             self._change()
         return True
+
+    def _stand_in_of(self, member: Member) -> str | None:
+        standing = sorted(node for node in self._stand_ins if node in self.nodes)
+        return next((node for node in standing if stands_for(self.nodes[node].member, member)), None)
+
+    def _turn_out_twins(self) -> None:
+        """A new leader may hear a refused one before it has read the roster."""
+        listed = self.roster.members
+        for node, presence in list(self.nodes.items()) if self._stand_ins else ():
+            twin = presence.member
+            namesakes = (each for each in listed.values() if each.machine == twin.machine)
+            if presence.alive and self._stand_in_of(twin) and any(are_twins(e, twin) for e in namesakes):
+                self._watching(presence)
+                del self.nodes[node], self._watched[node]
+                self._forgotten_at.pop(node, None)
+                if node in listed:
+                    self._enter(listed[node], False if node in self.roster.absent else None)
+                self._change()
 
     def _judge_strangers(self) -> None:
         """Lets go of twins that have fallen silent, and of forgotten nodes that are indeed gone."""
@@ -401,6 +428,8 @@ class Membership:
 
     def _enter(self, member: Member, alive: bool | None) -> Presence:
         self._on_machine[member.machine].add(member.id)
+        if is_stand_in(member):
+            self._stand_ins.add(member.id)
         self.nodes[member.id] = self._watched[member.id] = Presence(member, self.clock, alive)
         return self.nodes[member.id]
 

@@ -78,6 +78,10 @@ class Inventory:
         last = tuple(member.address for member in self.of(name) if not self.is_usable(member))
         return Located(name, file.checksum, tuple(member.address for member in self.of(name)), last)
 
+    def without(self, copies: Collection[tuple[str, Member]]) -> "Inventory":
+        holders = {name: [m for m in each if (name, m) not in copies] for name, each in self.holders.items()}
+        return dataclasses.replace(self, holders=holders)
+
     def adds_to(self, earlier: "Inventory") -> bool:
         return any(not set(holders) <= set(earlier.of(name)) for name, holders in self.holders.items())
 
@@ -111,11 +115,14 @@ async def replace_copies(
     inventory: Inventory,
     usable: Sequence[Member],
     known: Sequence[Member],
+    sound: set[tuple[str, Member]] | None = None,
 ) -> bool:
     """Brings every file to its number of copies on usable machines. False if there was nothing to try.
 
-    A copy may take any time, so the caller must stop this when a usable node is lost.
+    A copy may take any time, so the caller must stop this when a usable node is lost. The copies that it
+    writes or reads are added to `sound`.
     """
+    sound = set() if sound is None else sound
     inventory = dataclasses.replace(inventory, is_usable=set(usable).__contains__)
     if not usable or not (
         wanting := [name for name in _wanting(files, inventory, usable) if inventory.of(name)]
@@ -131,17 +138,51 @@ async def replace_copies(
             machines = {member.machine for member in kept}
             if len(machines) >= copies:
                 break
-            if target.machine not in machines and await _copy(caller, target, source):
+            if target.machine not in machines and await _copy(caller, target, source, sound):
                 kept.append(target)
         # The next loss may be near, so the older copies must prove sound, or be replaced.
         older = filter(inventory.is_usable, inventory.of(name))
         source = replace(
             source, addresses=tuple(dict.fromkeys([*source.addresses, *(each.address for each in kept)]))
         )
-        await every(_copy(caller, holder, source) for holder in older)
+        await every(_copy(caller, holder, source, sound) for holder in older)
 
     await every(itertools.starmap(mend, enumerate(wanting)))
     return True
+
+
+def unproven(
+    files: Mapping[str, Stored],
+    inventory: Inventory,
+    usable: Sequence[Member],
+    sound: Collection[tuple[str, Member]],
+) -> list[tuple[str, Member]]:
+    """The copies that remain of files which have lost a holder, or are about to, and have not been read.
+
+    Such a file need not be wanting: fewer machines are asked for fewer copies, and it may have had a spare.
+    """
+    counted, ids = set(usable), {member.id for member in usable}
+    return [
+        (name, holder)
+        for name, file in files.items()
+        if not (counted.issuperset(inventory.of(name)) and ids.issuperset(file.holders))
+        for holder in inventory.of(name)
+        if holder in counted and (name, holder) not in sound
+    ]
+
+
+async def prove(
+    caller: Caller,
+    files: Mapping[str, Stored],
+    inventory: Inventory,
+    usable: Sequence[Member],
+    sound: set[tuple[str, Member]],
+) -> bool:
+    """Has each unproven copy read, and mended if need be. False if there was none."""
+    inventory = dataclasses.replace(inventory, is_usable=set(usable).__contains__)
+    copies = unproven(files, inventory, usable, sound)
+    await every(_copy(caller, holder, inventory.source(name, files[name]), sound) for name, holder in copies)
+    return bool(copies)
 
 
 def tally(
@@ -198,9 +239,10 @@ def with_holders(record: JobRecord, mended: Mapping[str, Stored]) -> JobRecord:
     )
 
 
-async def _copy(caller: Caller, target: Member, file: Located) -> bool:
+async def _copy(caller: Caller, target: Member, file: Located, sound: set[tuple[str, Member]]) -> bool:
     try:
         await caller.call(target.address, Copy(file))
     except (Refused, Unreachable):
         return False
+    sound.add((file.name, target))
     return True
