@@ -12,6 +12,9 @@ The first was left open by the fault tests. The others came from independent tes
 
 **Tests.** `tests/cluster/test_machine_starts.py`, on small real disks, as root. `tests/cluster/test_ledger_disks.py`: `...on_a_nearly_full_disk...`, with an imitated figure.
 
+**The fix was short.** A second independent tester (model-run) made room, as the message asks, and the member was replaced at once: the failures on the full disk still counted, and the room was looked at only afterwards.
+Now a log is given up only after three failures in a row with room. `...tries_its_log_again_once_room_is_made` fails without this.
+
 **Not taken.** Allocating SQLite's log ourselves would keep other writers from the released room, but where the C library imitates that call by writing zeros, it would race with commits.
 
 **Cost.** 8 MB in each standing local cluster. Another program that is still filling the disk can take the released room, and only the next `cluster up` makes the file again.

@@ -322,11 +322,8 @@ def knows_the_others(machine, cluster):
     standings = {
         each.address: json.loads((each.data_dir / "etcd/standing.json").read_text()) for each in cluster
     }
-    lives = {
-        name: each.get("lives", [""])[-1:] for name, each in standings.items() if name != machine.address
-    }
-    seen = standings[machine.address].get("lives_seen", {})
-    return {name: [life] for name, life in seen.items()} == lives
+    lives = {name: each.get("lives") for name, each in standings.items() if name != machine.address}
+    return all(lives.values()) and standings[machine.address].get("lives_seen") == lives
 
 
 @pytest.mark.parametrize("others_serve", [True, False])
@@ -407,6 +404,64 @@ def test_a_member_whose_database_has_a_wrong_bit_is_replaced(cluster, tmp_path, 
     eventually(lambda: set_aside(cluster[0]))
     assert not (others_serve and "it ran on the damage" in cluster[0].log())
     assert [count for count, _ in counts(cluster)] == [1] and not set_aside(*cluster[1:])
+
+
+def test_two_restored_hosts_yield_to_a_third_that_was_replaced_since(cluster):
+    def settle():
+        eventually(lambda: all("this member serves" in machine.log() for machine in cluster))
+        eventually(lambda: all(knows_the_others(machine, cluster) for machine in cluster))
+
+    settle()
+    kill(*cluster)
+    for machine in cluster[:2]:
+        shutil.copytree(machine.data_dir, f"{machine.data_dir}-backup")
+    start(*cluster)  # So that the life which the backups saw is not the third host's last.
+    settle()
+    cluster[2].kill()
+    cluster[2].wipe()
+    start(cluster[2])
+    settle()
+    count_up(cluster, 7)
+    eventually(lambda: [count for count, _ in counts(cluster)] == [7])
+    kill(*cluster)
+    for machine in cluster[:2]:
+        machine.wipe()
+        os.rename(f"{machine.data_dir}-backup", machine.data_dir)
+    start(*cluster)
+    eventually(lambda: any(text in cluster[2].log() for text in ("this member serves", "cannot vote")))
+    assert "cannot vote" not in cluster[2].log()
+    settle()
+    eventually(lambda: [count for count, _ in counts(cluster)] == [7])
+
+
+def test_a_member_tries_its_log_again_once_room_is_made(cluster, tmp_path):
+    machine, identity, full = cluster[0], member_id(cluster, 0), tmp_path / "full"
+    eventually(lambda: all("this member serves" in each.log() for each in cluster))
+    machine.kill()
+    full.touch()
+    (tmp_path / "sitecustomize.py").write_text(FULL_FOR_A_WHILE.format(str(full)))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+        start(machine, **with_etcd(tmp_path, f'[ "$1" = --version ] || [ ! -e {full} ] || exit 1'))
+    eventually(lambda: "this member serves" in machine.log())
+    assert "nearly full" in machine.log()
+    assert member_id(cluster, 0) == identity and not set_aside(machine)
+
+
+FULL_FOR_A_WHILE = """
+import logging, pathlib, shutil
+full, usage = pathlib.Path({!r}), shutil.disk_usage
+shutil.disk_usage = lambda path: usage(path)._replace(free=40_000_000) if full.exists() else usage(path)
+
+def make_room_between_two_starts(record):
+    from elastic_cp.cluster.processes.backoff import Backoff
+    if "nearly full" in record.getMessage():
+        wait = Backoff.after_end_s
+        Backoff.after_end_s = lambda self: full.unlink(missing_ok=True) or wait(self)
+    return True
+
+logging.getLogger("elastic_cp.cluster.ledger.etcd_member").addFilter(make_room_between_two_starts)
+"""
 
 
 def test_a_member_that_fails_on_a_nearly_full_disk_keeps_its_log(cluster, tmp_path):

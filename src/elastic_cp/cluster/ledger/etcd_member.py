@@ -132,12 +132,12 @@ class EtcdMember:
         return has_begun
 
     async def _supervise(self) -> None:
-        backoff, failures = Backoff(LONGEST_WAIT_S), 0
+        backoff, failures, with_room = Backoff(LONGEST_WAIT_S), 0, 0
         while True:
             try:
                 self._etcd.check_ports()
-                if failures >= FAILURES_BEFORE_REPLACING and await self._give_way():
-                    failures = 0
+                if failures >= FAILURES_BEFORE_REPLACING and await self._give_way(with_room):
+                    failures = with_room = 0
                 if self._votes and not await asyncio.to_thread(self._folder.inspect):
                     self._votes = False
                 members, token = await self._prepare()
@@ -146,15 +146,17 @@ class EtcdMember:
                 log.warning("etcd ended with status %d", status)
                 gave_up_at_once = status >= 0 and time.monotonic() - started < STEADY_S
                 failures = failures + 1 if gave_up_at_once else 0
+                with_room = with_room + 1 if gave_up_at_once and self._folder.has_room() else 0
             except OSError as error:
                 self._complain(f"etcd cannot start: {error}")
-                failures = 0
+                failures = with_room = 0
             await asyncio.sleep(backoff.after_end_s())
 
-    async def _give_way(self) -> bool:
+    async def _give_way(self, failures_with_room: int) -> bool:
         """Lets the others start without a member that keeps failing. Returns whether it is replaced.
 
-        The data is at fault only if the same program and settings have served, here or on another host.
+        The data is at fault only if the same program and settings have served, here or on another host,
+        and only the failures count that a full disk does not explain.
         """
         reports = await self._reports()
         has_log, mine = etcd_log.has_log(self._etcd.folder), reports[self._me]
@@ -172,6 +174,8 @@ class EtcdMember:
             self._complain(
                 f"etcd keeps failing, and its disk is nearly full; make room for {self._etcd.folder}"
             )
+            return False
+        if has_log and failures_with_room < FAILURES_BEFORE_REPLACING:
             return False
         if serving is None or (has_log and not _is_of_one_line(mine, lines.any_of(serving))):
             return False
@@ -194,7 +198,7 @@ class EtcdMember:
             await asyncio.sleep(LOOK_EVERY_S)
             if await self._is_overruled(reports := await self._reports()):
                 return
-            self._folder.note_lives(self._voting_with_me(reports))
+            self._folder.note_lives(self._me, self._voting_with_me(reports))
             await self._resume_if_due(reports)
 
     async def _compare(self) -> None:

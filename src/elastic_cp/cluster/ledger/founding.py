@@ -43,9 +43,9 @@ class Standing(msgspec.Struct, frozen=True):
     resumptions: tuple[Resumption, ...] = ()
     """Those that led to this log, from the first."""
     lives: tuple[str, ...] = ()
-    """A random token for each of the latest starts in which this disk's member voted."""
-    lives_seen: dict[str, str] = {}
-    """For each other host, the last life in which this one saw it vote."""
+    """A random token for each start in which this host voted on the way to this log, on whatever disk."""
+    lives_seen: dict[str, tuple[str, ...]] = {}
+    """The same for each other host, as far as this one has heard."""
     is_learner: bool = False
     """It has joined, and may have no vote yet."""
     served_with: str = ""

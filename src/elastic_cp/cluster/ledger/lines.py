@@ -9,7 +9,8 @@ of two lines       the one counts that was resumed from the other, if it knew of
 anything else      is a fork: each side may hold what the other lacks, and only the operator can choose
 
 A restore of all hosts forks a line without a resumption. So a disk does not count if most hosts have seen its
-host vote in a *life*, a start, that the disk does not know of.
+host vote in a *life*, a start, that the disk does not know of. Members that vote together tell each other of
+all lives and forget none, so an unknown life is never one from the disk's own past.
 """
 
 import enum
@@ -86,9 +87,10 @@ def current(reports: Reports, hosts: int) -> dict[str, Report]:
 def judged(name: str, reports: Reports, hosts: int) -> Report:
     """A host's report, with the flaw that only the others can see."""
     own = reports[name]
-    seen = [each.standing.lives_seen.get(name) for each in reports.values() if each.ledger == own.ledger]
-    unknown = sum(life is not None and life not in own.standing.lives for life in seen)
-    if own.standing.lives and not own.votes and 2 * unknown > hosts:
+    known = set(own.standing.lives)
+    seen = [each.standing.lives_seen.get(name, ()) for each in reports.values() if each.ledger == own.ledger]
+    unknown = sum(not known.issuperset(lives) for lives in seen)
+    if known and not own.votes and 2 * unknown > hosts:
         return msgspec.structs.replace(own, flaw=Flaw.SUPERSEDED)
     return own
 

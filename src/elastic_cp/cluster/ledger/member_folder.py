@@ -19,7 +19,6 @@ from elastic_cp.cluster.ledger import etcd_database, etcd_log, founding
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.cluster.storage import files
 
-KEPT_LIVES = 64
 ROOM_BYTES = 128 << 20
 """etcd takes 64 MB at once for a file of its log, keeps the next one ready, and ends if it cannot."""
 
@@ -53,17 +52,17 @@ class MemberFolder:
 
     def has_room(self) -> bool:
         database = sum(path.stat().st_size for path in self.path.glob("member/snap/db"))
-        return shutil.disk_usage(self.path).free > ROOM_BYTES + database
+        return not self.path.exists() or shutil.disk_usage(self.path).free > ROOM_BYTES + database
 
-    def note_lives(self, fellows: Reports) -> None:
+    def note_lives(self, me: str, fellows: Reports) -> None:
         """While this member votes, with these others. On a full disk it is left for later."""
-        lives = self.standing.lives
-        seen = {name: each.standing.lives[-1] for name, each in fellows.items() if each.standing.lives}
+        known = {me: {self._life}}
+        for teller, standing in {me: self.standing, **{n: r.standing for n, r in fellows.items()}}.items():
+            for name, lives in (standing.lives_seen | {teller: standing.lives}).items():
+                known.setdefault(name, set()).update(lives)
+        seen = {name: tuple(sorted(lives)) for name, lives in known.items()}
         with contextlib.suppress(OSError):
-            self.amend(
-                lives=lives if self._life in lives else (*lives, self._life)[-KEPT_LIVES:],
-                lives_seen=self.standing.lives_seen | seen,
-            )
+            self.amend(lives=seen.pop(me), lives_seen=seen)
 
     def _find_flaw(self) -> tuple[Flaw | None, int]:
         if not etcd_log.has_log(self.path):
