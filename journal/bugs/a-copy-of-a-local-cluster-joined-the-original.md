@@ -12,4 +12,9 @@ Found by independent testing of the operator's tools (model-run). The copy's nod
 
 **Test.** `tests/cluster/test_backups.py`: `a_copy_of_a_local_cluster...`.
 
-**Cost.** A client must connect again after the folder has been replaced by a copy.
+**The fix was short.** A second independent tester (model-run) moved a running cluster's folder aside and put a backup at its path. Within two minutes a job's 26 files were gone.
+The key parts only the network: the old nodes kept their ledger open, but reached files by path, and swept the backup for a job that they knew as deleted.
+A node now keeps its folder open, and before each use of its disk checks that the path has not come to lead to another. `tests/cluster/test_disk.py`: `a_backup_that_is_put...` fails without this.
+Following the moved folder was not built, since SQLite's log and uploads are reached by path too. Copying a backup *into* a running cluster's folder is not seen by this check.
+
+**Cost.** Two `stat` calls for each use of the disk, not timed. A client must connect again after the folder has been replaced by a copy.

@@ -1,6 +1,7 @@
 import asyncio
 import errno
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -99,3 +100,17 @@ def test_two_nodes_never_share_a_folder(tmp_path, monkeypatch):
     assert disk.occupant(tmp_path) == me
     os.close(lock)
     assert disk.occupant(tmp_path) is None
+
+
+@pytest.mark.parametrize("leave", [lambda folder: folder.rename(f"{folder}.old"), shutil.rmtree])
+def test_a_backup_that_is_put_in_a_running_nodes_place_is_left_alone(tmp_path, leave):
+    (folder := tmp_path / "node").mkdir()
+    store = FolderDisk(folder)
+    asyncio.run(store.write("job/file", b"saved"))
+    shutil.copytree(folder, tmp_path / "backup")
+    leave(folder)
+    shutil.copytree(tmp_path / "backup", folder)
+    for request in (lambda: store.delete("job"), lambda: store.write("job/file", b"other")):
+        with pytest.raises(OSError, match="another folder"):
+            asyncio.run(request())
+    assert (folder / "files/job/file").read_bytes() == b"saved"

@@ -6,15 +6,18 @@ scratch/    files that are being written; emptied at each start
 node.log
 
 Starting again needs no free space, so a node on a full disk still serves its files and deletes old ones.
+A node never touches another folder that is put at its folder's path, such as a backup.
 """
 
 import asyncio
 import contextlib
+import errno
 import fcntl
 import os
 import shutil
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -64,6 +67,10 @@ class FolderDisk:
 
     def __init__(self, folder: Path, nodes_on_host: int = 1) -> None:
         self._nodes_on_host = nodes_on_host
+        self._folder = folder
+        self._opened = os.open(folder, os.O_RDONLY)
+        """Kept open, so that no later folder gets its inode."""
+        weakref.finalize(self, os.close, self._opened)
         self._root = folder / "files"
         self._scratch = folder / "scratch"
         self._pool = ThreadPoolExecutor(8, "disk")
@@ -110,7 +117,16 @@ class FolderDisk:
         return self._root.joinpath(*parts)
 
     async def _off_loop(self, work: Callable[..., T], *arguments: object) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._pool, work, *arguments)
+        def in_own_folder() -> T:
+            self._check_folder()
+            return work(*arguments)
+
+        return await asyncio.get_running_loop().run_in_executor(self._pool, in_own_folder)
+
+    def _check_folder(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            if not os.path.samestat(self._folder.stat(), os.fstat(self._opened)):
+                raise OSError(errno.ESTALE, "another folder has taken this node's place", str(self._folder))
 
     def _write(self, path: Path, data: bytes | memoryview) -> None:
         temporary = files.write_temporary(self._scratch, data, self._nodes_on_host)
@@ -125,6 +141,7 @@ class FolderDisk:
 
     def _delete(self, path: Path) -> None:
         with self._tree_lock, contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            self._check_folder()
             if path.is_dir():
                 shutil.rmtree(path)
             else:
