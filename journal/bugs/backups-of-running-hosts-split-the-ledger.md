@@ -14,4 +14,14 @@ A member that joined by replaying those would miss their effect, so the heir's t
 
 **Not taken.** etcd's own check at start-up makes whichever member starts exit, the sound one included. Writing a snapshot file ourselves would have meant a third of etcd's formats. Both were reasoned, not built.
 
-**Cost.** The database is read once before each start of etcd. The reader was run on files of 3.4.23 only. A job that runs during the backup may still lack its files, since nothing makes several machines' backups one instant.
+**The printed steps were still unsound.** A second independent tester (model-run) found two ways in which they ended with 0, replaced the earlier backup, and saved nothing.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With a database of 20 MB and 20 jobs, all three copies were torn | `tar` read the live file at gzip's pace, and the same writes tear it on every host. We had counted on one copy being whole. | The database is copied apart, after the log, until its first pages are the same afterwards. Each commit changes those, and until one does, no page of the tree is reused. After 100 tries the script fails. |
+| Archives of 166 bytes, where `etcd` and `nodes` were links | `tar` stored the links | It follows them, and a link that leads nowhere is an error |
+
+In the tester's story none of 12 copies was then torn, and the restore started by itself. `a_backup_keeps_no_copy...` and `a_backup_follows_a_link...` fail on the earlier page.
+etcd's own snapshot needs `etcdctl` and the keys, and pausing etcd leaves it paused if the script is killed. Neither was built.
+
+**Cost.** A backup needs room for a copy of `etcd`. A database that takes longer to copy than the pauses between commits can only be backed up with its host stopped. The database is read once before each start of etcd. The reader was run on files of 3.4.23 only. A job that runs during the backup may still lack its files, since nothing makes several machines' backups one instant.

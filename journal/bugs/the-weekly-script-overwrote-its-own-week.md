@@ -10,4 +10,7 @@ Found by independent testing of backup and restore (model-run). A growth of 33% 
 
 **Test.** `tests/cli/test_weekly_reruns.py` runs the printed script five times.
 
+**The fix was short.** A second independent tester (model-run) ran the new script in a week that the old one had done. There was no `before`, so a cold fit replaced the warm one with status 0.
+The script now ends with 2 if the week had a warm start and `before` is missing, and says what to link. It does not guess the folder, since the old script also left weeks that had not converged. The same test covers it.
+
 **Cost.** Users must copy the script again.

@@ -25,3 +25,5 @@ def test_a_second_run_starts_from_the_week_before_and_a_bad_one_changes_nothing(
     assert second["warm_start"]["job"] == again["warm_start"]["job"] == first["job"]
     assert again["job"] != second["job"]
     assert weekly("week-2", "--time-limit 0.0001") == (3, again)
+    (desk / "results/before").unlink()  # As the script of earlier releases leaves the folder.
+    assert weekly("week-2") == (2, again)

@@ -4,6 +4,7 @@ import os
 import shlex
 import shutil
 import subprocess
+import tarfile
 
 import pytest
 
@@ -54,6 +55,65 @@ def test_machines_come_back_as_they_were_at_the_backup(tmp_path, taps, is_cold):
             assert [(each.job, each.state) for each in cluster.jobs()] == [(kept.id, "converged")]
             assert_same(cluster.job(kept.id).export(tmp_path / "after"), before)
             assert cluster.submit(taps, 2).finish(tmp_path / "new").converged
+
+
+def archived(backup):
+    with tarfile.open(backup) as archive:
+        return {each.name: archive.extractfile(each).read() for each in archive if each.isfile()}
+
+
+def write_all(folder, contents):
+    for name, data in contents.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_bytes(data)
+
+
+CONTENTS = {"etcd/member/snap/db": b"database", "etcd/member/wal/0.wal": b"log", "nodes/0/files/a": b"saved"}
+
+
+@pytest.mark.parametrize("linked", ["etcd", "nodes", "etcd/member/wal", "nodes/0"])
+def test_a_backup_follows_a_link_and_fails_if_it_leads_nowhere(tmp_path, linked):
+    data, backup, disk = tmp_path / "data", tmp_path / "backup.tgz", tmp_path / "disk"
+    write_all(data, CONTENTS)
+    (data / linked).rename(disk)
+    (data / linked).symlink_to(disk)
+    follow(0, DATA=data, BACKUP=backup)
+    assert archived(backup) == CONTENTS
+    shutil.rmtree(disk)
+    with pytest.raises(subprocess.CalledProcessError):
+        follow(0, DATA=data, BACKUP=backup)
+    assert archived(backup) == CONTENTS
+
+
+COMMITTING = """#!/bin/sh
+{program} "$@" || exit
+count=$(($(cat {folder}/count) + 1))
+if [ $count -le {commits} ]; then
+    echo $count > {folder}/count
+    printf "commit $count" > {folder}/data/etcd/member/snap/db
+fi
+"""
+
+
+@pytest.mark.parametrize("commits", [3, 1000])
+def test_a_backup_keeps_no_copy_of_the_database_that_a_commit_overlapped(tmp_path, commits):
+    data, backup = tmp_path / "data", tmp_path / "backup.tgz"
+    write_all(data, CONTENTS)
+    follow(0, DATA=data, BACKUP=backup)
+    write_all(tmp_path, {"count": b"0"})
+    for name in ("cp", "tar"):
+        text = COMMITTING.format(program=shutil.which(name), folder=tmp_path, commits=commits)
+        write_all(tmp_path, {f"bin/{name}": text.encode()})
+        (tmp_path / "bin" / name).chmod(0o700)
+    settings = {"DATA": data, "BACKUP": backup, "PATH": f"{tmp_path}/bin{os.pathsep}{os.environ['PATH']}"}
+    if commits == 3:
+        follow(0, **settings)
+        assert archived(backup) == CONTENTS | {"etcd/member/snap/db": b"commit 3"}
+    else:
+        with pytest.raises(subprocess.CalledProcessError):
+            follow(0, **settings)
+        assert archived(backup) == CONTENTS
+    assert list(tmp_path.glob("backup*")) == [backup]
 
 
 @pytest.mark.parametrize("how", ["as printed", "running", "moved"])

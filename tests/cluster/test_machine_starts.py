@@ -3,6 +3,7 @@
 import contextlib
 import glob
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -49,6 +50,29 @@ def test_fewer_nodes_hide_no_file(tmp_path):
             assert_same(cluster.job(job.id).export(tmp_path / "after", stall_timeout=30), before)
             cluster.job(job.id).delete()
             eventually(lambda: not glob.glob("m*/nodes/*/files/*", root_dir=tmp_path))
+
+
+def test_a_drained_slot_goes_with_its_folder_and_loses_nothing(tmp_path):
+    def last_slot():
+        return [node for node in cluster.nodes() if node.data_dir == str(folder) and node.alive]
+
+    generate(taps := tmp_path / "data/taps", 300, 20, kind="neighbourhoods")
+    with (
+        Machines(tmp_path, count=3, ledgers=1, nodes=2, data_folders=[taps.parent]) as machines,
+        Cluster(machines.path) as cluster,
+    ):
+        job = cluster.submit(taps, 2)
+        before = job.finish(tmp_path / "before")
+        machine = machines[2]
+        folder = machine.data_dir / "nodes/1"
+        cluster.drain(f"{machine.name}-1")
+        eventually(lambda: any(node.safe_to_stop for node in last_slot()))
+        machine.stop()
+        shutil.rmtree(folder)
+        machine.nodes = 1
+        machine.start()
+        eventually(lambda: "starting 1 nodes" in machine.log() and not last_slot())
+        assert_same(job.export(tmp_path / "after"), before)
 
 
 def named_host(tmp_path, monkeypatch):
