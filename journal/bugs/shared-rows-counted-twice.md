@@ -21,7 +21,7 @@ content settles it. A refusal names the line at which the other file begins.
 **False alarms.** A second independent test (model-run) had ordinary files refused. 28 days of a timetable, fitted by station and hour, began with the same 140 entries. A month's partition had 24 pairs of bike and subscription
 that the file of earlier months also had. The search saw only the fitted columns, and the rows differed in their dates. `anomalies` then advised an option that it does not have.
 
-Now a landmark also keeps the other cells of its first and last row (`tensor/input/other_columns.py`). Where it seems to be found, the piece's other columns are read, and one that has neither cell rules it out.
+Now a landmark also keeps hashes of the other cells of its first and last row (`tensor/input/other_columns.py`). My first version kept the cells themselves, which would have put private columns into the ledger. Where it seems to be found, the piece's other columns are read, and one that has neither cell rules it out.
 The comparison of openings does the same. A file counts as lying above a partition only if it has that column. The advice names `fit`, from whose result the later commands have the option.
 
 | Option | Why not |

@@ -16,8 +16,8 @@ from elastic_cp.tensor.calendar import DayHours, joined_hours
 DateOrder = Literal["dmy", "mdy", "ymd"]
 Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
-OtherCells = tuple[tuple[str, str, str], ...]
-"""Columns that are not fitted, each with two rows' cells. input/other_columns.py explains them."""
+OtherCells = tuple[tuple[str, tuple[int, int], tuple[int, int]], ...]
+"""Unfitted columns, with hashes of two cells and of their forms. input/other_columns.py explains them."""
 
 MOST_MODES = 8
 MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "null", "None", "\\N")

@@ -3,6 +3,7 @@
 Two days of a timetable have the same stations, hours and counts, and only their dates set them apart. So a
 landmark keeps its first and its last row's other cells. Rows that have neither, in a column of that name,
 are other rows. Cells that are written in different forms prove nothing, nor does a running number.
+Only hashes are kept, since a column may have been left out because it is private.
 """
 
 from collections.abc import Mapping, Sequence
@@ -14,10 +15,11 @@ import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
 from elastic_cp.tensor.input.formats.table import Table
+from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import MISSING, Landmark, OtherCells, Schema
+from elastic_cp.tensor.spellings import among
 
 _MOST_COLUMNS = 12
-_LONGEST_CELL = 40
 _KINDS = (is_text, pa.types.is_integer, pa.types.is_date, pa.types.is_timestamp, pa.types.is_boolean)
 _RESPELLINGS = (
     (r"^\s+|\s+$", ""),
@@ -38,24 +40,27 @@ def names_in(table: Table, schema: Schema) -> list[str]:
 
 def cells_of(columns: Mapping[str, pa.Array], parts: Sequence[slice]) -> list[OtherCells]:
     """For each part of the rows. None may be empty."""
-    found: list[list[tuple[str, str, str]]] = [[] for _ in parts]
+    found: list[OtherCells] = [()] * len(parts)
     ends = as_arrow(np.array([(part.start, part.stop - 1) for part in parts], np.int64).ravel())
     for name, column in columns.items():
         with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
             column = decoded(column)
-            cells, rises = _spelled(column.take(ends)).to_pylist(), _rises(column)
-            for own, part, first, last in zip(found, parts, cells[::2], cells[1::2], strict=True):
-                is_running = rises is not None and rises[part.start : part.stop - 1].all()
-                if first and last and max(len(first), len(last)) <= _LONGEST_CELL and not is_running:
-                    own.append((name.lower(), first, last))
-    return list(map(tuple, found))
+            texts, rises = _spelled(column.take(ends)), _rises(column)
+            cells, forms = (_hashes(each).reshape(-1, 2).tolist() for each in (texts, _forms(texts)))
+            lengths = as_numpy(pc.binary_length(texts)).reshape(-1, 2)
+            for at, part in enumerate(parts):
+                if lengths[at].all() and not (rises is not None and rises[part.start : part.stop - 1].all()):
+                    found[at] += ((name.lower(), tuple(cells[at]), tuple(forms[at])),)
+    return found
 
 
 def differ(one: OtherCells, other: OtherCells) -> bool:
     """Whether two files begin with different rows."""
-    theirs = {name: first for name, first, _ in other}
-    pairs = ((first, theirs[name]) for name, first, _ in one if theirs.get(name, first) != first)
-    return any(len(pc.unique(_forms(text_array(pair)))) == 1 for pair in pairs)
+    return any(
+        name == their_name and cells[0] != their_cells[0] and forms[0] == their_forms[0]
+        for name, cells, forms in one
+        for their_name, their_cells, their_forms in other
+    )
 
 
 class Piece:
@@ -64,24 +69,28 @@ class Piece:
     def __init__(self, table: Table, piece: int) -> None:
         self._table, self._piece = table, piece
         self._names = {name.lower(): name for name, kind in table.types.items() if _is_plain(kind)}
-        self._known: dict[str, tuple[pa.Array, set[str]]] = {}
+        self._known: dict[str, tuple[np.ndarray, set[int]]] = {}
 
     def has_column(self, name: str) -> bool:
         return name.lower() in self._names
 
     def rules_out(self, mark: Landmark) -> bool:
-        return any(self._lacks(name, cells) for name, *cells in mark.other_cells if name in self._names)
+        return any(self._lacks(*each) for each in mark.other_cells if each[0] in self._names)
 
-    def _lacks(self, name: str, wanted: Sequence[str]) -> bool:
+    def _lacks(self, name: str, wanted: Sequence[int], their_forms: Sequence[int]) -> bool:
         if name not in self._known:
             own, cells = self._names[name], text_array([])
             with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
                 chunks = self._table.chunks(self._piece, [own])
                 parts = [_spelled(pc.unique(decoded(chunk.columns[own]))) for chunk in chunks]
                 cells = pc.unique(pa.concat_arrays([cells, *parts]))
-            self._known[name] = cells, set(pc.unique(_forms(cells)).to_pylist())
-        (cells, forms), asked = self._known[name], text_array(wanted)
-        return not pc.any(pc.is_in(cells, asked)).as_py() and forms.issuperset(_forms(asked).to_pylist())
+            self._known[name] = _hashes(cells), set(_hashes(pc.unique(_forms(cells))).tolist())
+        hashes, forms = self._known[name]
+        return forms.issuperset(their_forms) and not any((hashes == np.uint64(each)).any() for each in wanted)
+
+
+def _hashes(texts: pa.Array) -> np.ndarray:
+    return Labels.from_arrow(texts).hashes()
 
 
 def _is_plain(kind: pa.DataType) -> bool:
@@ -89,11 +98,9 @@ def _is_plain(kind: pa.DataType) -> bool:
 
 
 def _spelled(cells: pa.Array) -> pa.Array:
-    """Without what one writer adds and another leaves out. Missing cells are null."""
+    """Without what one writer adds and another leaves out. Missing cells are empty."""
     texts = cells.cast(pa.string())
-    texts = pc.utf8_lower(
-        pc.if_else(pc.is_in(texts, text_array(MISSING)), pa.nulls(len(texts), pa.string()), texts)
-    )
+    texts = pc.utf8_lower(pc.if_else(as_arrow(among(texts, MISSING)), text_array([""])[0], texts))
     for spelling, meaning in _RESPELLINGS:
         texts = pc.replace_substring_regex(texts, spelling, meaning)
     return texts
