@@ -32,6 +32,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [sampling-the-zeros](sampling-the-zeros.md) | Where absent cells are drawn for the reported loss | Stands |
 | [every-loss](every-loss.md) | Every loss on the one route | Stands |
 | [general-losses](general-losses.md) | Native loops that know no loss; sampling the zeros | Stands; every-loss replaced its exploring and stopping |
 | [log-links](log-links.md) | Pools of draws for `poisson-log` and `bernoulli-logit` | Stands; every-loss replaced its stopping and its last section |
@@ -54,6 +55,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [one-reader](one-reader.md) | One reader and one rule for labels in every command | Stands |
+| [files-that-share-rows](files-that-share-rows.md) | Finding one file's rows in another, and what that costs | Stands |
 | [misread-input](misread-input.md) | When to read, to ask and to refuse | Stands; continued by one-reader |
 | [reading-input](reading-input.md) | Cutting CSV into pieces, and the readers' speed | Stands |
 | [unreliable-input](unreliable-input.md) | Input that changes or hangs | Stands |
@@ -84,6 +86,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [ledger-lines](ledger-lines.md) | Telling ledgers and their resumptions apart without a clock | Stands |
+| [large-ledger-values](large-ledger-values.md) | A record that grows with the cluster | Stands |
 | [ledger-members](ledger-members.md) | Founding the ledger, old disks, and why witnesses went | Stands |
 | [joining](joining.md) | Hundreds of machines start without swamping the ledger | Stands |
 | [transport](transport.md) | TLS, connections and dead peers | Stands |
@@ -104,6 +108,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [what-a-report-may-say](what-a-report-may-say.md) | Counting cards, no all-clear without a comparison, no paths | Stands |
 | [the-client](the-client.md) | Start-up, warm starts, hidden modes and killed clients | Stands |
 | [export](export.md) | Fewer bytes through one client | Stands |
+| [late-requests](late-requests.md) | Results that no late request can harm | Stands |
+| [anomalies-against-the-earlier-input](anomalies-against-the-earlier-input.md) | Telling a change from the model's error | Stands |
 | [object-storage](object-storage.md) | A whole result without a rename | Stands |
 | [verifying-at-full-size](verifying-at-full-size.md) | A second opinion on 3 billion nonzeros | Stands |
 

@@ -10,6 +10,9 @@ Each group of fixes in [bugs/](bugs/README.md) went to a new tester, a model tha
 | The ledger and backups | Backups of running machines were torn on all hosts once the database had 20 MB. The newest log was judged superseded after a restore, which `b34adea` got right. A backup put at the path of a running local cluster lost its files. Three smaller ones. | Resuming with three and five hosts; 25 restarts and 16 power cuts with no false alarm of a damaged database; copied and moved local clusters; a host-by-host upgrade | Forks, foreign disks and clones; a failing heir; a flipped bit. etcd 3.5 could not be had. |
 | Input | A stopped machine's files were left out where two others shared a folder. `--missing` dropped rows by Arrow's casts. A format ending in `-00` was taken for UTC. Sound files were refused as overlapping, or as numbering their rows. Overlapping exports sorted by card still counted twice. Four smaller ones. | The bike trips split four ways; 35 earlier inputs; own disks, globs, links and uploads; `loaded` | Lakes; names in S3; dead and hung disks; second headers, zero bytes and rare types |
 | Results, clients and privacy | Birth dates leaked through a part of a time. A slow report landed in a folder that had been exported again without a mode. Dates were hidden by a chance of sizes. A forked child, periods in `predict`, and an exception at `close`. | 378 late requests; 42 signalled exports; `verify` on 17 close fits; `predict` on about 35 kinds of column | Long throttling; keys that cannot delete; a suspended client; the warm export's wait |
+| The fits | The cure for `negative-binomial` made `bernoulli-odds` diverge, and that for `huber` made it follow outliers. Faint tables still ended far short through float32 sums, and their `predictive_fit` and `assign` were wrong. A giant slice hid patterns. | Sampled fits within 0.0012 of a sum over all cells; earlier results verify; warm starts' numbers; `assign` | Dates in warm starts; `gamma` and `rayleigh`; the legal magnitudes |
+
+The fixes of these finds have had their finders' scripts run again, and no new tester.
 
 ## Changed tests
 

@@ -35,3 +35,5 @@ The landmarks are stored with the job, so of more than 512 files a sample is loo
 entries fall into one batch of the table.
 
 What the columns that are not fitted add, and the groups for exports that are sorted by card, are in [the bug's entry](bugs/shared-rows-counted-twice.md).
+
+**At full size,** all fixes together took the weekly fit on one machine from 31.8 s to 37.6 s at the median of three runs in turn, and the worst run from 34.0 to 39.4 ([method](../docs/performance.md#against-the-release-at-b34adea)). All of it is in the shuffle, 9.0 s to 14.5. We did not time this search apart from the readers' other new checks. The search was changed again after these runs.
