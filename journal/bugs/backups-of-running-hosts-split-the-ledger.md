@@ -23,5 +23,6 @@ A member that joined by replaying those would miss their effect, so the heir's t
 
 In the tester's story none of 12 copies was then torn, and the restore started by itself. `a_backup_keeps_no_copy...` and `a_backup_follows_a_link...` fail on the earlier page.
 etcd's own snapshot needs `etcdctl` and the keys, and pausing etcd leaves it paused if the script is killed. Neither was built.
+Reading for the same mistake showed that a failing learner's log was not removed where `etcd` is a link: `...is_removed_through_a_link`.
 
 **Cost.** A backup needs room for a copy of `etcd`. A database that takes longer to copy than the pauses between commits can only be backed up with its host stopped. The database is read once before each start of etcd. The reader was run on files of 3.4.23 only. A job that runs during the backup may still lack its files, since nothing makes several machines' backups one instant.

@@ -13,6 +13,7 @@ import uvloop
 from elastic_cp.cluster.config import connect
 from elastic_cp.cluster.ledger import etcd_log, founding
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.ledger.operating import why_waiting
 from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.errors import ElasticError
@@ -490,3 +491,11 @@ def test_etcd_is_not_told_of_a_proxy(cluster, tmp_path):
     proxies = dict.fromkeys(["https_proxy", "HTTPS_PROXY"], f"http://{cluster[0].address}:9")
     start(cluster[0], until="proxies:", **with_etcd(tmp_path, script), **proxies)
     assert "proxies: <>" in cluster[0].log()
+
+
+def test_a_log_that_is_not_kept_is_removed_through_a_link(tmp_path):
+    (log := tmp_path / "disk/member/wal/0.wal").parent.mkdir(parents=True)
+    log.touch()
+    (tmp_path / "etcd").symlink_to("disk")
+    MemberFolder(tmp_path / "etcd", "https://host:1").set_aside(keeps_log=False)
+    assert not log.exists() and (tmp_path / "disk/standing.json").exists()

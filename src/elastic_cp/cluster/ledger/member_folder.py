@@ -111,7 +111,8 @@ class MemberFolder:
             log.warning("this member is replaced; its last log is kept in %s", aside)
         else:
             log.warning("this member is replaced")
-            shutil.rmtree(self.path, ignore_errors=True)
+            for part in (self.path / "member", self.next):  # The folder itself may be a link.
+                shutil.rmtree(part, ignore_errors=True)
         self.standing, self.flaw, self._applied, self._committed = fresh, None, 0, 0
         self._life = secrets.token_hex(8)
         files.sync(self.path.parent)
