@@ -1,6 +1,6 @@
 # One wrong bit in one member's database gave wrong answers, and then split the ledger
 
-Status: fixed. Cases: a later find, in three forms.
+Status: open in part. Cases: a later find, in three forms.
 
 Found by independent testing of the operator's tools (model-run). A third of the clients were told that a job did not exist. Once a swap had failed on that member alone, its revisions differed for good.
 
@@ -15,3 +15,5 @@ Found by independent testing of the operator's tools (model-run). A third of the
 **What remains.** After a start of all hosts together, or with damage as it runs, the member answers until the next comparison. With one of three hosts down nothing outvotes it, and a lone host has nobody to compare with.
 
 **Cost.** A restart reads the whole ledger once from another member, and the comparisons read it again. Not timed.
+
+**The test of what remains** is tests/cluster/test_damage_while_running.py, which is expected to fail. Closing it needs each read confirmed by a second member, or a checksum over key and value; neither has been tried.

@@ -1,6 +1,6 @@
 # Nearly full disks refused a job, and small disks accepted one that could never end
 
-Status: fixed.
+Status: open in part.
 Cases: storage-18, storage-6
 
 **Found by** the fault tests (the first), and independent testing of saved state (model-run).
@@ -20,3 +20,5 @@ The second roomiest machine counts, since a file needs two and copies go round t
 **That cost was understated.** A second independent test (model-run) had a default fit of `generate`'s data, at rank 32, refused on 41 MB as needing 47. It stores 7.9 MB of blocks, and 0.8 MB for a version of 7.7 MB.
 Poisson versions now count half. A quarter would suit that job, but small ranks have fewer zeros, and a job that is accepted wrongly stalls for good. The estimate is still about three times that job's peak,
 so disks between the two refuse a job that the last release finished. Test: the case of four versions in `a_job_is_refused_unless_the_disks_hold_all...`.
+
+The remaining overestimate has no test that is expected to fail.

@@ -1,6 +1,6 @@
 # Ids reached a report and a stripped result
 
-Status: fixed.
+Status: open in part.
 Cases: pages-5, analyst-3, analyst-8, analyst-19
 
 **Found by** independent testing of the pages and of the analyst's figures (model-run). All 3,000 ids of a mode called `card_day_id` were in the report and in the stripped result. An e-mail address that had hidden last week's stations was printed this week under "Vanished stations". 400 omitted birth dates stayed in `dates`. `07700 900005` and `2001:db8::1:5` were shown.
@@ -20,3 +20,5 @@ Cases: pages-5, analyst-3, analyst-8, analyst-19
 **Tests.** tests/cli/test_private_dates.py, and tests/client/test_privacy.py. Its other half keeps dates, times and stops' codes such as `de:08111:6115:1:1` from being taken for contacts.
 
 **Cost.** More modes are hidden by default, such as stop codes of nine digits or more that begin with 0. `--show-mode` and `--omit-mode` overrule that.
+
+What it cannot see is `test_ids_under_a_harmless_name`, which is expected to fail.
