@@ -1,0 +1,77 @@
+"""Reports and `anomalies` where days are short, cut off, kept back or numbered in another way."""
+
+import json
+import re
+
+import pandas as pd
+import pytest
+
+from elastic_cp import Result, anomalies, fit
+from tests.cli.travellers import BY_HOUR, MONDAY, taps, text_of, what_changed
+
+HOUR, WEEK = pd.Timedelta(hours=1), pd.Timedelta(weeks=1)
+NOT_COMPARED = "Days were not compared"
+
+
+def period(first, hours, seed=0):
+    rows = taps(first.normalize(), hours // 24 + 2, seed=seed)
+    return rows[rows["time"].between(first, first + hours * HOUR, inclusive="left")]
+
+
+def warm(cluster, before, after, modes=BY_HOUR):
+    return fit(after, warm_start=fit(before, 3, modes=modes, cluster=cluster), cluster=cluster)
+
+
+@pytest.mark.xfail(strict=True, reason="format 1's last night counts as a third Monday")
+def test_an_earlier_releases_fortnight_from_dawn_gives_no_figure_for_a_day(cluster, tmp_path):
+    night = taps()[:3].assign(time=MONDAY + 2 * WEEK + HOUR)
+    fit(pd.concat([taps(days=14), night]), 3, tmp_path / "old", modes=BY_HOUR, cluster=cluster)
+    fields = json.loads((path := tmp_path / "old" / "result.json").read_text()) | {"format": 1}
+    del fields["total"], fields["slight_dates"]
+    path.write_text(json.dumps(fields))
+    rows = taps(MONDAY + 2 * WEEK, 14, seed=1)
+    opening = what_changed(fit(rows, warm_start=Result(path.parent), cluster=cluster))
+    assert not re.search("Monday|than the calendar", opening) and NOT_COMPARED in opening
+
+
+@pytest.mark.xfail(strict=True, reason="a morning counts as a whole day")
+@pytest.mark.parametrize("hours", [(168, 177), (177, 168), (168, 182)])
+def test_a_part_of_a_day_is_not_scaled_as_a_whole_one(cluster, hours):
+    opening = what_changed(warm(cluster, period(MONDAY, hours[0]), period(MONDAY + 2 * WEEK, hours[1], 1)))
+    assert not re.search("Monday|than the calendar", opening) and NOT_COMPARED in opening
+
+
+@pytest.mark.xfail(strict=True, reason="a Sunday's hours are compared with those of all days")
+@pytest.mark.filterwarnings("error::elastic_cp.DaysLeftOut")
+def test_sundays_of_short_service_are_days(cluster):
+    def served(*period, seed):
+        rows = taps(*period, seed=seed)
+        return rows[(rows["time"].dt.day_of_week < 6) | rows["time"].dt.hour.between(11, 13)]
+
+    february = fit(served("2025-02-01", 28, seed=0), 3, modes=BY_HOUR, cluster=cluster)
+    march = served("2025-03-01", 31, seed=1)
+    opening = what_changed(fit(march, warm_start=february, cluster=cluster))
+    assert "5 Sundays after 4" in opening and "Sunday has" not in opening
+    for rows in (march, served("2025-03-03", 7, seed=2)):
+        assert not list(anomalies(february, rows, ["station", "weekday"]))
+
+
+@pytest.mark.xfail(strict=True, reason="the numbers of weekdays go with the dates")
+def test_dates_that_are_kept_back_leave_the_calendar_and_a_gap_known(cluster, tmp_path):
+    march = taps("2025-03-01", 31, seed=1)
+    months = taps("2025-02-01", 28), march[march["time"].dt.day != 12]
+    months = (rows.rename(columns={"time": "card_tap_time"}) for rows in months)
+    result = warm(cluster, *months, ["card", "station", "card_tap_time:hour-of-week"])
+    stripped = result.strip(tmp_path / "stripped")
+    opening = what_changed(stripped)
+    assert "3 Wednesdays after 4" in opening and "None of these changed" in opening
+    assert "2025-0" not in (stripped.path / "result.json").read_text()
+    assert "nothing on a Wednesday" in text_of(result) and "2025-0" not in text_of(result)
+
+
+@pytest.mark.xfail(strict=True, reason="labels from 1 are taken to begin with 0 for Monday")
+def test_weekdays_without_a_0_keep_their_numbers(cluster):
+    rows = taps(days=5).assign(weekday=lambda rows: rows["time"].dt.day_of_week + 1)
+    halved = rows[(rows["weekday"] > 1) | (rows.index % 2 == 0)]
+    text = text_of(warm(cluster, rows, halved, ["card", "station", "weekday"]))
+    assert re.search(r"weekday 1 has [\d,]+ fewer", text) and not re.search("Monday|Tuesday", text)
