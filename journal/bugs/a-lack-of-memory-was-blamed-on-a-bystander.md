@@ -1,7 +1,7 @@
 # Kills for lack of memory failed a job that was not using the node
 
 Status: fixed.
-Cases: t1-2
+Cases: a later find
 
 **Found by** independent testing of clients' records (model-run).
 

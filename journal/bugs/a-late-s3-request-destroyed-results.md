@@ -1,7 +1,7 @@
 # One S3 request that landed late destroyed or mixed results, and the export ended with 0
 
 Status: fixed.
-Cases: clients-1, t3-5, and the record of an export that is paused for over 30 minutes
+Cases: clients-1, a later find, and the record of an export that is paused for over 30 minutes
 
 Found by independent testing of the clients (model-run); the paused export was in the project's own journal, and was then shown by independent testing of the operator's tools (model-run).
 A gateway answered 504 and the server carried the request out after its repetition. A late DELETE removed the new `result.json`. A node's late first note replaced its second, so a part was left out.

@@ -1,7 +1,7 @@
 # A node that was away at a scrub kept its damaged copies for 12 more hours
 
 Status: fixed.
-Cases: t1-8, t3-10
+Cases: a later find
 
 **Found by** two independent checks (model-run): of clients' records and of the operator's tools.
 

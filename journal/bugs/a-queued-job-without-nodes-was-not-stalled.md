@@ -1,7 +1,7 @@
 # With all nodes down, a queued job was not shown as `stalled`
 
 Status: fixed.
-Cases: t2-13
+Cases: a later find
 
 Found by independent testing of the clients (model-run). The manual says that a job whose nodes are all down is shown as `stalled`. A queued one stayed `queued`, and its `job_stalled` 0, though `wait` counted the time as a stall.
 

@@ -1,7 +1,7 @@
 # A `fit` that was suspended took its own sleep for a stall, and an export gave up on the ledger after 30 s
 
 Status: fixed.
-Cases: t1-1, t1-5
+Cases: a later find
 
 Found by independent testing of the core under faults (model-run). After Ctrl-Z and `fg`, a fit said "stalled for 6.3 s", ended with 4 and removed its cluster, though the job had trained all along.
 An export ended with 1 after 30 s without the ledger, whatever `--stall-timeout` said.

@@ -1,7 +1,7 @@
 # A wiped machine was `up` before its copies were back, so replacing the next one lost jobs
 
 Status: fixed.
-Cases: t3-1
+Cases: a later find
 
 **Found by** independent testing of the operator's tools (model-run).
 

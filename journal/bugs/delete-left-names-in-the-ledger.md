@@ -1,7 +1,7 @@
 # `delete` left column names in the ledger, and file names if it was interrupted or raced the listing
 
 Status: fixed.
-Cases: restore-14, t1-7
+Cases: restore-14, a later find
 
 Found by independent testing of restores, and of the core under faults (both model-run).
 

@@ -1,7 +1,7 @@
 # One folder that could not be removed stopped a node's deleting for all later jobs
 
 Status: fixed.
-Cases: t3-8
+Cases: a later find
 
 **Found by** independent testing of the operator's tools (model-run).
 

@@ -1,7 +1,7 @@
 # `status` said "safe to stop" of machines that jobs or the ledger still needed
 
 Status: fixed.
-Cases: history-1, storage-2, operator-1, operator-10, design-6, t3-4
+Cases: history-1, storage-2, operator-1, operator-10, design-6, a later find
 
 **Found by** four independent checks (model-run): of clients' records, saved state, the operator's tools and the design.
 

@@ -1,7 +1,7 @@
 # `drain --undo` and `forget` of a machine left its nodes drained
 
 Status: fixed.
-Cases: t3-13
+Cases: a later find
 
 **Found by** independent testing of the operator's tools (model-run).
 
