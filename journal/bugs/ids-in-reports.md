@@ -14,6 +14,8 @@ Cases: pages-5, analyst-3, analyst-8, analyst-19
 - The first fix guessed whose `dates` they were: a mode's with exactly as many labels. A second tester (model-run) broke that both ways. `date_of_birth:date` makes a mode called `date`, which was shown, and `date_of_birth:weekday` fills `dates` from a mode of seven labels.
   And six hidden operators took six dates, and the warning of a missing day, with them. Now a result records `dated_by`, and a mode is judged by its column's name too. The guess remains only for format 1.
 - Hiding every part of a column that speaks of people would hide the hours of `card_tap_time`. So those are shown, and only its dates are kept back.
+- A third tester (model-run) found all 300 dates of `subscriber_since:date` in a stripped result: the list of words lacked `subscriber`. It now has more words for people, words for joining such as `signup`, and any name that ends in `since`.
+  `commuter` was left out, since it would hide `commuter_line`. It is still a list, of English words. Test: tests/client/test_words_for_people.py.
 
 **What it cannot see.** Ids under a harmless name, such as 50 cards in a column called `fare` or any number in one called `station`, and telephone numbers stored as integers.
 

@@ -3,9 +3,11 @@
 import re
 
 _BIRTH = "birth|born|dob"
+_JOINING = "since$|sign(ed)?_?up|registration|registered|enrol|joined"
 _PEOPLE = (
     "card|rider|user|custom|client|passenger|travell?er|person|member|account|holder|ticket|token|device|phone|"
-    f"mail|driver|staff|employee|agent|worker|{_BIRTH}"
+    "mail|driver|staff|employee|agent|worker|subscri|student|pupil|patient|resident(?!ial)|citizen|visitor|"
+    f"guest|owner|buyer|shopper|payer|cyclist|people|{_JOINING}|{_BIRTH}"
 )
 
 
