@@ -21,4 +21,5 @@ The second roomiest machine counts, since a file needs two and copies go round t
 Poisson versions now count half. A quarter would suit that job, but small ranks have fewer zeros, and a job that is accepted wrongly stalls for good. The estimate is still about three times that job's peak,
 so disks between the two refuse a job that the last release finished. Test: the case of four versions in `a_job_is_refused_unless_the_disks_hold_all...`.
 
-The remaining overestimate has no test that is expected to fail.
+The remaining overestimate is `tests/cluster/test_disk_estimate.py`, which is expected to fail. Its job, on one host, is refused on 9 MB as needing 11. It was seen to use 2.8 MB, and four versions like its last would still fit.
+A fix needs the size of a version as it is stored, which is known only once the first has been written.
