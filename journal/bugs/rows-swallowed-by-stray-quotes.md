@@ -23,3 +23,6 @@ which rows between stray quotes do not, so it is now believed. The test against 
 so no rows that had one were alike, and ditto marks swallowed them. Both are in `tests/tensor/test_ordinary_tables.py`.
 
 **Open.** The two adjacent ditto marks: `test_adjacent_ditto_marks_lose_no_row_in_a_file_with_line_breaks_in_cells` there is expected to fail.
+
+**The rule for JSON was too wide.** A third independent test (model-run) put one `36""` between two ditto marks, and 1,500 of 4,000 rows were fitted: one doubled quote vouched for the whole cell.
+Now it vouches for its own line, and in the cell's first line for two more. Test: `tests/tensor/test_near_misses.py`. By reading, rows that have doubled quotes themselves can still be lost between ditto marks, if no other row is among them.

@@ -36,3 +36,15 @@ The cost: up to 12 more columns of each file's first rows are read, and a piece'
 Accepting a share of a group would have given up the bound on chance. Instead a timed file that is not in order of time has two more groups: the earliest and the latest of its first 2,048 entries.
 
 **Open.** A shuffled copy of a table of several pieces, and such exports where no time is fitted. Each has an expected failure in `tests/tensor/test_shared_rows.py`, beside the tests of the above.
+
+**The cure for false alarms let whole copies through.** A third independent test (model-run) exported a week of hourly counts twice, with a column `exported`: 403,632 counts for 201,816. A copy whose unfitted 18-digit tickets had kept 15 digits
+also counted twice. b34adea refused both. One differing column overruled any number of equal entries, and times on a 5-minute grid were not exempt. Three changes:
+
+- Openings are compared without the other columns again, as in b34adea.
+- Where a dated time is fitted, only the columns of a file's folders can rule its landmark out.
+- Other cells are compared by the first 12 digits of each number.
+
+The cost: days of a timetable whose first 256 entries are equal need `--allow-overlap` again, or their date among the modes. Nothing in them differs from an export that was made twice, and a refusal is the smaller harm.
+A test that demanded that they be read now demands the refusal, and that days with 250 equal entries be read. The new tests are in `tests/tensor/test_near_misses.py`.
+
+**Also open.** Without a fitted date, a later part that differs in a column such as `exported` is added up. It has an expected failure there. By reading, so are such copies among small files that are read together, or whose first rows are equal only after a filter.

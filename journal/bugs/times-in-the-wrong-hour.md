@@ -15,3 +15,6 @@ Anything else does not fit. An order that the user states holds for points too. 
 **The fix moved other hours.** A second independent test (model-run) used `%Y-%m-%d_%H-00-00`, as in file names. Its `-00` was taken for UTC, so `--timezone` was demanded and then moved 8 to 3.
 A dash now begins an offset only where it cannot part the clock's fields: after a clock with colons, whole seconds that touch, a fraction or a space; or, with four digits, after the minutes.
 Test: `test_a_dash_within_a_clock_begins_no_offset` in `tests/tensor/test_ordinary_tables.py`.
+
+**That rule lost western offsets.** A third independent test (model-run) got hour 8 for 13 under `%Y%m%dT%H%M-05`; `%H-0500` and `%H-05:00` lost theirs too. The rule looked only at what came before the dash.
+Now `-01` to `-12` begin an offset after any clock, except in `%H-05` and `%H-%M-05`. Those may be minutes or seconds, and are refused with both ways to say which. Tests: `tests/tensor/test_near_misses.py`.

@@ -29,7 +29,6 @@ def exported(day):
 
 
 @pytest.mark.parametrize("skipped", [0, 300])
-@pytest.mark.xfail(strict=True, reason="one odd column, cell or spelling switches the check off")
 def test_hourly_counts_that_were_exported_twice_are_refused(tmp_path, skipped):
     times = [datetime(2025, 3, 3) + timedelta(hours=n // 30) for n in range(900)]
     table = {"station": [n % 30 for n in range(900)], "time": times, "n": taps()["stop"]}
@@ -39,14 +38,12 @@ def test_hourly_counts_that_were_exported_twice_are_refused(tmp_path, skipped):
 
 
 @pytest.mark.parametrize("skipped", [0, 300])
-@pytest.mark.xfail(strict=True, reason="one odd column, cell or spelling switches the check off")
 def test_a_copy_whose_long_numbers_lost_digits_is_refused(tmp_path, skipped):
     save_both(tmp_path, taps(), skipped, {}, {"ticket": [n // 1000 * 1000 for n in taps()["ticket"]]})
     with pytest.raises(InputError, match=COPY):
         look(tmp_path, modes=["card", "stop"])
 
 
-@pytest.mark.xfail(strict=True, reason="one odd column, cell or spelling switches the check off")
 def test_a_copy_without_dates_is_refused_whatever_its_other_columns_hold(tmp_path):
     save_both(tmp_path, taps(), 0, exported(10), exported(11))
     with pytest.raises(InputError, match=COPY):
@@ -60,10 +57,9 @@ def test_a_later_part_without_dates_is_refused_though_it_was_exported_later(tmp_
         look(tmp_path, modes=["card", "stop"])
 
 
-@pytest.mark.parametrize("marker", ["1e9"])
+@pytest.mark.parametrize("marker", ["1e9", "1E+9"])
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])
 @pytest.mark.parametrize("kind", [float, int])
-@pytest.mark.xfail(strict=True, reason="one odd column, cell or spelling switches the check off")
 def test_a_marker_may_have_an_exponent_of_one_digit(tmp_path, marker, suffix, kind):
     table = {"card": list("abc"), "stop": list("xyx"), "n": [kind(n) for n in (1, 10**9, 2)]}
     save(path := tmp_path / f"a.{suffix}", table)
@@ -71,7 +67,6 @@ def test_a_marker_may_have_an_exponent_of_one_digit(tmp_path, marker, suffix, ki
 
 
 @pytest.mark.parametrize(("doubled", "last"), [(21, 22), (25, 40), (39, 40)])
-@pytest.mark.xfail(strict=True, reason="one odd column, cell or spelling switches the check off")
 def test_a_doubled_quote_does_not_vouch_for_the_ditto_marks_around_it(tmp_path, doubled, last):
     notes = {20: '"', doubled: 'gate 36"" wide', last: '"'}
     rows = "".join(f"{n},{n % 7},{notes.get(n, 'ok')}\n" for n in range(50))
@@ -87,13 +82,11 @@ def hours(folder, clock):
 
 
 @pytest.mark.parametrize("clock", ["%H%M-05", "%H-0500", "%H-05:00", "%H.%M-05", "%H-%M-%S-05"])
-@pytest.mark.xfail(strict=True, reason="one odd column, cell or spelling switches the check off")
 def test_a_western_offset_may_follow_any_clock(tmp_path, clock):
     assert hours(tmp_path, clock) == [13]
 
 
 @pytest.mark.parametrize("clock", ["%H-05", "%H-%M-05"])
-@pytest.mark.xfail(strict=True, reason="one odd column, cell or spelling switches the check off")
 def test_what_may_be_an_offset_or_a_field_of_the_clock_is_refused(tmp_path, clock):
     with pytest.raises(InputError, match="%z"):
         hours(tmp_path, clock)

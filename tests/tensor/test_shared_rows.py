@@ -25,7 +25,7 @@ def timetable(day, planned):
     return table | {"trains": [1 + n % 11 + (day if n >= planned else 0) for n in cells]}
 
 
-@pytest.mark.parametrize("planned", [140, 800])
+@pytest.mark.parametrize("planned", [140, 250])
 @pytest.mark.parametrize(("days", "suffixes"), [(3, ["parquet"]), (20, ["csv"]), (4, ["csv", "parquet"])])
 def test_days_of_one_timetable_share_no_rows(tmp_path, planned, days, suffixes):
     for day in range(days):
@@ -34,6 +34,15 @@ def test_days_of_one_timetable_share_no_rows(tmp_path, planned, days, suffixes):
     save(tmp_path / "again.csv", {name: cells[100:] for name, cells in timetable(1, planned).items()})
     with pytest.raises(InputError, match=TWICE):
         look(tmp_path, **TIMETABLE)
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_days_that_begin_like_copies_are_added_up_only_on_request(tmp_path, suffix):
+    for day in range(3):
+        save(tmp_path / f"day-{day}.{suffix}", timetable(day, 800))
+    with pytest.raises(InputError, match="--allow-overlap"):
+        look(tmp_path, **TIMETABLE)
+    assert look(tmp_path, **TIMETABLE, allow_overlap=True) == 2400
 
 
 @pytest.mark.parametrize("spelling", ["%Y-%m-%d 00:00:00", "%d.%m.%Y", "%d-%m-%Y", "%Y-%m-%dT00:00:00.000Z"])

@@ -26,6 +26,7 @@ _RESPELLINGS = (
     (r"(\.[0-9]*[1-9])0+\b|[.,]0+\b", r"\1"),
     (r"[ t]00:00:00$", ""),
     (r"\b0+([0-9])", r"\1"),
+    (r"([0-9]{12})[0-9]+", r"\1"),  # A spreadsheet keeps 15 digits, and may round the last.
     (r"^t(rue)?$", "1"),
     (r"^f(alse)?$", "0"),
 )
@@ -52,15 +53,6 @@ def cells_of(columns: Mapping[str, pa.Array], parts: Sequence[slice]) -> list[Ot
                 if lengths[at].all() and not (rises is not None and rises[part.start : part.stop - 1].all()):
                     found[at] += ((name.lower(), tuple(cells[at]), tuple(forms[at])),)
     return found
-
-
-def differ(one: OtherCells, other: OtherCells) -> bool:
-    """Whether two files begin with different rows."""
-    return any(
-        name == their_name and cells[0] != their_cells[0] and forms[0] == their_forms[0]
-        for name, cells, forms in one
-        for their_name, their_cells, their_forms in other
-    )
 
 
 class Piece:

@@ -9,7 +9,8 @@ lies scattered in its table, so GROUP of its entries suffice, in any order, wher
 Each landmark has two windows and two groups, since the end of a batch may cut through one. Timed events have
 two more groups, the earliest and the latest: exports that are sorted by card share only some of their days.
 
-Entries that are not timed events can be the same in different rows, so the other columns may rule them out.
+Entries without a date can be the same in different rows, so the other columns may rule them out. Dated slots
+are ruled out only by the columns of their folders, and timed events by none.
 """
 
 from collections.abc import Sequence
@@ -84,11 +85,9 @@ def landmarks(
                     groups += _groups(all_keys[some[dated[some].argsort(kind="stable")]])
             if windows or groups:
                 home = file.path, file.fingerprint, file.partitions
-                found.append(
-                    Landmark(
-                        *home, as_text, is_timed, tuple(sorted(windows)), groups, () if is_timed else cells
-                    )
-                )
+                folders = {name.lower() for name, _ in file.partitions if not is_timed}
+                telling = tuple(each for each in cells if dated is None or each[0] in folders)
+                found.append(Landmark(*home, as_text, is_timed, tuple(sorted(windows)), groups, telling))
     return tuple(found)
 
 

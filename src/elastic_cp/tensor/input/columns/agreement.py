@@ -8,7 +8,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input import other_columns, overlaps
+from elastic_cp.tensor.input import overlaps
 from elastic_cp.tensor.input.columns.doubts import advice, of_price
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
@@ -101,17 +101,15 @@ def _refuse_lone_rows(rowless: Found, other: InputFile, schema: Schema) -> None:
 def _refuse_overlaps(found: Found, options: InputOptions) -> None:
     """Two formats of one table have the same name in one folder, or open with the same entries.
 
-    So do a table and the first of the parts that it was split into.
+    So do a table and the first of the parts that it was split into. The columns that are not fitted have no
+    say here: a copy may have another time of export.
     """
     seen: dict[object, InputFile] = {}
-    cells = {file: schema.landmarks[0].other_cells if schema.landmarks else () for file, schema in found}
     for file, schema in found:
         suffix = table_suffix(file.path)
         stem = file.path[: file.path.lower().rindex(suffix)] if suffix else file.path
         for key in [stem, *([(schema.opening, file.partitions)] if schema.opening else [])]:
             other = seen.setdefault(key, file)
-            if key != stem and other_columns.differ(cells[file], cells[other]):
-                continue
             if table_suffix(other.path) != suffix:
                 raise InputError(
                     f"{other.path} and {file.path} look like one table in two formats, whose entries would "

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
@@ -24,7 +25,8 @@ from elastic_cp.tensor.spellings import (
 
 _LARGEST_EXACT = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): 2**53}
 _SHOWN_CHARACTERS = 60
-_PLAIN_NUMBER = r"(?!-0$)-?((0|[1-9][0-9]*)(\.[0-9]+)?|[1-9](\.[0-9]+)?e[-+]?[0-9]{2,}|inf|infinity|nan)"
+_PLAIN_NUMBER = r"(?!-0$)-?((0|[1-9][0-9]*)(\.[0-9]+)?|[1-9](\.[0-9]+)?e[-+]?(?!0$)[0-9]+|inf|infinity|nan)"
+_WHOLE_BY_EXPONENT = r"-?[1-9](\.[0-9]+)?e\+?(0?[1-9]|1[0-8])"
 _THOUSANDS = r"^[-+]?[1-9][0-9]{0,2}(%s[0-9]{3})+$"
 
 
@@ -56,11 +58,12 @@ def missing_cells(column: pa.Array, options: InputOptions, *, nan_is_empty: bool
     if not options.missing or options.reader_edition < 5:
         return empty_cells(column, options.markers, nan_is_empty=nan_is_empty)
     given, kind = text_array(options.missing), words_of(column).type
-    markers = [*options.missing, *with_whole_numbers(given).to_pylist()]
+    in_full = [] if options.exact_labels and is_text(kind) else _in_full(options.missing)
+    markers = [*options.missing, *in_full, *with_whole_numbers(given).to_pylist()]
     if is_text(kind):
         whole = (m for m in markers if m.removeprefix("-").isdecimal() and not options.exact_labels)
         floats = [marker + end for marker in whole for end in (".0", ".00", ",0", ",00")]
-        return empty_cells(column, [*options.missing, *floats], nan_is_empty=nan_is_empty)
+        return empty_cells(column, [*options.missing, *in_full, *floats], nan_is_empty=nan_is_empty)
     empty, column = empty_cells(column, (), nan_is_empty=nan_is_empty), decoded(column)
     if pa.types.is_timestamp(kind) and kind.tz:
         markers += [f"{marker}{end}" for marker in markers for end in ("Z", "T00Z")]
@@ -69,6 +72,11 @@ def missing_cells(column: pa.Array, options: InputOptions, *, nan_is_empty: bool
             marked = as_numpy(pc.is_in(column, text_array([marker]).cast(kind)))
             empty = marked if empty is None else empty | marked
     return empty if empty is not None and empty.any() else None
+
+
+def _in_full(markers: Sequence[str]) -> list[str]:
+    """Those such as 1e9, as an integer column has them."""
+    return [f"{Decimal(each):f}" for each in markers if re.fullmatch(_WHOLE_BY_EXPONENT, each, re.IGNORECASE)]
 
 
 def _may_spell(marker: str, kind: pa.DataType) -> bool:

@@ -49,6 +49,7 @@ _IN_FULL = {
 """Where numbers touch, only the first may lack its leading zero, or none could tell where they part."""
 _BEFORE_ONE = {"%H%M": "[1-5]?[0-9]", "%H%M%S": "(?:[1-5]?[0-9][0-5][0-9]|[1-5]?[0-9])"}
 """Clocks that are kept as integers, in the first hour of the day."""
+_MOST_HOURS_WEST = 12
 _BEFORE_AN_OFFSET = r":(%[MS]|[0-9]{2})|%M%S|%[fp]|\.0+|\s|UTC|GMT"
 
 
@@ -113,9 +114,17 @@ def _zone_at_end(time_format: str) -> str:
     if not (found := re.search(f"(?<!%)({_OFFSET})$", time_format)):
         return ""
     zone, before = found[1], time_format[: found.start()]
-    if zone.startswith("-"):
-        may_follow = _BEFORE_AN_OFFSET + r"|%[MS]|%[HM][-_.]?[0-9]{2}" * (len(zone) > len("-00"))
-        return zone if re.search(f"({may_follow})$", before) else ""
+    is_long = len(zone) > len("-00")
+    may_follow = _BEFORE_AN_OFFSET + r"|%[MS]|%[HM][-_.]?[0-9]{2}" * is_long
+    if not zone.startswith("-") or re.search(f"({may_follow})$", before):
+        return zone
+    if not (0 < int(zone[1:3]) <= _MOST_HOURS_WEST):
+        return ""
+    if not is_long and re.search("%[HI](-%M|-[0-9]{2})?$", before):
+        raise InputError(
+            f"--time-format {time_format!r}: {zone} may be an offset or a part of the clock. "
+            "Write %z for an offset, or -%M or -%S for minutes or seconds"
+        )
     return zone
 
 

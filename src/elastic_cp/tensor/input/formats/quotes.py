@@ -32,7 +32,7 @@ class _Patterns(NamedTuple):
     lone_cell: re.Pattern[bytes]
     """A cell and its delimiter, in a line that is read by itself."""
     doubled: re.Pattern[bytes]
-    """A quote that was doubled within a cell, which no row has. It is not an empty cell, nor after a `\\`."""
+    """A quote that was doubled within a cell, as few rows have. Not an empty cell, nor after a `\\`."""
 
 
 @cache
@@ -84,10 +84,8 @@ def _spanning_cells(text: bytes, delimiter: str, width: int) -> Iterator[tuple[i
                 return
             rows, last = 0, patterns.line_end.search(text, stop)
             is_wide = found[1].count(mark) >= width - 1
-            if last and at == line and is_wide and not patterns.doubled.search(text, start + 1, stop - 1):
-                rows = _count_rows(
-                    text[line:start], text[start : last.start()], patterns.lone_cell, mark, width
-                )
+            if last and at == line and is_wide:
+                rows = _count_rows(text[line:start], text[start : last.start()], patterns, mark, width)
             yield start, rows
             at = end.end()
             if not end[0].endswith(mark):
@@ -104,15 +102,21 @@ def _lines_like(text: bytes, pattern: str) -> list[int]:
     return list(offsets[:-1][as_numpy(pc.match_substring_regex(lines, pattern))].tolist())
 
 
-def _count_rows(before: bytes, rest: bytes, cell: re.Pattern[bytes], mark: bytes, width: int) -> int:
-    """The later lines that are made like the first, if that and the last are wide enough for rows."""
+def _count_rows(before: bytes, rest: bytes, patterns: _Patterns, mark: bytes, width: int) -> int:
+    """The later lines that are made like the first, if that and the last are wide enough for rows.
+
+    A line with a doubled quote is no row. One in the first line also vouches for a few that follow.
+    """
+    cell, lines = patterns.lone_cell, (before + rest).splitlines()
     column = len(cell.findall(before))
-    first, *later = (cell.findall(line + mark) for line in (before + rest).splitlines())
+    first, *later = (cell.findall(line + mark) for line in lines)
     if len(later[-1]) < width or len(first) < width:
         return 0
     del first[column : column + 1 + len(first) - width]
-    others = (row[:column] + row[column + 1 :] for row in later if len(row) == width)
-    return sum(all(map(_are_alike, first, row)) for row in others)
+    plain = (row for row, line in zip(later, lines[1:], strict=True) if not patterns.doubled.search(line))
+    others = (row[:column] + row[column + 1 :] for row in plain if len(row) == width)
+    rows = sum(all(map(_are_alike, first, row)) for row in others)
+    return 0 if rows <= _MOST_ROWS_BY_CHANCE and patterns.doubled.search(lines[0], len(before) + 1) else rows
 
 
 def _are_alike(one: bytes, other: bytes) -> bool:
