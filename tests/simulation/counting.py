@@ -75,7 +75,8 @@ def initial_rows(problem, mode, margins, hashes, earlier):
     rows = np.full((len(hashes), problem.settings.rank), FIRST_SERIAL, np.float32)
     rows[:, 0] = marks(hashes)
     assert (earlier is not None) == (mode != problem.slice_mode), "the center does not start from the search"
-    return rows if earlier is None else np.where(np.isnan(earlier), rows, earlier)
+    # As a real search may, this moves an earlier result's components: its marks are in its last column.
+    return rows if earlier is None else np.where(np.isnan(earlier), rows, np.roll(earlier, 1, axis=1))
 
 
 def merge(problem, rule, mode, center, proposals):

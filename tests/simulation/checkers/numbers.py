@@ -7,19 +7,24 @@ from tests.simulation.checkers.center import LABELS, MARKS
 
 
 def earlier_rows(mode):
-    """Of every other label."""
+    """Of every other label. The marks are last, so that the center has them under another number."""
     rows = np.full((len(LABELS[mode][::2]), counting.RANK), counting.FIRST_SERIAL, np.float32)
-    rows[:, 0] = [MARKS[mode][label] for label in LABELS[mode][::2]]
+    rows[:, -1] = [MARKS[mode][label] for label in LABELS[mode][::2]]
     return rows
 
 
-def keeps_numbers(center, problem, order):
-    """Whether no earlier component and exported one are more alike than each is to its own partner."""
-    if problem.assigning or sorted(order) != list(range(counting.RANK)):
-        return order == list(range(counting.RANK))
+def kept_numbers(center, problem):
+    """The one right order: the most alike pair first, and of equal pairs that of the lowest numbers."""
+    if problem.assigning:
+        return list(range(counting.RANK))
     likeness = np.ones((counting.RANK, counting.RANK))
-    for mode in set(range(len(center))) - {problem.slice_mode}:
-        now = np.array([center[mode][label] for label in LABELS[mode]], np.float64)[:, order]
+    for mode in sorted(set(range(len(center))) - {problem.slice_mode}):
+        now = np.array([center[mode][label] for label in LABELS[mode]], np.float64)
         before = earlier_rows(mode).astype(np.float64)
-        likeness *= (before / np.linalg.norm(before, axis=0)).T @ (now / np.linalg.norm(now, axis=0))[::2]
-    return bool((likeness <= np.maximum.outer(np.diag(likeness), np.diag(likeness)) + 1e-6).all())
+        cosines = (before / np.linalg.norm(before, axis=0)).T @ (now / np.linalg.norm(now, axis=0))[::2]
+        likeness *= cosines.round(9)
+    partners = {}
+    for earlier, today in sorted(np.ndindex(likeness.shape), key=lambda pair: -likeness[pair]):
+        if earlier not in partners and today not in partners.values():
+            partners[earlier] = today
+    return [partners[earlier] for earlier in range(counting.RANK)]

@@ -16,7 +16,7 @@ from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.tensor.dictionary import Dictionary
 from tests.simulation import counting, inputs
 from tests.simulation.checkers.center import LABELS, MARKS, ORIGIN
-from tests.simulation.checkers.numbers import keeps_numbers
+from tests.simulation.checkers.numbers import kept_numbers
 
 FINISHED = ("converged", "stopped")
 ENDED = (*FINISHED, "failed", "cancelled")
@@ -104,8 +104,8 @@ class RecordChecker:
         sums = [np.sum(list(rows.values()), axis=0, dtype=np.float64) for rows in center]
         weights = math.prod(sums)
         problem = exported.layout.problem
-        order = list(exported.order) if problem.warm else np.argsort(-weights, kind="stable")
-        if problem.warm and not keeps_numbers(center, problem, order):
+        order = kept_numbers(center, problem) if problem.warm else np.argsort(-weights, kind="stable")
+        if problem.warm and list(exported.order) != order:
             self._complain(f"P4: version {version} is not exported in the earlier result's order")
         found = defaultdict(list)
         for path, data in files.items():
