@@ -21,3 +21,6 @@ A gap must be a fifth of the day, unless it is at the input's edge and the usual
 **Tests.** tests/cli/test_anomalies_by_calendar.py.
 
 **Cost.** The margin by station and weekday is a 24th of its size. Above 1.2 million cells without a time in `--by`, missing days are allowed for, but a partial one is refused. A stop of the whole network for a fifth of a day is now named as a gap, and not listed cell by cell.
+
+**A fault of the fix.** Independent testing (model-run) ran Sundays from 10 to 16 only. `anomalies` said that the input had nothing on three Sundays of 4,000 taps each, and expected four Sundays' taps of one.
+`slight_days` compared a date's hours with those of all days, so the Sundays were folded into one. It now compares them with the date's own weekday. The test is `sundays_of_short_service_are_days` in tests/cli/test_uneven_days.py.

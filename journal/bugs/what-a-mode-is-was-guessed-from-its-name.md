@@ -23,3 +23,6 @@ Modes of one noun keep their other words. A report works out anew the similariti
 **Tests.** tests/cli/test_what_changed.py: `dates_under_any_name...`, `service_hours_and_quarter_hours...`, `missing_days_are_named...` and `a_start_and_an_end_station...`.
 
 **Cost.** None measured. An export of signed factors fetches the labels of short declared modes. Deciding reads the labels of modes with up to 100,000 of them.
+
+**A fault of the fix.** Independent testing (model-run) numbered working days from 1 to 5, as ISO does. A halved Monday was reported as Tuesday, beside "nothing on Monday". Integers are now weekdays only if one of them is 0, and otherwise keep their numbers.
+So a week from 0 that lacks its Monday has no names of days either. The test is `weekdays_without_a_0_keep_their_numbers` in tests/cli/test_uneven_days.py.

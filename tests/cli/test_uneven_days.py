@@ -22,26 +22,40 @@ def warm(cluster, before, after, modes=BY_HOUR):
     return fit(after, warm_start=fit(before, 3, modes=modes, cluster=cluster), cluster=cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="format 1's last night counts as a third Monday")
-def test_an_earlier_releases_fortnight_from_dawn_gives_no_figure_for_a_day(cluster, tmp_path):
+def format_1_fortnight(cluster, folder):
+    """Its last night passes midnight."""
     night = taps()[:3].assign(time=MONDAY + 2 * WEEK + HOUR)
-    fit(pd.concat([taps(days=14), night]), 3, tmp_path / "old", modes=BY_HOUR, cluster=cluster)
-    fields = json.loads((path := tmp_path / "old" / "result.json").read_text()) | {"format": 1}
+    fit(pd.concat([taps(days=14), night]), 3, folder, modes=BY_HOUR, cluster=cluster)
+    fields = json.loads((path := folder / "result.json").read_text()) | {"format": 1, "inputs": []}
     del fields["total"], fields["slight_dates"]
     path.write_text(json.dumps(fields))
-    rows = taps(MONDAY + 2 * WEEK, 14, seed=1)
-    opening = what_changed(fit(rows, warm_start=Result(path.parent), cluster=cluster))
+    return Result(folder)
+
+
+def test_an_earlier_releases_fortnight_from_dawn_gives_no_figure_for_a_day(cluster, tmp_path):
+    old, rows = format_1_fortnight(cluster, tmp_path / "old"), taps(MONDAY + 2 * WEEK, 14, seed=1)
+    opening = what_changed(fit(rows, warm_start=old, cluster=cluster))
     assert not re.search("Monday|than the calendar", opening) and NOT_COMPARED in opening
 
 
-@pytest.mark.xfail(strict=True, reason="a morning counts as a whole day")
+def test_an_earlier_releases_fortnight_from_dawn_gives_no_anomaly(cluster, tmp_path):
+    old, rows = format_1_fortnight(cluster, tmp_path / "old"), taps(MONDAY + 2 * WEEK, 14, seed=1)
+    assert not list(anomalies(old, rows, ["station", "weekday"]))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no other date shows that weekday's usual hours"
+)
+def test_a_cut_in_the_only_date_of_a_weekday_is_known(cluster):
+    assert NOT_COMPARED in what_changed(warm(cluster, period(MONDAY, 336), period(MONDAY + 2 * WEEK, 108, 1)))
+
+
 @pytest.mark.parametrize("hours", [(168, 177), (177, 168), (168, 182)])
 def test_a_part_of_a_day_is_not_scaled_as_a_whole_one(cluster, hours):
     opening = what_changed(warm(cluster, period(MONDAY, hours[0]), period(MONDAY + 2 * WEEK, hours[1], 1)))
     assert not re.search("Monday|than the calendar", opening) and NOT_COMPARED in opening
 
 
-@pytest.mark.xfail(strict=True, reason="a Sunday's hours are compared with those of all days")
 @pytest.mark.filterwarnings("error::elastic_cp.DaysLeftOut")
 def test_sundays_of_short_service_are_days(cluster):
     def served(*period, seed):
@@ -56,7 +70,6 @@ def test_sundays_of_short_service_are_days(cluster):
         assert not list(anomalies(february, rows, ["station", "weekday"]))
 
 
-@pytest.mark.xfail(strict=True, reason="the numbers of weekdays go with the dates")
 def test_dates_that_are_kept_back_leave_the_calendar_and_a_gap_known(cluster, tmp_path):
     march = taps("2025-03-01", 31, seed=1)
     months = taps("2025-02-01", 28), march[march["time"].dt.day != 12]
@@ -69,7 +82,6 @@ def test_dates_that_are_kept_back_leave_the_calendar_and_a_gap_known(cluster, tm
     assert "nothing on a Wednesday" in text_of(result) and "2025-0" not in text_of(result)
 
 
-@pytest.mark.xfail(strict=True, reason="labels from 1 are taken to begin with 0 for Monday")
 def test_weekdays_without_a_0_keep_their_numbers(cluster):
     rows = taps(days=5).assign(weekday=lambda rows: rows["time"].dt.day_of_week + 1)
     halved = rows[(rows["weekday"] > 1) | (rows.index % 2 == 0)]

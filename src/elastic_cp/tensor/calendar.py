@@ -7,6 +7,8 @@ Rules:
 """
 
 import contextlib
+import functools
+import operator
 import re
 import statistics
 from collections.abc import Iterable
@@ -24,6 +26,8 @@ HOURS_A_WEEK = DAYS_A_WEEK * HOURS_A_DAY
 EPOCH = date(1970, 1, 1)
 
 MOST_DATES = 100_000
+_DAYTIME = sum(1 << hour for hour in range(5, HOURS_A_DAY))
+_LEAST_HOURS_CUT = 3
 _DATE = re.compile(r"(\d{4}-\d\d-\d\d|(19|20)\d{6})([ T]00:00:00(\.0+)?)?")
 _WEEKDAYS = {name[:end].lower(): number for number, name in enumerate(DAY_NAMES) for end in (3, None)}
 
@@ -68,16 +72,43 @@ def joined_hours(days: Iterable[tuple[int, int]]) -> DayHours:
 def slight_days(days: DayHours) -> tuple[int, ...]:
     """Those that are no day of their own.
 
-    They have rows in at most a third of the usual number of hours, as with a night's last trips or a stray
-    row. Or it is the last, and only completes the first, whole weeks before it.
+    They have rows in at most a third of their weekday's usual number of hours, as with a night's last trips
+    or a stray row. Or it is the last, and only completes the first, whole weeks before it.
     """
     if not days:
         return ()
-    usual = statistics.median_high(hours.bit_count() for _, hours in days for _ in range(hours.bit_count()))
-    slight = [day for day, hours in days if 3 * hours.bit_count() <= usual]
+    lengths: dict[int, list[int]] = {}
+    for day, hours in days:
+        lengths.setdefault(day % DAYS_A_WEEK, []).extend([hours.bit_count()] * hours.bit_count())
+    usual = {weekday: statistics.median_high(own or [0]) for weekday, own in lengths.items()}
+    slight = [day for day, hours in days if 3 * hours.bit_count() <= usual[day % DAYS_A_WEEK]]
+    first, last = days[0][0], days[-1][0]
+    return (*slight, last) if _ends_complete(days) and {first, last}.isdisjoint(slight) else tuple(slight)
+
+
+def partial_days(days: DayHours) -> tuple[int, ...]:
+    """The first and the last, if the input is cut within them, so that they count as neither 0 nor 1.
+
+    Such a day has some daytime, and beyond the cut lacks hours that its weekday's other dates all have.
+    """
+    if not days or _ends_complete(days):
+        return ()
     (first, opening), (last, closing) = days[0], days[-1]
-    completes = opening != closing and closing < 2 * (opening & -opening) and not (last - first) % DAYS_A_WEEK
-    return (*slight, last) if completes and {first, last}.isdisjoint(slight) else tuple(slight)
+    ends = (first, opening, (opening & -opening) - 1), (last, closing, -1 << closing.bit_length())
+    slight, partial = set(slight_days(days)), []
+    for day, hours, beyond in ends:
+        others = [
+            own for each, own in days if each != day and not (each - day) % DAYS_A_WEEK and each not in slight
+        ]
+        lacking = functools.reduce(operator.and_, others, beyond & _DAYTIME) if others else 0
+        if (hours & _DAYTIME).bit_count() > 1 and lacking.bit_count() >= _LEAST_HOURS_CUT:
+            partial.append(day)
+    return tuple(partial)
+
+
+def _ends_complete(days: DayHours) -> bool:
+    (first, opening), (last, closing) = days[0], days[-1]
+    return opening != closing and closing < 2 * (opening & -opening) and not (last - first) % DAYS_A_WEEK
 
 
 def hours_of(labels: pa.Array, time: Time) -> Array | None:

@@ -204,6 +204,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
         dated_by=dated.name if (dated := layout.schema.dated_mode) else None,
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
+        has_partial_days=bool(layout.partial_days),
         spread={
             mode: Spread.of(
                 [norms.sums[c] for c in exported.order], [norms.squares[c] for c in exported.order]

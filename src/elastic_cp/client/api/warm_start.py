@@ -105,7 +105,7 @@ def notes_on(earlier: ResultFolder) -> dict[str, str]:
     summary, dates = earlier.summary, sorted(earlier.summary.dates)
     period = dates[:1] + dates[-1:]
     origin = Origin(earlier.location, *summary.identity, summary.weights, period, summary.has_counts)
-    origin = replace(origin, total=summary.total, weekdays=summary.weekdays)
+    origin = replace(origin, total=summary.total, weekdays=summary.weekdays, may_be_cut=summary.may_be_cut)
     return {_NOTE: msgspec.json.encode(origin).decode()}
 
 

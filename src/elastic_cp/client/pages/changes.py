@@ -132,7 +132,8 @@ def _by_time(mode: Comparison, hours: Array, now: Array, before: Array, days: Pe
     if days.is_scaled:
         counts = dict(zip(DAY_NAMES, days.now, strict=True))
         found = [Change(f"A {c.name}", c.now / counts[c.name], c.before / counts[c.name]) for c in found]
-    yield Group("Days", found)
+    if days.are_countable:
+        yield Group("Days", found)
     if mode.time == "hour-of-week":
         names = [f"The hour from {hour:02d}:00" for hour in range(HOURS_A_DAY)]
         sums = (np.bincount(hours % HOURS_A_DAY, each, HOURS_A_DAY) for each in amounts)

@@ -22,18 +22,25 @@ class Coverage:
     more_missing: int
 
 
-def coverage(result: ResultFolder, shown: list[str]) -> Coverage:
+def coverage(result: ResultFolder, shown: list[str], all_dates: list[datetime.date]) -> Coverage:
+    """`all_dates` has those that are kept back too. A few gaps among them are named by weekday alone."""
     mode = days if (days := mode_of_days(result)) in shown else None
     dates = sorted(result.summary.dates or _labelled_dates(result, mode))
-    gaps = [
-        earlier + datetime.timedelta(days)
-        for earlier, later in itertools.pairwise(dates)
-        for days in range(1, (later - earlier).days)
-    ]
+    gaps = _gaps(dates)
     empty = _empty_weekdays(result, mode, dates) - {date.weekday() for date in gaps}
     missing = [*map(_written, gaps), *(DAY_NAMES[day] for day in sorted(empty))]
+    if not dates and mode and has_the_dates(result, mode) and len(unnamed := _gaps(all_dates)) <= MOST_NAMES:
+        missing += [f"a {DAY_NAMES[date.weekday()]}" for date in unnamed if date.weekday() not in empty]
     more_missing = max(0, len(missing) - MOST_NAMES)
     return Coverage(period(dates), missing[:MOST_NAMES], more_missing)
+
+
+def _gaps(dates: list[datetime.date]) -> list[datetime.date]:
+    return [
+        earlier + datetime.timedelta(days)
+        for earlier, later in itertools.pairwise(sorted(dates))
+        for days in range(1, (later - earlier).days)
+    ]
 
 
 def period(dates: list[datetime.date]) -> str | None:

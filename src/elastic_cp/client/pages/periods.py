@@ -8,7 +8,7 @@ import numpy as np
 from elastic_cp.client.results.comparison import Comparison, compare
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
-from elastic_cp.client.results.summary import Summary, count_weekdays
+from elastic_cp.client.results.summary import Summary, count_weekdays, may_end_within_a_day
 from elastic_cp.model.block import Array
 from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
@@ -21,6 +21,8 @@ class Periods:
     """By weekday. Both are 1 for one that either lacks, so that its counts show as new or gone."""
     growth: Array | None
     """What the calendar alone multiplies each earlier component by. None if no mode tells their days."""
+    are_countable: bool = True
+    """False if either may have only a part of some day. Nothing is scaled then, and days are not compared."""
 
     @property
     def unequal(self) -> list[tuple[str, int, int]]:
@@ -38,6 +40,12 @@ def periods(result: ResultFolder, shown: Summary) -> Periods:
     summary = result.summary if is_own else shown
     origin = summary.warm_start
     assert origin is not None
+    if (
+        summary.may_be_cut
+        or origin.may_be_cut
+        or (not origin.weekdays and may_end_within_a_day(origin.dates))
+    ):
+        return Periods(np.ones(DAYS_A_WEEK), np.ones(DAYS_A_WEEK), None, are_countable=False)
     compared = compare(result, mode) if mode else None
     counts = summary.weekdays, origin.weekdays or _spanned(origin.dates)
     if not (is_own and all(counts)) and compared and compared.time == "date":

@@ -108,7 +108,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         people=nouns[people] if people and spread else None,
         changes=changed,
         is_sampled=summary.nnz > COUNTED,
-        coverage=coverage(result, shown),
+        coverage=coverage(result, shown, whole.summary.dates),
         indexes=[index(result, columns[0].mode) for columns in by_mode if columns[0].kind == "top"],
         least_predictive_fit=LEAST_PREDICTIVE_FIT,
         least_stability=LEAST_STABILITY,

@@ -4,7 +4,7 @@ Rules, in this order:
 - A mode that was made from timestamps is what `--modes` asked for.
 - Labels that are dates, or the names of days, are those under any name.
 - Plain integers are times only by the mode's name. Hours are those of a week if the name says so, or if they
-  pass the end of a second day and no other mode tells the day.
+  pass the end of a second day and no other mode tells the day. Weekdays need a 0, since many count from 1.
 """
 
 from collections.abc import Sequence
@@ -39,7 +39,8 @@ def time_of(result: ResultFolder, mode: str) -> Time | None:
         return time
     name, words = mode.lower(), privacy.words_of(mode)
     if name == "weekday":
-        return "weekday" if _largest(result, mode) < DAYS_A_WEEK else None
+        is_from_0 = _largest(result, mode) < DAYS_A_WEEK and pc.min(result.labels(mode)).as_py() == 0
+        return "weekday" if is_from_0 else None
     says_week = "hour" in name and "week" in name.replace("weekday", "").replace("weekend", "")
     if not (says_week or (privacy.subject(mode) in ("hour", "hr") and _NO_CLOCK.isdisjoint(words))):
         return None

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.results.layout import SUMMARY
-from elastic_cp.client.results.names import speaks_of_people
+from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people
 from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
@@ -68,6 +68,15 @@ def count_weekdays(dates: Collection[datetime.date], *, are_whole: bool) -> list
     return [numbers.count(weekday) for weekday in range(7)] if numbers else []
 
 
+def may_end_within_a_day(dates: Collection[datetime.date]) -> bool:
+    """Where no hours were recorded, only a week, whole weeks or whole months are taken for whole days."""
+    if not dates:
+        return False
+    first, following = min(dates), max(dates) + datetime.timedelta(1)
+    length = (following - first).days
+    return length > 8 and length % 7 > 0 and (first.day, following.day) != (1, 1)
+
+
 class Spread(msgspec.Struct, frozen=True):
     """How many of a mode's labels each component has."""
 
@@ -99,6 +108,8 @@ class Origin(msgspec.Struct, frozen=True):
     total: float | None = None
     weekdays: list[int] = []
     """How many Mondays, Tuesdays and so on it had. Empty where that was not recorded."""
+    may_be_cut: bool = False
+    """It may have had only a part of some day, so that `weekdays` is not certain."""
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -161,6 +172,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     dates: list[datetime.date] = []
     dated_by: str | None = None
     slight_dates: list[datetime.date] = []
+    has_partial_days: bool = False
+    weekday_counts: list[int] = []
     unused_labels: dict[str, list[int]] = {}
     spread: dict[str, Spread] = {}
     similarities: list[float] = []
@@ -179,7 +192,13 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def weekdays(self) -> list[int]:
         """How many Mondays, Tuesdays and so on the input had. Empty if its dates are not known."""
-        return count_weekdays(set(self.dates).difference(self.slight_dates), are_whole=self.total is not None)
+        dates = set(self.dates).difference(self.slight_dates)
+        return self.weekday_counts or count_weekdays(dates, are_whole=self.total is not None)
+
+    @property
+    def may_be_cut(self) -> bool:
+        """Whether the input may have only a part of some day, so that `weekdays` is not certain."""
+        return self.has_partial_days or (self.total is None and may_end_within_a_day(self.dates))
 
     def reading(self) -> InputOptions:
         """How another week's input is read: as this one's was, but for its dates."""
@@ -214,14 +233,27 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
 
         if not any(may_give(mode) and is_private(mode) for mode in self.modes):
             return self
-        origin = self.warm_start and replace(self.warm_start, dates=[], weekdays=[])
-        return replace(self, dates=[], slight_dates=[], warm_start=origin)
+        origin = self.warm_start and replace(self.warm_start, dates=[], weekdays=[], may_be_cut=False)
+        return replace(
+            self, dates=[], slight_dates=[], has_partial_days=False, weekday_counts=[], warm_start=origin
+        )
 
     def without(self, omit: Collection[str]) -> "Summary":
         """For a result that is to be shared, and lacks these modes."""
         # A list of cards that were left out can be guessed from its hashes.
         withheld = [(mode, "") for mode, _ in self.options.get("leave_out", ())]
-        summary = self.without_dates_of(omit)
+        summary, dated = self.without_dates_of(omit), self.dated_by
+        if (
+            not summary.dates
+            and dated
+            and dated not in omit
+            and not speaks_of_birth(self.made_from(dated)[0])
+        ):
+            # The mode's rows cannot be compared without the number of each weekday, which names no date.
+            origin = self.warm_start and replace(self.warm_start, dates=[])
+            summary = replace(
+                summary, weekday_counts=self.weekdays, has_partial_days=self.may_be_cut, warm_start=origin
+            )
         return replace(
             summary,
             options=self.options | {"leave_out": withheld},

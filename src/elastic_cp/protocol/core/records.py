@@ -136,6 +136,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """Those that the timestamps fall on, counted from 1970."""
     slight_days: tuple[int, ...] = ()
     """Those of them that are no day of their own, as `calendar.slight_days` decides."""
+    partial_days: tuple[int, ...] = ()
+    """Those of them in which the input is cut."""
     layer_sizes: tuple[tuple[int, ...], ...]
     """By mode, then layer."""
     dictionaries: Folder
