@@ -9,13 +9,17 @@ import math
 
 import numpy as np
 
-from elastic_cp.model.block import Block
+from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import Huber
 
 SAMPLED_VALUES = 1 << 16
 LEAST_ENTRIES = 12
 """The values' size is their median, or what so many entries of one slice all exceed, since it may be in a
 unit of its own. Outliers must move neither, or the first steps would be least squares and follow them."""
+STRAY = 30
+"""A value that is so many times its slice's median is an outlier."""
+NEAR = 4
+"""Values within this factor are of one size."""
 POWER = 2
 """Of the controller's step, which is halved at a plateau."""
 REFIT_FALL = 0.6
@@ -50,5 +54,14 @@ def _size(block: Block) -> float:
     lengths = np.diff(block.starts)
     firsts, lengths = block.starts[:-1][lengths >= LEAST_ENTRIES], lengths[lengths >= LEAST_ENTRIES]
     spread = firsts[:, None] + lengths[:, None] * np.arange(LEAST_ENTRIES) // LEAST_ENTRIES
-    least = np.abs(block.values[spread], dtype=np.float64).min(axis=1)
-    return float(max(np.median(some), least.max(initial=0)))
+    sizes = _sizes_of_slices(np.abs(block.values[spread], dtype=np.float64))
+    return float(max(np.median(some), sizes.max(initial=0)))
+
+
+def _sizes_of_slices(samples: Array) -> Array:
+    """The rows' least values, except sizes that more slices reach by an outlier than throughout."""
+    least, largest = np.sort(samples.min(axis=1)), samples.max(axis=1)
+    strays = np.sort(largest[largest > STRAY * np.median(samples, axis=1)])
+    by_outlier = len(strays) - np.searchsorted(strays, least / NEAR)
+    throughout = len(least) - np.searchsorted(least, least)
+    return np.asarray(least[by_outlier <= throughout])
