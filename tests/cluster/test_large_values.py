@@ -4,6 +4,7 @@ import random
 from dataclasses import dataclass
 
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline, Score
@@ -136,8 +137,8 @@ def test_a_job_on_every_core_fits(config, site, ranks, owners):  # noqa: F811
     record = site.record(ranks, owners)
 
     async def work(ledger):
-        await Registry(ledger, 120).create_job(record)
-        assert await Registry(ledger, 120).job(record.id) == record
+        turn = (await Registry(ledger, 120).create_job(record)).turn
+        assert await Registry(ledger, 120).job(record.id) == replace(record, turn=turn)
 
     with_ledger(config, work)
 
