@@ -1,8 +1,8 @@
 # Independent checks of the fixes
 
-Each group of fixes in [bugs/](bugs/README.md) went to a new tester, a model that had not written it, for 20 to 35 minutes. It read the change, tried to break it on the real programs, and was the second reader of each changed test.
+Each group of fixes in [bugs/](bugs/README.md) went to a new tester, a model that had not written it, for 10 to 35 minutes. It read the change, tried to break it on the real programs, and was the second reader of each changed test.
 
-**Every group came back with finds,** and about a third of them were new faults that a fix had brought. All the original cases had passed by then. What the testers found is recorded with the fix that it broke.
+**Every group came back with finds,** and many were new faults that a fix had brought. All the original cases had passed by then. What the testers found is recorded with the fix that it broke.
 
 | Group | Broken | Held | Not tried |
 |---|---|---|---|
@@ -11,15 +11,19 @@ Each group of fixes in [bugs/](bugs/README.md) went to a new tester, a model tha
 | Input | A stopped machine's files were left out where two others shared a folder. `--missing` dropped rows by Arrow's casts. A format ending in `-00` was taken for UTC. Sound files were refused as overlapping, or as numbering their rows. Overlapping exports sorted by card still counted twice. Four smaller ones. | The bike trips split four ways; 35 earlier inputs; own disks, globs, links and uploads; `loaded` | Lakes; names in S3; dead and hung disks; second headers, zero bytes and rare types |
 | Results, clients and privacy | Birth dates leaked through a part of a time. A slow report landed in a folder that had been exported again without a mode. Dates were hidden by a chance of sizes. A forked child, periods in `predict`, and an exception at `close`. | 378 late requests; 42 signalled exports; `verify` on 17 close fits; `predict` on about 35 kinds of column | Long throttling; keys that cannot delete; a suspended client; the warm export's wait |
 | The fits | The cure for `negative-binomial` made `bernoulli-odds` diverge, and that for `huber` made it follow outliers. Faint tables still ended far short through float32 sums, and their `predictive_fit` and `assign` were wrong. A giant slice hid patterns. | Sampled fits within 0.0012 of a sum over all cells; earlier results verify; warm starts' numbers; `assign` | Dates in warm starts; `gamma` and `rayleigh`; the legal magnitudes |
+| Figures and stuck jobs | `anomalies` missed a daily closure, and with `--cluster` waited behind stalled jobs without end. The new counting of days invented changes for fortnights, part days and short Sundays. `subscriber_since` survived `strip`. | Ordinary months and text dates; no false cells; five forms of birth dates; five of seven disks full; a frozen leader's disk; an even split, 4 of 4 | Nodes that are set aside; lost large replies; skewed clocks; a ledger without its majority |
+| The second fixes of the input and the fits | The cure for false overlaps let a re-exported copy count twice. One slice of outliers made `huber` lose all patterns, and mixed units left it short. Three corners of `--missing`, quotes and zones. | Shared folders; row numbers; `bernoulli-odds`; faint tables | The giant slice; the disk estimate |
 
-The fixes of these finds have had their finders' scripts run again, and no new tester.
+The fixes of all these finds have had their finders' scripts run again. Only those in the last row have had a new tester too.
 
 ## Changed tests
 
-The second readers found each changed test and each adapted script of a case as strict as before, with these remarks:
+The second readers found the changed tests and adapted scripts that they read as strict as before, but for these:
 
-- Four old tests had required a bug: that a job fail on a nearly full disk, that etcd 3.4.16 be accepted, that a queued job without nodes not be stalled, and that a restarted job name its given-up version.
+- Old tests had required a bug: that a job fail on a nearly full disk, that etcd 3.4.16 be accepted, that a queued job without nodes not be stalled, and that a restarted job name its given-up version.
 - The first replacement of that last rule let one unanswered restart excuse any number of returns to "no version". It was tightened.
+- The simulator's new check of a warm export's order passed with the order reversed, since the earlier columns were equal. See [the bug](bugs/a-warm-start-renumbered-patterns.md). Three tests of the model now read columns through the product's own matching, and so hardly test the order; `test_kept_numbers.py` does.
+- `72,0` as an id may now be refused where it had to be read, and a diverging fit with a good version is `stopped` where it had to fail. Both follow the manual's new text.
 - In the adapted script for late S3 requests, one case no longer tests anything, since its request is never sent. A stricter script, in which every write is late, stands in for it.
 - The script that replaces hosts in turn passes only with the manual's new steps. One that goes by `alive` alone is not protected.
 

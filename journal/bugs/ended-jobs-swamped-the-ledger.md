@@ -1,6 +1,6 @@
 # Ended jobs swamped the ledger
 
-Status: fixed.
+Status: open in part.
 Cases: design-3
 
 **Found by** a review of the design (model-run).
@@ -22,3 +22,7 @@ Cases: design-3
 Independent testing of this fix (model-run) made one folder of one job unlistable. The node's answer to the audit then failed as a whole, and a missing answer added nothing to the sums, which so never changed. Another job's lost files were not back after 250 s.
 
 Now a folder that cannot be listed counts as lost, and the rest is answered. If a live node gives no answer at all, every job is looked at in that audit, at the old cost in requests. Test: `what_a_node_cannot_list_hides_no_loss` in `tests/simulation/test_replacing_machines.py`.
+
+## What is left
+
+The case allows etcd 2 GB. It peaked at 1.8 GB in one run after the fix and at 2.04 GB in a later one, so the case still shows at times; before, it was 6 to 7 GB. The peak grows with the submissions, and not with idle time. Probably it is etcd's log in memory, which keeps 5,000 entries of any size; that was not confirmed. There is no test of it, since the case takes three minutes and is a measurement.
