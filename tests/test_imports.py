@@ -12,6 +12,7 @@ ROOT = Path(__file__).parents[1] / "src"
 LAYERS = [
     "version",
     "errors",
+    "native_names",
     "libraries",
     "objects",
     "submissions",

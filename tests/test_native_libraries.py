@@ -10,12 +10,8 @@ import pytest
 
 import elastic_cp
 
-OPEN = pytest.mark.xfail(strict=True, reason="a library is found by its name alone")
 
-
-@pytest.mark.parametrize(
-    "changed", [None, *(pytest.param(name, marks=OPEN) for name in ("builder.c", "radix.h"))]
-)
+@pytest.mark.parametrize("changed", [None, "builder.c", "radix.h"])
 def test_a_library_from_other_sources_is_refused(tmp_path, changed):
     package = shutil.copytree(Path(elastic_cp.__file__).parent, tmp_path / "elastic_cp")
     if changed:

@@ -3,20 +3,29 @@
 import ctypes
 import functools
 import importlib.util
+from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
 
+from elastic_cp import native_names
+
 ArrayT = TypeVar("ArrayT", bound=np.ndarray)
 CACHE_LINE_BYTES = 64
+
+_PACKAGE = Path(__file__).parent
+_NAMES = native_names.by_folder(_PACKAGE)
+"""As of the import, since the files may be replaced under a running node."""
 
 
 @functools.cache
 def load(package: str, name: str) -> ctypes.CDLL:
     """The library built from `<package>/native/<name>/`."""
-    spec = importlib.util.find_spec(f"elastic_cp.{package}._{name}")
+    spec = importlib.util.find_spec(_NAMES[_PACKAGE / package / "native" / name])
     if spec is None or spec.origin is None:
-        raise ImportError(f"the native library {package}/_{name} is not built; reinstall elastic-cp")
+        raise ImportError(
+            f"the native library {package}/_{name} is not built, or out of date; reinstall elastic-cp"
+        )
     return ctypes.CDLL(spec.origin)
 
 
