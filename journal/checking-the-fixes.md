@@ -22,7 +22,7 @@ The second readers found the changed tests and adapted scripts that they read as
 
 - Old tests had required a bug: that a job fail on a nearly full disk, that etcd 3.4.16 be accepted, that a queued job without nodes not be stalled, and that a restarted job name its given-up version.
 - The first replacement of that last rule let one unanswered restart excuse any number of returns to "no version". It was tightened.
-- The simulator's new check of a warm export's order passed with the order reversed, since the earlier columns were equal. See [the bug](bugs/a-warm-start-renumbered-patterns.md). Three tests of the model now read columns through the product's own matching, and so hardly test the order; `test_kept_numbers.py` does.
+- The simulator's new check of a warm export's order passed with the order reversed, since the earlier columns were equal. It now computes the one right order. See [the bug](bugs/a-warm-start-renumbered-patterns.md). Three tests of the model now read columns through the product's own matching, and so hardly test the order; `test_kept_numbers.py` does.
 - `72,0` as an id may now be refused where it had to be read, and a diverging fit with a good version is `stopped` where it had to fail. Both follow the manual's new text.
 - In the adapted script for late S3 requests, one case no longer tests anything, since its request is never sent. A stricter script, in which every write is late, stands in for it.
 - The script that replaces hosts in turn passes only with the manual's new steps. One that goes by `alive` alone is not protected.

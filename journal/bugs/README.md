@@ -8,9 +8,34 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
 | [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
-| [`to_ktensor` shifts the indices of a FROSTT file in which one is unused](ktensor-shifts-indices.md) |  |
+| [`changes` credits a new pattern's counts to the earlier components](a-new-pattern-is-credited-to-old-ones.md) |  |
+| [Under a log link, one pass can take many times the `--time-limit`](a-pass-outlasts-the-time-limit.md) | fits-19 |
+| [A process that is paused within a write holds up a local cluster](a-paused-writer-holds-up-a-local-cluster.md) |  |
+| [A short `--time-limit` gives a far worse fit under `poisson-log`](a-short-limit-halves-a-log-links-fit.md) | fits-20 |
+| [`anomalies --cluster` waits silently and without end behind stalled jobs](a-sum-waited-behind-stalled-jobs.md) |  |
+| [One wrong bit in one member's database gave wrong answers, and then split the ledger](a-wrong-bit-in-one-database-split-the-ledger.md) |  |
+| [`anomalies` says "no anomalies" when a station is shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |
+| [Against one earlier week, `anomalies` misses one planted outage in sixteen](anomalies-misses-outages-after-a-holiday.md) |  |
+| [`assign` without input gives the rows of a `beta` fit as counts](assign-gave-a-beta-fits-rows-as-counts.md) |  |
+| [`beta` does not converge on eight large, very sparse modes](beta-on-many-sparse-modes.md) | fits-5 |
+| [Nearly full disks refused a job, and small disks accepted one that could never end](disks-were-judged-by-what-was-free.md) | storage-18, storage-6 |
+| [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
+| [A faint table can still converge short: with a ridge, under `gamma`, or at float32's limit](faint-tables-beyond-poisson.md) | fits-12 |
+| [On a faint table, `predictive_fit` is far too low and `assign` gives nearly even rows](faint-tables-predict-and-assign-wrongly.md) | fits-12 |
+| [`gaussian` ended 0.9 and 1.2% below 56597c8 on one `neighbourhoods` tensor](gaussian-ended-below-the-release-before.md) |  |
+| [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
+| [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
+| [No stall showed while the ledger had no majority](no-stall-showed-without-the-ledgers-majority.md) |  |
+| [`predictive_fit` is far off on small dense tables, most of all under the Bernoulli losses](predictive-fit-is-far-off-on-small-dense-tables.md) |  |
 | [A card's assignment depended on how other cards spelled a station](row-depends-on-others-spelling.md) |  |
+| [Two stray quotes swallowed every row between them](rows-swallowed-by-stray-quotes.md) | input-1 |
+| [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
+| [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17 |
+| [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
+| [A month with one Monday fewer was reported as "Monday has 18% fewer taps"](the-calendar-was-reported-as-a-change.md) | pages-3 |
+| [Under `beta` with three large modes, the memory estimate is 2% below the peak](the-memory-estimate-is-under-for-beta.md) |  |
 
 ## No fix exists
 
@@ -32,35 +57,45 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A deposed leader's handlers never returned](a-deposed-leaders-handlers-never-returned.md) |  |
 | [A drain stalled a job that was loading, and waited for the save that it was meant to cure](a-drain-stalled-the-job-that-it-was-to-move.md) | storage-5, storage-10, operator-10 |
 | [A failed `assign --cluster` left its job and the uploaded cards](a-failed-assign-left-its-cards.md) | restore-13 |
-| [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
 | [A forked child that exited deleted its parent's only copy of a fit, or hung](a-forked-child-deleted-its-parents-fit.md) | clients-5 |
+| [A frozen data disk silenced its node](a-frozen-disk-silenced-its-node.md) | storage-12 |
 | [A full disk kept a new machine from starting, and a local cluster from deleting](a-full-disk-kept-machines-and-local-clusters-from-starting.md) |  |
 | [A read that hung below a relay was waited for twice](a-hung-read-was-waited-for-twice.md) |  |
 | [A job failed as bad input when only its own share of the machines lacked a file](a-jobs-share-was-taken-for-all-machines.md) |  |
 | [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
 | [One S3 request that landed late destroyed or mixed results, and the export ended with 0](a-late-s3-request-destroyed-results.md) | clients-1 |
+| [A late trial gathered samples after its search had ended, and met an internal error](a-late-trial-gathered-samples-after-its-search.md) |  |
 | [A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back](a-leader-outlived-a-ledger-that-went-back.md) | restore-4, operator-9, history-8 |
 | [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) | operator-11 |
 | [A node that was away at a scrub kept its damaged copies for 12 more hours](a-node-that-was-away-missed-its-scrub.md) |  |
+| [A node that was set aside stayed in a view, and a queued job hid the stall](a-node-that-was-set-aside-stayed-in-a-view.md) | history-4 |
 | [With `https_proxy` set, the ledger never served](a-proxy-setting-stopped-the-ledger.md) |  |
 | [With all nodes down, a queued job was not shown as `stalled`](a-queued-job-without-nodes-was-not-stalled.md) |  |
 | [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
 | [A rolling restart failed an upload](a-rolling-restart-failed-an-upload.md) | storage-8 |
 | [A small warm-started job never said `loaded`](a-small-warm-job-never-said-loaded.md) | history-11 |
+| [A native library that was built from older sources was loaded](a-stale-native-library-was-loaded.md) |  |
+| [The wait of a stalled job counted against `--time-limit`](a-stall-used-up-the-time-limit.md) |  |
 | [A sum left out the machines that a new leader had not yet heard of](a-sum-trusted-a-new-leaders-list-of-nodes.md) |  |
 | [A `fit` that was suspended took its own sleep for a stall, and an export gave up on the ledger after 30 s](a-suspended-client-threw-its-fit-away.md) |  |
 | [After an upgrade, a job that had not been listed took other files than its release would](a-waiting-job-took-other-files-after-an-upgrade.md) |  |
 | [A warm export said that no component had changed, because two nodes were down](a-warm-export-said-that-nothing-changed.md) | history-6, clients-14, analyst-18 |
+| [A warm start put most of a new fare on cards that never use it](a-warm-start-put-a-new-fare-on-other-cards.md) | pages-8 |
 | [A warm start gave a pattern that was still there another component's number](a-warm-start-renumbered-patterns.md) | analyst-12, fits-8 |
 | [A wiped machine was `up` before its copies were back, so replacing the next one lost jobs](a-wiped-machine-was-up-before-its-copies-were-back.md) |  |
-| [One wrong bit in one member's database gave wrong answers, and then split the ledger](a-wrong-bit-in-one-database-split-the-ledger.md) |  |
 | [An etcd that confirms a write before it is on disk was accepted](an-early-etcd-confirmed-writes-too-soon.md) | restore-8 |
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
 | [A dead disk or an unreadable folder listed as "no files"](an-error-of-the-disk-listed-as-no-files.md) | storage-1, restore-5, input-16 |
+| [A split in which no side had half of the nodes changed leaders for ever](an-even-split-changed-leaders-for-ever.md) |  |
 | [An early interrupt left a job with neither its id nor advice, and a closed terminal gave status 1](an-interrupt-left-a-job-unnamed.md) | clients-23 |
 | [An interrupted export to S3 left the cards' rows in open uploads](an-interrupted-s3-export-left-cards.md) | clients-7 |
+| [A refusal that quoted a name which is not UTF-8 wedged the job](an-odd-file-name-wedged-the-coordinator.md) | design-4 |
 | [An open result answered from its replacement, and a command with another job's result](an-open-result-answered-from-its-replacement.md) | clients-2, clients-19, clients-22 |
 | [`anomalies --since` filtered by another column than `fit` did](anomalies-filtered-by-another-column.md) | analyst-11 |
+| [`anomalies` listed a hundred cells that had not changed](anomalies-listed-the-models-own-errors.md) | analyst-13 |
+| [`anomalies` judged partial days, passed over missing ones, and listed every new date](anomalies-passed-over-missing-days.md) | analyst-2, analyst-9, analyst-16, analyst-17, analyst-5 |
+| [`assign` without input gave shrunken sums and odds as counts](assign-gave-counts-that-were-none.md) |  |
+| [`assign` lost counts, was biased by a long fixed mode, and depended on the number of nodes](assign-lost-and-moved-counts.md) | restore-15, history-12 |
 | [Restored backups of running hosts split the ledger](backups-of-running-hosts-split-the-ledger.md) | restore-1 |
 | [Brackets in a folder's name were taken for a wildcard](brackets-in-a-folders-name-were-a-wildcard.md) | input-13 |
 | [`cluster down` from outside a cluster's container killed other processes](cluster-down-killed-strangers.md) |  |
@@ -68,30 +103,38 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Equal copies were taken for a shared folder, so an absent machine's files were left out](copies-were-taken-for-a-shared-folder.md) |  |
 | [The dashboard showed the inputs' paths, and said "Recovered" too soon](dashboard-showed-paths.md) | pages-7 |
 | [`delete` left column names in the ledger, and file names if it was interrupted or raced the listing](delete-left-names-in-the-ledger.md) | restore-14 |
-| [Nearly full disks refused a job, and small disks accepted one that could never end](disks-were-judged-by-what-was-free.md) | storage-18, storage-6 |
 | [`link/../name` was read as another file than the one that every other program opens](dotdot-after-a-link-read-another-file.md) | clients-20 |
+| [Each try on full disks restarted the clock of `--stall-timeout`](each-try-restarted-the-stall-timeout.md) | history-7 |
 | [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
-| [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
 | [Machines with one host name were taken for one disk](equal-host-names-were-taken-for-one-disk.md) | storage-9, operator-6 |
+| [Default `poisson` said "converged" at the null model on a dense table of large counts](faint-tables-converged-at-the-null-model.md) | fits-12, fits-18 |
 | [A component that three cards made was not marked](few-cards-unwarned.md) | pages-2 |
 | [A restart with fewer nodes hid every copy of some files](fewer-nodes-hid-every-copy.md) | operator-8, storage-14 |
 | [After the ledger went back, nothing could remove the files of the jobs that it had lost](files-of-jobs-that-the-ledger-lost-stayed-for-good.md) | restore-12 |
 | [`cluster forget` succeeded and was undone](forget-was-undone.md) | design-5 |
+| [Full disks stalled a job for good, though other machines had room](full-disks-stalled-a-job-beside-empty-ones.md) | history-5, storage-7 |
+| [`gaussian` converged 2% short, with a weak pattern missing](gaussian-search-missed-a-weak-district.md) | fits-18 |
 | [After `restart`, `status` and `result.json` reported the versions that had been given up](given-up-versions-were-reported.md) | history-10, storage-15 |
 | [A signal during `--overwrite` left the replaced result hidden, and half of it came back later](half-of-a-replaced-result-came-back.md) | clients-15 |
 | [Hosts that were replaced "one at a time", as the manual said, lost converged jobs](hosts-replaced-in-turn-lost-jobs.md) |  |
-| [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
 | [Ids that had been through floating point were merged or split](ids-rounded-by-floating-point.md) | input-4 |
 | [A warm start, `assign` and `anomalies` dropped options that they were to inherit](inherited-options-dropped.md) | input-6, analyst-4, analyst-7, analyst-15 |
 | [Keys without the right to delete passed the check of `--out s3://`, and failed only after the fit](keys-that-could-not-delete-failed-after-the-fit.md) |  |
+| [`to_ktensor` shifted the indices of a FROSTT file in which one was unused](ktensor-shifts-indices.md) |  |
+| [A link that lost only large packets held a job for minutes, with no stall shown](large-replies-were-lost-with-no-stall.md) |  |
 | [A loaded job failed because the holders of a block were late](late-holders-failed-a-loaded-job.md) | storage-17 |
+| [Values and ridges inside their documented range failed the job](legal-magnitudes-failed.md) | fits-5 |
 | [`fit` ignored a `--leave-out` list that came from a pipe or a generator](list-from-a-pipe-ignored.md) | input-9 |
 | [A `--leave-out` list in another case matched only in part, and `inspect` accepted one that matched nothing](list-matched-in-part.md) | input-25, input-15 |
 | [The metrics said `up 0` when a job was deleted during a scrape](metrics-down-after-delete.md) |  |
 | [`--missing -1` did nothing to Parquet integers](missing-ignored-in-typed-columns.md) | restore-9 |
+| [A report gave the model's sums as the input's counts, and one component two counts](model-sums-were-worded-as-counts.md) | pages-4, pages-6, analyst-5 |
 | [A name in object storage could mean two things, and the wrong objects were fitted](names-in-object-storage-were-read-two-ways.md) |  |
 | [Coordinates with narrow indices were fitted and could never be exported](narrow-indices-lost-the-fit.md) | clients-11 |
+| [`negative-binomial` ended up to 19% short on large counts, or diverged](negative-binomial-fell-short-on-large-counts.md) | fits-4, fits-5 |
+| [`negative-binomial` reported a wrong loss on large counts](negative-binomial-loss-cancelled.md) | clients-17 |
 | [`assign` and `anomalies` added up a new column of prices](new-column-of-prices-added-up.md) |  |
+| [With a mode of dates, the same taps a week later moved 35% between components](new-dates-spoke-for-no-pattern.md) | analyst-14 |
 | [Python objects in a table became memory addresses, or times in the wrong zone](objects-in-memory-misread.md) | clients-3, input-7 |
 | [One folder that could not be removed stopped a node's deleting for all later jobs](one-bad-folder-stopped-all-deleting.md) |  |
 | [One job's record could end every leader in turn, and a failing coordinator was restarted without a word](one-jobs-record-could-end-every-leader.md) | design-2, design-4 |
@@ -101,7 +144,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`007` and `7`, or `4120.1` and `4120.10`, became two labels without a word](one-number-under-two-labels.md) | input-17, input-21 |
 | [One old or foreign disk replaced a serving ledger](one-old-or-foreign-disk-replaced-a-serving-ledger.md) | operator-3, restore-3 |
 | [Ordinary files were refused with a wrong cause](ordinary-files-refused.md) | input-13 |
+| [`poisson-log` failed as diverging on ordinary sparse counts, and gave no result](poisson-log-kept-diverging.md) | fits-11 |
+| [`poisson-log` ended 30% short on some tensors](poisson-log-rested-at-a-poor-optimum.md) | fits-13 |
 | [`predict` did not read labels as `fit` had](predict-missed-labels.md) | clients-10 |
+| [On a small, sparse week `predictive_fit` was 0.028 too low](predictive-fit-scored-a-worse-model.md) | pages-9 |
 | [Rare Parquet column types ended a job with an internal error](rare-column-types-crashed.md) | input-14 |
 | [A job's record, its list of files and the roster outgrew the ledger on a large cluster](record-outgrew-the-ledger.md) | design-2, design-1 |
 | [Removing etcd's own folder on two hosts founded a second ledger](removing-etcds-own-folder-founded-a-second-ledger.md) | restore-2 |
@@ -109,21 +155,26 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`result.json` was synced by a descriptor that need not see the write's error](result-json-was-synced-by-another-descriptor.md) |  |
 | [`cluster resume` set the sound logs aside for an heir that could not start](resume-gave-up-sound-logs-for-an-heir-that-could-not-start.md) | operator-2 |
 | [A row number that restarted in each file became a mode](row-number-as-a-mode.md) | input-22 |
-| [Two stray quotes swallowed every row between them](rows-swallowed-by-stray-quotes.md) | input-1 |
 | [While S3 was throttling, `--stall-timeout` and signals were ignored, and renewed keys were never taken up](s3-throttling-ignored-timeouts-and-signals.md) | clients-8, clients-9 |
 | [`status` said "safe to stop" of machines that jobs or the ledger still needed](safe-to-stop-was-said-too-soon.md) | history-1, storage-2, operator-1, operator-10, design-6 |
+| [On clustered nonzeros the reported fit was far from the true one, and above 1](sampled-zeros-gave-a-fit-above-one.md) | fits-1 |
 | [A second header that differed by a byte was fitted as a row](second-header-read-as-a-row.md) | input-5 |
-| [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
 | [`status` advised giving up the very host that it ran on](status-advised-giving-up-the-host-that-it-ran-on.md) | operator-4 |
 | [Superseded files were fitted through a link, and from Databricks' folders](superseded-files-behind-links-and-commits.md) | input-18 |
 | [The client sent only its own part of the input, or nothing](the-clients-files-were-not-compared.md) | history-2, storage-4, clients-12 |
+| [With a million labels in a shared mode, a fit took twice the memory that was estimated](the-memory-estimate-missed-the-grouping.md) | fits-6 |
+| [The queue was ordered by the clients' clocks](the-queue-was-ordered-by-the-clients-clocks.md) |  |
+| [The final save waited without bound for the fit behind `predictive_fit`](the-save-waited-for-the-predictive-fit.md) | fits-9 |
+| [A period that the user gave ran on past `--time-limit`](the-time-limit-did-not-bound-a-period.md) | fits-10 |
 | [Run twice, the weekly script started from its own week and overwrote it](the-weekly-script-overwrote-its-own-week.md) | restore-6 |
 | [`1.200` beside `3,5` was read as 1.2, unless the delimiter was a semicolon](thousands-read-as-a-fraction.md) | input-19 |
 | [`--method tied --pull 0` ended with an internal error](tied-pull-of-zero.md) | fits-7 |
 | [Times were moved to another hour or day by the way that their format was matched](times-in-the-wrong-hour.md) | input-2, input-8, input-19 |
+| [Two hangs of the input in a row kept a job from ending in time](two-hangs-in-a-row-outlasted-a-seed.md) |  |
 | [Two running machines with one name were taken for one, and a partial tensor converged](two-running-machines-shared-a-name.md) | operator-6 |
 | [`drain --undo` and `forget` of a machine left its nodes drained](undoing-a-drain-left-nodes-drained.md) |  |
 | [`verify` failed untouched results that fit closely, or whose rows cancel](verify-failed-right-results.md) | clients-16, fits-3 |
 | [`verify` passed an infinite loss, and `--from-parts` a damaged result](verify-passed-damaged-results.md) | clients-4, restore-7 |
 | [A job that waited through an upgrade failed on a question that its release did not ask](waiting-job-asked-new-questions.md) |  |
+| ["What changed" and the warnings guessed from a mode's name what it was](what-a-mode-is-was-guessed-from-its-name.md) | analyst-1, analyst-6, analyst-10, pages-1 |
 | [A stretch of zero bytes deep in a text file hid the rows that it had replaced](zero-bytes-hid-rows.md) | input-12 |
