@@ -24,12 +24,16 @@ The second readers found the changed tests and adapted scripts that they read as
 - The first replacement of that last rule let one unanswered restart excuse any number of returns to "no version". It was tightened.
 - The simulator's new check of a warm export's order passed with the order reversed, since the earlier columns were equal. It now computes the one right order. See [the bug](bugs/a-warm-start-renumbered-patterns.md). Three tests of the model now read columns through the product's own matching, and so hardly test the order; `test_kept_numbers.py` does.
 - `72,0` as an id may now be refused where it had to be read, and a diverging fit with a good version is `stopped` where it had to fail. Both follow the manual's new text.
+- The test that days of one timetable are not taken for copies was made weaker, from 800 equal entries to 250, and the earlier one was right. Files that begin with 256 equal entries are refused, as in `b34adea`, because the rule that let them pass also let a re-exported copy count twice. That is a trade-off, not a corrected test.
+- The adapted script for retiring a drained slot removes the slot's folder itself: the manual was changed there, not the product. The script for the weekly rerun only prints, so its status proves nothing.
 - In the adapted script for late S3 requests, one case no longer tests anything, since its request is never sent. A stricter script, in which every write is late, stands in for it.
 - The script that replaces hosts in turn passes only with the manual's new steps. One that goes by `alive` alone is not protected.
 
 ## The recorded check
 
 The testers' checker of clients' records held 42 of its rules on the fixed code, with clients that cancel, restart and delete. Three failed. They expect a restarted job to go on listing the versions that it gave up, which is [itself a bug](bugs/given-up-versions-were-reported.md). No numbered version went back. Of the 65 failures of "saved versions stay listed", the tester saw that every short list was a restarted job's, and did not match them one by one.
+
+The project's long fault test broke no promise at `bb1f286`, in one run of `--nodes 8 --seconds 200 --seed 7001 --stall-limit 5`.
 
 ## What we take from it
 
