@@ -19,11 +19,23 @@ A second independent test (model-run) found that one slice of 1,500 that was all
 
 Taking the size that a tenth of the slices reach mended that too, but left sparse blocks with 1 or 8 of 200 slices in a unit of 1e6 at a fit of 0.0002 and 0.0001, against 0.99 and 0.93. A threshold for each slice was not built: the wild slice would still outweigh the others in the shared modes' steps.
 
-**Open.** Both have strict expected failures in tests/model/test_huber_sizes.py, beside the tests of the above.
+Those rules left two faults. A slice of outliers still passed for a large unit if no other slices had outliers of its size. And where 3 of a shared mode's 10 labels were in a unit of 1e6, it said "converged" at 0.800, 0.876 and 0.912, where the planted model has 0.921, 0.939 and 0.945.
 
-- A slice of outliers still passes for a large unit if no other slices have outliers of its size. On two tensors no pattern kept a likeness above 0.56; b34adea kept one and two of four. The loss itself is lower where such a slice takes components, and 15 such slices took them in one run although the threshold ignored them.
-- Where 3 of a shared mode's 10 labels are in a unit of 1e6, it says "converged" at 0.800, 0.876 and 0.912, and the planted model has 0.921, 0.939 and 0.945. The same test found it, and b34adea is only about a point better. By reading, the median and every slice's least entry are of the small unit, so there is no continuation. No fix was tried; measuring the size by the labels of every mode is the first to try.
+**The fix that stands** removes the rules, and the question that they tried to answer. Each slice has a threshold of its own, and its loss is divided by as much as that is raised (`solvers/robust.py`). So a slope is never above the user's `2δ`: a wild slice does not outweigh the others after all, and one in a large unit moves as far as it must. A slice's size is four times the lower quartile of its magnitudes, each weighed by its labels' leverage, so that labels in a large unit decide it. And a dense block's rows had a floor of 1e-3 of the mean curvature, where a label in a unit of 1e6 has 1e-6. No curvature is sampled there, so the floor is gone.
 
-**Test.** `test_huber_fits_values_far_above_its_threshold` in tests/model/test_magnitudes.py: sampled and listed, up to 1e30, and rows in mixed units.
+On the real programs the mixed units now end at 0.926, 0.943 and 0.948. Beside a wild slice among 10% of outliers, 3, 4 and 4 patterns have a likeness above 0.95. In one process, six tensors each:
 
-**Cost.** One or two exchanges for each factor of 4 between the values and `δ`: 25 at 1e9, against 10 at 1.
+| Patterns of 24 with a likeness above 0.85 | b34adea | One threshold a block | One a slice |
+|---|---|---|---|
+| A wild slice alone | 12 | 0 | 14 |
+| Among 10% of outliers | 17 | 19 | 23 |
+
+With 15% of scattered outliers, 2 of 24 tensors lose a pattern under each of the three. The search sees little through so many, and training starts almost at random.
+
+The median of a slice failed at 40% of outliers, since some slices then have more than half. The quartile itself, not times four, smoothed too little to leave a poor start: 3 of 6 tensors with 30 to 40% lost a pattern. Leverage by component, not by label, lets one spiked component give a single cell a quarter of the say.
+
+**Open.** A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. `test_huber_keeps_its_patterns_beside_a_slice_of_outliers[0]` is expected to fail.
+
+**Test.** `test_huber_fits_values_far_above_its_threshold` in tests/model/test_magnitudes.py: sampled and listed, up to 1e30, and rows in mixed units. The others are in tests/model/test_huber_sizes.py.
+
+**Cost.** One or two exchanges for each factor of 4 between the values and `δ`: 25 at 1e9, against 10 at 1. While any threshold is raised, each plateau costs one more walk over the nonzeros at rank 1. The suite's `few busy, huber` takes 23 to 55 exchanges, where one threshold a block took 84 to 135.

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from tests.model.counts import cosines
 from tests.model.planted import fitted, full
 from tests.model.test_magnitudes import assert_as_good_as_planted, boxes, fit_of
 
@@ -12,9 +13,7 @@ def readings(random):
     return means, means + random.normal(0, 0.3, means.shape)
 
 
-ALONE = pytest.mark.xfail(
-    strict=True, reason="with no other outliers, the slice passes for one in a large unit"
-)
+ALONE = pytest.mark.xfail(strict=True, reason="the loss itself is far lower where the slice takes components")
 
 
 @pytest.mark.parametrize("scattered", [0.1, pytest.param(0, marks=ALONE)])
@@ -28,10 +27,21 @@ def test_huber_keeps_its_patterns_beside_a_slice_of_outliers(scattered):
     assert np.median(np.abs(found - means)) < 1
 
 
-@pytest.mark.xfail(strict=True, reason="the first threshold overlooks large units in a shared mode")
-def test_huber_reaches_the_planted_fit_where_a_shared_mode_has_mixed_units():
+@pytest.mark.parametrize("seed", [3, 5, 6])
+def test_a_slice_of_outliers_does_not_take_every_pattern(seed):
+    random = np.random.default_rng(seed)
+    truth = [random.normal(size=(size, 4)) for size in (1500, 15, 10)]
+    data = 3 * full(truth) + random.normal(0, 0.3, (1500, 15, 10))
+    data[700] = 1e4 * random.choice([-1, 1], (15, 10)) * random.uniform(0.5, 1.5, (15, 10))
+    found = fitted(data, (2, 1, 1), most_exchanges=100, loss="huber", rank=4).factors()
+    likeness = np.abs(cosines(found[1], truth[1]) * cosines(found[2], truth[2])).max(axis=0)
+    assert (likeness > 0.9).sum() >= 2
+
+
+@pytest.mark.parametrize("grid", [(2, 1, 1), (2, 2, 1)])
+def test_huber_reaches_the_planted_fit_where_a_shared_mode_has_mixed_units(grid):
     means, data = (each * np.where(np.arange(10) < 3, 1e6, 1) for each in readings(np.random.default_rng(1)))
-    job = fitted(data, (2, 1, 1), most_exchanges=150, loss="huber", rank=4)
+    job = fitted(data, grid, most_exchanges=150, loss="huber", rank=4)
     assert job.fit() > fit_of(job, data, means) - 0.02
 
 
@@ -40,5 +50,14 @@ def test_huber_fits_a_few_slices_in_a_large_unit(slices):
     random = np.random.default_rng(1)
     means = boxes(random, (50, 10, 6))
     means[random.choice(len(means), slices, replace=False)] *= 1e6
+    data = means * random.normal(1, 0.1, means.shape)
+    assert_as_good_as_planted(data, means, (2, 1, 1), loss="huber", rank=4)
+
+
+@pytest.mark.parametrize("labels", [1, 6])
+def test_huber_fits_a_sparse_tensor_with_shared_labels_in_a_large_unit(labels):
+    random = np.random.default_rng(0)
+    means = boxes(random, (50, 10, 6))
+    means[:, :, random.choice(means.shape[2], labels, replace=False)] *= 1e6
     data = means * random.normal(1, 0.1, means.shape)
     assert_as_good_as_planted(data, means, (2, 1, 1), loss="huber", rank=4)

@@ -2,7 +2,7 @@
 
 Start at `steps.py`, which says what a replica asks of a kind of step.
 
-    the kinds of step    choice, multiplicative, large_odds, newton, squares, log_link, pooled
+    the kinds of step    choice, multiplicative, large_odds, newton, squares, robust, log_link, pooled
     what they walk over  chunks, cells, absent, pool
     mathematics          arithmetic, linear, units, thresholds
     for Poisson          faint

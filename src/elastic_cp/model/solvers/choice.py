@@ -10,11 +10,10 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.large_odds import LARGE_ODDS, LargeOddsSteps
 from elastic_cp.model.solvers.log_link import LogLinkSteps, SampledLogLinkSteps
 from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
-from elastic_cp.model.solvers.newton import NewtonSteps
 from elastic_cp.model.solvers.pooled import PooledLogLinkSteps, TiltedLogLinkSteps
-from elastic_cp.model.solvers.squares import ExactGaussianSteps, GaussianSteps, SparseHuberSteps
+from elastic_cp.model.solvers.robust import ListedHuberSteps, SparseHuberSteps
+from elastic_cp.model.solvers.squares import ExactGaussianSteps, GaussianSteps
 from elastic_cp.model.solvers.steps import JOINT_PACE, Steps, are_listed, lists_its_cells
-from elastic_cp.model.solvers.thresholds import Thresholds
 from elastic_cp.model.solvers.units import ridge_in_units, values_unit
 
 
@@ -55,9 +54,7 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
     listed = lists_its_cells(block, problem.blocks)
     if loss.robust:
         assert isinstance(loss, Huber)
-        robust = NewtonSteps(loss, *common) if listed else SparseHuberSteps(loss, *common)
-        robust.thresholds = Thresholds(loss, block, unit)
-        return robust
+        return (ListedHuberSteps if listed else SparseHuberSteps)(loss, *common, unit)
     assert isinstance(loss, PoissonLog)
     if listed and not _shares_sparse_slices(problem):
         return LogLinkSteps(loss, *common)

@@ -7,11 +7,10 @@ grows with the square of how far the model is below a value.
 
 import numpy as np
 
-from elastic_cp.model.block import Array, Block
-from elastic_cp.model.losses import NonnegativeLoss
+from elastic_cp.model.block import Array
 from elastic_cp.model.solvers.cells import MOST_RANK
 from elastic_cp.model.solvers.multiplicative import LEAST_RISE, MultiplicativeSteps
-from elastic_cp.model.solvers.steps import JOINT_PACE, Steps
+from elastic_cp.model.solvers.steps import Steps
 
 LARGE_ODDS = 30.0
 """Of the mean nonzero."""
@@ -24,19 +23,8 @@ DRAWS_PER_ENTRY = 12.0
 class LargeOddsSteps(MultiplicativeSteps):
     momentum = Steps.momentum
     near_closed_form = False
-
-    def __init__(
-        self,
-        loss: NonnegativeLoss,
-        ridge: float,
-        block: Block,
-        blocks: int,
-        random: np.random.Generator,
-        replicated: bool,
-    ) -> None:
-        super().__init__(loss, ridge, block, blocks, random, replicated)
-        self.pace = min(1.0, JOINT_PACE / (len(block.sizes) - (not replicated)))
-        self._draws_per_entry, self._grows_freely = DRAWS_PER_ENTRY, False
+    draws_per_entry = DRAWS_PER_ENTRY
+    overshoots = True
 
     def _guides(self) -> list[Array]:
         return [np.hstack([rows**power for power in _powers(rows)]) for rows in self.others]

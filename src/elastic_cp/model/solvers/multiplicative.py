@@ -44,6 +44,10 @@ class MultiplicativeSteps(Steps):
     pace = 1.0
     fine_step = 1 / 4
     momentum = 0.95
+    draws_per_entry = 1.0
+    """Where the rise is not a discount on a closed form."""
+    overshoots = False
+    """Whether a fall grows faster than the model shrinks, whatever the loss's degree."""
 
     def __init__(
         self,
@@ -61,16 +65,16 @@ class MultiplicativeSteps(Steps):
         # A ridge makes the rise grow with the row, so the plain ratio would overshoot.
         self._damping = 1 / (1 / loss.damping + bool(ridge))
         self._power = loss.degree or 1.0
-        self._grows_freely = self._power == self._damping == 1
+        self._grows_freely = self._power == self._damping == 1 and not self.overshoots
         self._discounted = loss.near_zero is not None and self.near_closed_form and not self.listed
         self._anchored = self._discounted or (self._power > 1 and not self.listed)
         """Whether only the rise's ratio to a closed form is sampled."""
-        if self._power != 1 or self.listed:
+        if self._power != 1 or self.listed or self.overshoots:
             self.pace = min(1.0, JOINT_PACE / (len(block.sizes) - (not replicated)))
         if self._power > 1:
             self.momentum = Steps.momentum  # Its sampled rise is too noisy for more.
         self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0
-        self._draws_per_entry = 0.5 if self._discounted else 1.0
+        self._draws_per_entry = 0.5 if self._discounted else self.draws_per_entry
         self._mean_rises: list[Array | None] = [None] * (len(block.sizes) - 1)
 
     def begin(self, others: Sequence[Array]) -> None:

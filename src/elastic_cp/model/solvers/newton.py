@@ -17,7 +17,6 @@ from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.linear import Hessian
 from elastic_cp.model.solvers.steps import NO_VALUE, Steps
-from elastic_cp.model.solvers.thresholds import Thresholds
 
 LARGEST_DAMPING = 0.1
 
@@ -47,7 +46,8 @@ class NewtonSteps(Steps):
     damping = 1e-2
     draws_per_entry = 1.0
     largest_growth = 0.5
-    thresholds: Thresholds | None = None
+    least_curvature = 1e-3
+    """Of a row, against the mean one, since a sample may miss most of it."""
 
     def __init__(
         self, loss: FreeLoss, ridge: float, block: Block, blocks: int, random: np.random.Generator
@@ -154,21 +154,6 @@ class NewtonSteps(Steps):
             self.other_weights[mode] = (curvatures / (mean + 1e-30))[:, None] if curvatures[1:].size else None
         return found
 
-    def soften(self, step: float) -> bool:
-        if self.thresholds is None:
-            return False
-        self.thresholds.set_step(step)
-        self._loss = self.thresholds.loss
-        return self._loss is not self.thresholds.own
-
-    def refit_efforts(self, final: bool) -> Sequence[int]:
-        return [1] * (self.full_refits + (self.thresholds.rounds_left if self.thresholds else 0))
-
-    def end_round(self) -> None:
-        if self.thresholds:
-            self.thresholds.end_round()
-            self._loss = self.thresholds.loss
-
     def adapt(self, worse: bool, caution: float) -> None:
         least = type(self).damping / caution**6
         self.damping = min(max(self.damping * (10 if worse else 1 / 2), least), LARGEST_DAMPING)
@@ -220,7 +205,7 @@ class NewtonSteps(Steps):
         """Over the whole block, as far as the mini-batches so far tell."""
         curvatures = np.maximum(self._curvatures[mode], 0) / fraction
         mean = self._mean_curvatures[mode] = blend(self._mean_curvatures[mode], curvatures, rate)
-        return np.asarray(mean + 1e-3 * mean.mean())
+        return np.asarray(mean + self.least_curvature * mean.mean())
 
     def _moment(self, mode: int, rows: Array) -> Array:
         return moment(rows, self._row_weights(mode))

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.solvers.arithmetic import all_but_each, moment, row_dots
+from elastic_cp.model.solvers.arithmetic import all_but_each, moment
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.linear import Hessian
@@ -28,7 +28,9 @@ class GaussianSteps(NewtonSteps):
         terms = self._terms(chunk, rows)
         curvature = self._slice_curvatures(chunk, terms)
         gradient = self._slice_gradient(terms, rows)
-        gradient += rows @ (self._squared * curvature * self._slice_hessian.moments).astype(np.float32)
+        gradient += curvature[:, None] * (
+            rows @ (self._squared * self._slice_hessian.moments).astype(np.float32)
+        )
         return np.asarray(rows - self._slice_hessian.solve(gradient, curvature))
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
@@ -85,52 +87,3 @@ class ExactGaussianSteps(GaussianSteps):
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
         own = self._slice_hessian.times(np.eye(rows.shape[1]), self._each_slice_curvature())
         return [own, *NewtonSteps.curvatures(self, rows, others)[1:]]
-
-
-class SparseHuberSteps(GaussianSteps):
-    """An absent cell costs a part of its square, and a sampled remainder.
-
-    The part is the one that leaves least to the sample. With the whole square, a model that is far beyond the
-    threshold would have a remainder, and so a noise, far above the gradient itself.
-    """
-
-    full_refits = 8
-    pace = 0.6
-    momentum = 0.7
-    fine_step = 1 / 4
-    draws_per_entry = 0.5
-    damping = 1e-2
-    noisy = True
-    curvatures = NewtonSteps.curvatures
-    _slopes = _squares_seen = 0.0
-    """Sums over the absent cells since the mini-batch began: of the slope times `m`, and the square's."""
-
-    def begin(self, others: Sequence[Array]) -> None:
-        super().begin(others)
-        if self._squares_seen > 0:
-            self._squared = self._slopes / self._squares_seen
-        self._slopes = self._squares_seen = 0.0
-
-    def _guide(self, rows: Array) -> Array:
-        return np.asarray(np.abs(rows))
-
-    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        return np.asarray(rows + step * (super().refit(chunk, rows, step) - rows))
-
-    def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
-        loss, m = self._loss, chunk.nonzeros.predict(rows, self.others)
-        present = loss.derivative(chunk.x, m) - 2 * self._squared * m
-        absent = self.absent_cells(chunk, rows, self.draws_per_entry)
-        assert absent
-        cells, stands_for = absent
-        gram = (math.prod(map(len, self.others)) * self._slice_hessian.moments).astype(np.float32)
-        squares = np.maximum(row_dots(rows @ gram, rows) - chunk.nonzeros.per_slice(m * m), 0)
-        m = cells.predict(rows, self.others)
-        # A slice whose sample overstates its squares would otherwise seem to gain by growing without end.
-        correction = np.minimum(squares / (cells.per_slice(stands_for * m * m) + 1e-30), 2)
-        stands_for *= np.repeat(correction, np.diff(cells.starts))
-        slopes, weighed = loss.derivative(NO_VALUE, m), (stands_for * m).astype(np.float64)
-        self._slopes += float(weighed @ slopes)
-        self._squares_seen += 2 * float(weighed @ m)
-        beyond = stands_for * (slopes - 2 * self._squared * m)
-        return [Term(chunk.nonzeros, present, NO_VALUE), Term(cells, beyond, NO_VALUE)]

@@ -1,67 +1,81 @@
-"""The thresholds that Huber's steps work with.
+"""How far Huber's loss is smoothed in each slice, for the steps alone.
 
-A step moves a cell by about the threshold, so it cannot fit values that are far above it. The steps therefore
-begin with a threshold of the values' own size, and lower it at each plateau until it is the user's. That is
-Madsen and Nielsen's continuation ("A finite smoothing algorithm for linear l1 estimation", 1993).
+A step moves a cell by about the threshold, so it cannot fit values that are far above it. Each slice
+therefore begins with a threshold of its own values' size, which falls at each plateau until it is the user's.
+That is Madsen and Nielsen's continuation ("A finite smoothing algorithm for linear l1 estimation", 1993).
+
+A slice's loss is divided by as much as its threshold is raised. So no cell ever pulls harder than under the
+user's loss, and nothing has to tell a slice of outliers from one in a large unit.
 """
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.losses import Huber
+from elastic_cp.model.solvers.arithmetic import column_sums
+from elastic_cp.model.solvers.cells import padded
+from elastic_cp.model.solvers.chunks import Chunk, Chunker
 
-SAMPLED_VALUES = 1 << 16
-LEAST_ENTRIES = 12
-"""The values' size is their median, or what so many entries of one slice all exceed, since it may be in a
-unit of its own. Outliers must move neither, or the first steps would be least squares and follow them."""
-STRAY = 30
-"""A value that is so many times its slice's median is an outlier."""
-NEAR = 4
-"""Values within this factor are of one size."""
+QUANTILE = 1 / 4
+"""A slice's size is this quantile of its magnitudes, over this. Outliers must be most of it to move that."""
 POWER = 2
 """Of the controller's step, which is halved at a plateau."""
 REFIT_FALL = 0.6
-"""Of the threshold in a round of a refit, which has to come all the way down by itself."""
+"""Of the thresholds in a round of a refit, which has to come all the way down by itself."""
 
 
 class Thresholds:
-    def __init__(self, own: Huber, block: Block, unit: float) -> None:
-        """`own` is the user's loss, for values that have been divided by `unit`."""
-        self.own, self._first = own, _size(block) / unit
-        self._present = self._first
+    def __init__(self, own: float, block: Block, unit: float) -> None:
+        """`own` is the user's threshold, for values that have been divided by `unit`."""
+        self._least, self._slices = own * QUANTILE, len(block.starts) - 1
+        largest = max(float(block.values.max(initial=0)), -float(block.values.min(initial=0)))
+        self._largest = largest / unit / self._least
+        """Of the slices' sizes, in thresholds. Until they are measured, that of the values."""
+        self._doublings = np.zeros(self._slices, np.uint8)
+        """Each slice's size is the user's threshold, doubled so often."""
+        self._chunker = Chunker(block, int(math.log2(max(self._largest, 1))) + 1, unit, listed=False)
+        self._step = self._part = 1.0
+        self._is_stale = True
 
     @property
-    def loss(self) -> Huber:
-        return Huber(self._present) if self._present > self.own.parameter else self.own
+    def are_raised(self) -> bool:
+        return self._part * self._largest > 1
 
     @property
     def rounds_left(self) -> int:
-        return math.ceil(math.log(self.own.parameter / self.loss.parameter, REFIT_FALL))
+        return math.ceil(-math.log(max(self._part * self._largest, 1), REFIT_FALL))
 
     def set_step(self, step: float) -> None:
-        self._present = self._first * step**POWER
+        self._is_stale |= step != self._step
+        self._step, self._part = step, step**POWER
 
     def end_round(self) -> None:
-        self._present *= REFIT_FALL
+        self._part *= REFIT_FALL
 
+    def weights(self, chunk: Chunk) -> Array:
+        """The user's threshold over each slice's."""
+        doublings = self._doublings[chunk.first : chunk.first + len(chunk.nonzeros.starts) - 1]
+        return np.asarray(1 / np.maximum(self._part * np.exp2(doublings, dtype=np.float64), 1), np.float32)
 
-def _size(block: Block) -> float:
-    if not len(block.values):
-        return 0.0
-    some = np.abs(block.values[:: len(block.values) // SAMPLED_VALUES + 1], dtype=np.float64)
-    lengths = np.diff(block.starts)
-    firsts, lengths = block.starts[:-1][lengths >= LEAST_ENTRIES], lengths[lengths >= LEAST_ENTRIES]
-    spread = firsts[:, None] + lengths[:, None] * np.arange(LEAST_ENTRIES) // LEAST_ENTRIES
-    sizes = _sizes_of_slices(np.abs(block.values[spread], dtype=np.float64))
-    return float(max(np.median(some), sizes.max(initial=0)))
+    def measure(self, others: Sequence[Array]) -> None:
+        """Finds the slices' sizes, to a factor of two, once for each step.
 
-
-def _sizes_of_slices(samples: Array) -> Array:
-    """The rows' least values, except sizes that more slices reach by an outlier than throughout."""
-    least, largest = np.sort(samples.min(axis=1)), samples.max(axis=1)
-    strays = np.sort(largest[largest > STRAY * np.median(samples, axis=1)])
-    by_outlier = len(strays) - np.searchsorted(strays, least / NEAR)
-    throughout = len(least) - np.searchsorted(least, least)
-    return np.asarray(least[by_outlier <= throughout])
+        A value counts as much as the other modes' rows let it decide the slice's row. Where some labels are
+        in a large unit, it is their values that the steps must be able to reach.
+        """
+        if not (self._is_stale and self.are_raised):
+            return
+        leverages = [
+            padded(np.square(rows) @ (1 / (column_sums(rows * rows) + 1e-30))[:, None]) for rows in others
+        ]
+        for run, chunk in self._chunker.chunks(self._slices):
+            cells, count = chunk.nonzeros, run.stop - run.start
+            says = cells.predict(np.ones((count, 1), np.float32), leverages)
+            sizes = np.log2(np.maximum(np.abs(chunk.x) / self._least, 1)).astype(np.int64)
+            width = int(sizes.max(initial=0)) + 1
+            places = np.repeat(np.arange(count) * width, np.diff(cells.starts)) + sizes
+            below = np.bincount(places, says, count * width).reshape(count, width).cumsum(axis=1)
+            self._doublings[run] = (below < QUANTILE * below[:, -1:]).sum(axis=1)
+        self._largest, self._is_stale = 2.0 ** int(self._doublings.max(initial=0)), False
