@@ -1,15 +1,21 @@
-# `assign` without input gives the rows of a `beta` fit as counts
+# `assign` without input gave the rows of a `beta` fit as counts
 
-Status: open.
+Status: fixed.
 Cases: none; a lead of the last test of the analyst's figures.
 
 **Found by** independent testing of the analyst's figures (model-run), as a lead: cards had 0.58 to 1.98 of their input.
 
 **How it showed.** Reproduced with the real programs on 300 cards, at rank 3. The fit converged and `assign` ended with 0. Cards had 0.73 to 1.64 of their taps, and the total was 5.5% high.
 
-**Cause.** Only the Poisson loss makes a fit match each label's total. `assignment.require_counts` lists the cases that [were seen to go wrong](assign-gave-counts-that-were-none.md), a ridge, odds and a fit cut short, and lets every other pass.
+**Cause.** Only the Poisson loss makes a fit match each label's total. `assignment.require_counts` listed the cases that [were seen to go wrong](assign-gave-counts-that-were-none.md), a ridge, odds and a fit cut short, and let every other pass.
 
-**What a fix needs.** Turn the list round: give counts only under losses that are known to keep the totals, and ask for the input otherwise. A check of the grand total is not enough, since the labels' errors mostly cancel.
-`gamma` and `rayleigh` were not measured, and need to be. The tester found `negative-binomial` close. No fix was tried, for lack of time.
+**The same elsewhere.** On planted tables, labels had 0.59 to 1.72 of their input under `gamma`, and 0.73 to 1.32 under `rayleigh`. `negative-binomial` was thought close, and was within 0.5% on taps
+with even odds of 0.1. But it gave 0.92 to 1.11 at uneven odds of 0.18, and 0.83 to 1.14 at 15. The grand total shows none of this, since the labels' errors cancel.
 
-**Test.** tests/cli/test_assign_under_beta.py is expected to fail. It accepts right counts, or a refusal that asks for the input.
+**Fix.** The list is turned round. Rows are given as counts under `poisson`, and under the two losses of odds while the mean odds at a count, over the root of a label's mean total, are at most 2%.
+That is about how far a label's total can be off, since a count weighs less by its cell's odds. Otherwise the command asks for the input, with which the counts are right.
+A result does not hold the labels' totals, so they cannot be put right from it.
+
+**Test.** tests/cli/test_assign_under_beta.py.
+
+**Cost.** Those commands now need their input.

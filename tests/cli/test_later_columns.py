@@ -17,14 +17,7 @@ def test_a_new_column_of_prices_is_not_added_up(cluster, tmp_path):
         anomalies(result, later, by=["stop"])
 
 
-ZEROS_DIFFER = pytest.mark.xfail(
-    strict=True, reason="`07` is `7` where it comes alone, and another id beside it"
-)
-
-
-@pytest.mark.parametrize(
-    ("known", "respelled"), [("Mill", "MILL"), pytest.param("7", "07", marks=ZEROS_DIFFER)]
-)
+@pytest.mark.parametrize(("known", "respelled"), [("Mill", "MILL"), ("7", "07")])
 def test_a_card_keeps_its_row_whatever_the_other_cards_write(cluster, tmp_path, known, respelled):
     result = fit(write(tmp_path / "a.csv", week((known, "Quay", "Park", "Zoo"))), 2, cluster=cluster)
     alone, rows = "card,stop\n" + f"N1,{respelled}\n" * 9 + "N1,Park\n", []

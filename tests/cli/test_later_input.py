@@ -62,11 +62,12 @@ def test_new_dates_are_no_sign_of_other_codes(cluster, tmp_path):
     assert result.weights.sum() == pytest.approx(400, rel=1e-3)
 
 
-def test_a_new_label_does_not_take_the_row_of_one_that_is_still_there(cluster, first, tmp_path):
-    path = write(tmp_path / "a.csv", week() + "N1,07\n" * 10 + "N2,55\n" * 10)
+def test_a_padded_label_speaks_as_the_one_that_the_result_knows_even_beside_it(cluster, first, tmp_path):
+    path = write(tmp_path / "a.csv", week() + "N1,07\n" * 10 + "N2,7\n" * 10 + "N3,55\n" * 10)
     rows = pq.read_table(assign(first, path, out=tmp_path / "out", cluster=cluster)).to_pylist()
     shares = {row["label"]: [row["c0"], row["c1"]] for row in rows}
     assert shares["N1"] == pytest.approx(shares["N2"], abs=0.01)
+    assert shares["N3"] == pytest.approx([5, 5], abs=0.01) != shares["N1"]
 
 
 def test_the_order_of_day_and_month_is_remembered(cluster, tmp_path):

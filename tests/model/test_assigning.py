@@ -1,6 +1,7 @@
 """An assignment keeps every count, and a slice's row depends on that slice alone."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
@@ -8,6 +9,8 @@ from elastic_cp.model.exchange import Plan
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.training.center import initial_rows
 from elastic_cp.model.training.replica import make_replica
+from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows
+from elastic_cp.tensor.labels import Labels
 from tests.model.inprocess import Partitioned
 
 
@@ -74,3 +77,13 @@ def test_a_row_is_the_same_whatever_the_blocks_the_other_slices_and_the_order_of
     ):
         np.testing.assert_allclose(other, whole[: len(other)], rtol=1e-5)
     np.testing.assert_allclose(whole.sum(axis=1), np.bincount(coords[:, 0], values), rtol=1e-5)
+
+
+def test_a_padded_label_has_one_row_in_any_company_but_starts_a_fit_apart():
+    known = {"stop": EarlierRows(Labels.from_arrow(pa.array([7, 8])), np.float32([[1], [2]]))}
+
+    def rows(labels, each_alone):
+        return earlier_rows(known, "stop", Labels.from_arrow(pa.array(labels)), 1, each_alone).ravel()
+
+    assert rows(["07"], True)[0] == rows(["07", "7"], True)[0] == rows(["07"], False)[0] == 1
+    np.testing.assert_array_equal(rows(["07", "7"], False), [np.nan, 1])

@@ -68,15 +68,18 @@ def require_a_match(mode: str, labels: pa.Array, positions: Array) -> None:
         )
 
 
-def earlier_rows(earlier: dict[str, EarlierRows], mode: str, labels: Labels, rank: int) -> Array:
+def earlier_rows(
+    earlier: dict[str, EarlierRows], mode: str, labels: Labels, rank: int, each_alone: bool = False
+) -> Array:
     """With a row of NaN for each new label, but for a date, which is like the earlier ones of its weekday.
 
-    Two labels may share a row, so that each is treated as it would be alone; but not `07` and `7`.
+    Two labels may share a row, so that each is treated as it would be alone. Unless `each_alone`, `07` beside
+    `7` is new: a fit has a row for either, and should not start them as one.
     """
     rows = np.full((len(labels), rank), np.nan, np.float32)
     if known := earlier.get(mode):
         exact, loose = _candidates(labels, known.labels)
-        positions = _one_each(exact, loose)
+        positions = np.maximum(exact, loose) if each_alone else _one_each(exact, loose)
         if len(second := np.flatnonzero((positions < 0) & (loose >= 0))):
             is_number = as_numpy(pc.ascii_is_decimal(labels.take(second).to_arrow()))
             positions[second[~is_number]] = loose[second[~is_number]]

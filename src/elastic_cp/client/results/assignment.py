@@ -1,5 +1,6 @@
 """A mode's factor as each label's expected counts."""
 
+import math
 from pathlib import Path
 
 import numpy as np
@@ -8,10 +9,11 @@ import pyarrow.parquet as pq
 
 from elastic_cp import resources
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.spread import memberships
+from elastic_cp.client.results.spread import memberships, spread_of
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.model.losses import Poisson, loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.factor_files import LABEL
 
@@ -19,19 +21,33 @@ MOST_ERROR = 0.02
 
 
 def require_counts(result: ResultFolder, mode: str) -> None:
-    """Refuses a mode whose rows, times the weights, are not its labels' expected counts."""
+    """Refuses a mode whose rows, times the weights, are not its labels' counts in the input.
+
+    Only the Poisson loss makes a fit keep each label's total. The losses of odds do while those are small.
+    """
     summary, cause = result.summary, None
-    are_odds = summary.loss_name == "bernoulli-odds"
-    total = summary.nnz if are_odds else summary.total
-    adds_up = total is not None and abs(result.weights.sum() - total) <= MOST_ERROR * total
+    loss = loss_named(summary.loss_name)
+    total = summary.nnz if loss.binary else summary.total
+    fitted = result.weights.sum() / loss.model_for(np.ones(()))
+    adds_up = total is not None and abs(fitted - total) <= MOST_ERROR * total
     if summary.options.get("ridge") and not adds_up:
         cause = "was fitted with --ridge, which has shrunk its counts"
-    elif are_odds and not adds_up:
+    elif loss.binary and not adds_up:
         cause = "has odds that are far above the counts"
+    elif not (loss.by_counts or (isinstance(loss, Poisson) and _are_small_odds(result, mode, fitted))):
+        cause = f"has the {loss.name} loss, under which its sums by {mode} are not the input's"
     elif not summary.converged and result.mode_index(mode) != summary.slice_mode:
         cause = f"has not converged, so its sums by {mode} are not the input's"
     if cause:
         raise InputError(f"{result.location} {cause}; give the input as well, and its counts are divided up")
+
+
+def _are_small_odds(result: ResultFolder, mode: str, total: float) -> bool:
+    """A count weighs less by about its cell's odds, so a label's total is off by those over its own root."""
+    spreads = [result.summary.spread.get(each) or spread_of(result, each) for each in result.modes]
+    cells = np.prod([np.maximum(each.effective, 1) for each in spreads if each], axis=0)
+    odds = result.weights @ (result.weights / cells) / result.weights.sum()
+    return bool(odds <= MOST_ERROR * math.sqrt(total / result.shape[result.mode_index(mode)]))
 
 
 def write_assignment(result: ResultFolder, mode: str, folder: Path, unit: float = 1.0) -> None:

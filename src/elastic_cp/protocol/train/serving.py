@@ -161,7 +161,7 @@ class Serving:
         names = {mode: request.schema.modes[mode].name for mode in labels if mode != problem.slice_mode}
 
         def rows(mode: int, of: Labels) -> Array:
-            return earlier_rows(earlier, names[mode], of, problem.settings.rank)
+            return earlier_rows(earlier, names[mode], of, problem.settings.rank, problem.assigning)
 
         def alone() -> Rows:
             return {
