@@ -17,11 +17,21 @@ The fitted total rose by about 1,100, where the old file gives 0 and the new one
 | Keep the time in the list of files | It differs between copies, and a `chmod` while the job is queued would cost a reading |
 | Hash whole files in the listing | Reads all input twice, and once for each machine |
 
-**What is left.** After two such rereads a job takes the third as it is, since on some mounts the change time never stands still. What a node noted is lost with the node, so a rewrite is missed if every node that
-had read that file before it is lost in the same load. A program that writes through a mapping which is already dirty moves no time at all.
+**The third reading** was at first taken as it was, since on some mounts the change time never stands still. On a local cluster, 99 counts of a 12-million-row CSV were all set to one new value four times a second,
+with the time put back. The job converged with a mean rise of 5.33, which no state of the file had. Now each node keeps a digest of every batch in that reading. If the change time moves again, it reads its pieces once more,
+and other rows fail the job with `keeps changing while it is read`. The same script now fails so, and with `chmod` in place of the write it converges.
 
-**Test.** `input_that_is_written_to_behind_its_time_is_read_again` in `tests/simulation/test_machine_faults.py`.
+| Option | Why not |
+|---|---|
+| Fail at the third move of the change time | A `chmod` from cron, or such a mount, would fail every long load |
+| Read until it stands still | Never ends there |
+| Hash the file before and after | Misses a change that is put back, while the rows that were read are the changed ones |
 
-**Cost.** Two more opens of each file on each node that reads it, and one round of calls beside the counting of labels. A `chmod` during the shuffle costs a second reading.
+**Tests.** `input_that_is_written_to_behind_its_time_is_read_again` and `a_third_reading_of_input_that_is_written_to_is_not_fitted` in `tests/simulation/test_machine_faults.py`. The second replaces an expected failure that
+no fix could pass: it changed no row, and its first three readings were those of the first test's mount that never stands still, of which it asked the opposite.
 
-**Open.** A file that is rewritten during three readings in a row: `test_input_that_is_written_to_during_three_readings_is_read_a_fourth_time`, in the same file, is expected to fail.
+**Cost.** Two more opens of each file on each node that reads it, and one round of calls beside the counting of labels. A `chmod` during the shuffle costs a second reading, and one in each of three costs a fourth.
+
+**Open.** What a node noted is lost with the node, so a rewrite is missed if every node that had read that file before it is lost in the same load. `a_rewrite_is_noticed_although_its_reader_was_lost` is expected to fail.
+Comparing the change time with the job's submission would trust a file server's clock. Sending the notes along with the rows would need the coordinator to gather them from every block.
+A program that writes through a mapping which is already dirty moves no time at all.

@@ -1,6 +1,6 @@
 # `anomalies --cluster` waits silently and without end behind stalled jobs
 
-Status: open.
+Status: fixed.
 Cases: none; `anomalies_waits`, of the last test of stuck jobs.
 
 **Found by** independent testing of stuck jobs (model-run).
@@ -10,7 +10,9 @@ Cases: none; `anomalies_waits`, of the last test of stuck jobs.
 **Cause.** A job that stalls in training keeps its nodes. `sum_on_nodes` borrows nodes by the rules for jobs, and asks again for as long as the loan has no workers.
 A queued job asks `Allocation.stalled_holder` and reports the stall. `Allocation.lend` does not, a `Loan` has no place for a reason, and the command has no `--stall-timeout`.
 
-**What a fix needs.** Either `lend` lends the nodes of stalled holders, if their memory allows, or `Loan` names the stalled holder, and the client shows that and gives up after the stall timeout.
-The first gives the user an answer. No fix was tried, for lack of time.
+**Fix.** While a job that holds nodes is stalled, a loan counts only the jobs that work and the other loans. So it also passes the jobs that are queued behind the stalled one. Naming the stall and giving up after a timeout
+was the other way, and would have left the user without an answer that the cluster can give. `assign` is a job: it shows `waiting for job ID, which is stalled`, and has `--stall-timeout`.
 
-**Test.** tests/simulation/test_summing_behind_stalls.py is expected to fail. It accepts either fix, and shows that the same sum is made once the job has gone.
+**Test.** `tests/simulation/test_summing_behind_stalls.py`. The expected failure accepted either fix; the test now requires the sum within 10 s.
+
+**Cost.** A recovery shows as a short stall, in which a large sum can start beside a large job, and slow it.

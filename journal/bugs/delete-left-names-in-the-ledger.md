@@ -10,4 +10,4 @@ Found by independent testing of restores, and of the core under faults (both mod
 **Fix.** An empty list with an empty schema is written for every run, so that a late listing finds its place taken. The leader does the same for each deleted job that it has not yet seen to.
 Erasing the list first was rejected: an interrupt would then leave a live job without its input.
 
-**Tests.** `tests/simulation/test_deleting.py`. The cost: a new leader reads one key for each run of each deleted job, a few at a time.
+**Tests.** `tests/simulation/test_deleting.py`, which also stages the race with the listing. The cost: a new leader reads one key for each run of each deleted job, a few at a time.

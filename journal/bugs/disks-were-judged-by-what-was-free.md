@@ -1,6 +1,6 @@
 # Nearly full disks refused a job, and small disks accepted one that could never end
 
-Status: open in part.
+Status: fixed.
 Cases: storage-18, storage-6
 
 **Found by** the fault tests (the first), and independent testing of saved state (model-run).
@@ -21,5 +21,18 @@ The second roomiest machine counts, since a file needs two and copies go round t
 Poisson versions now count half. A quarter would suit that job, but small ranks have fewer zeros, and a job that is accepted wrongly stalls for good. The estimate is still about three times that job's peak,
 so disks between the two refuse a job that the last release finished. Test: the case of four versions in `a_job_is_refused_unless_the_disks_hold_all...`.
 
-The remaining overestimate is `tests/cluster/test_disk_estimate.py`, which is expected to fail. Its job, on one host, is refused on 9 MB as needing 11. It was seen to use 2.8 MB, and four versions like its last would still fit.
-A fix needs the size of a version as it is stored, which is known only once the first has been written.
+**No constant is right.** The share of its size that a last version took on disk, on a local cluster:
+
+| Tensor | Rank | Share |
+|---|---|---|
+| 50,000 rows with 3 random entries each | 32 | 0.07 |
+| `generate`, 20,000 riders | 32, 8, 2 | 0.28, 0.61, 0.84 |
+| 20,000 rows with 75 random entries each | 32 | 0.79 |
+
+So half was also too little, and such a job could still stall for good. A new Poisson job is now judged by a low guess: half, but at most five numbers a row and one an entry. Blocks count only once they are built, since
+the survey took every row for an entry. When the disks refuse a version, the job is judged again by the stored size of its latest, and fails if even empty disks would not hold four. Without a latest, one whole version must fit.
+Judging at the first save would fail jobs that end before they have four versions.
+
+**Tests.** `tests/cluster/test_disk_estimate.py`, and `a_job_whose_versions_turn_out_too_large_for_the_disks_fails` in the simulator.
+
+**Cost.** A Poisson job between the guess and its need fills the disks before it fails, and keeps its versions until `delete`. The guess can still be above the need, where rows have fewer than five components and many entries.

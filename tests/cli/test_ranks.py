@@ -25,7 +25,7 @@ def test_the_planted_rank_is_exported_and_the_others_can_be(cluster, taps_csv, t
     assert (small["rank"], large["rank"]) == (2, 12) and small["fit"] < planted["fit"] < large["fit"]
     assert (planted["fit"], planted["predictive_fit"]) == (best["fit"], best["predictive_fit"])
     assert {line["rank"] for line in best["history"]} == {3}
-    assert sum(event["text"].startswith("loaded") for event in best["events"]) == 1
+    assert sum(event["text"].startswith("read ") for event in best["events"]) == 1
     run("verify", tmp_path / "best", taps_csv)
 
     versions = run_json("versions", job, *on_cluster)

@@ -2,9 +2,7 @@
 
 import os
 
-import pytest
-
-from elastic_cp import Cluster, InputError, generate
+from elastic_cp import Cluster, generate
 from elastic_cp.protocol.load.room import VERSIONS_AT_ONCE
 
 DISK_BYTES = 9_000_000
@@ -35,7 +33,6 @@ def most_at_once(folder):
     return VERSIONS_AT_ONCE * version + sum(path.stat().st_size for path in files if path not in versions)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="versions compress more than is assumed")
 def test_a_job_is_accepted_by_disks_that_hold_all_that_it_keeps(tmp_path, monkeypatch):
     generate(week := tmp_path / "week", 20000, 200)
     fit_in(tmp_path / "roomy", week)

@@ -1,6 +1,7 @@
 """A machine that gives no list is done without only if the answers show that it has no files of its own."""
 
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.load import census
@@ -25,9 +26,9 @@ def waited_for(tmp_path, monkeypatch):
         names = dict.fromkeys(("id", "incarnation", "address", "machine", "host", "data_dir"), name)
         return Member(**names, pid=1, memory_bytes=1, disks=whereabouts.disks_of(["/data"]))
 
-    def take(seen, others, pattern="/data/week", **third):
+    def take(seen, others, pattern="/data/week", theirs="", **third):
         answers = {"m1": seen, "m2": seen, **others}
-        known = [*(member(name) for name in answers if name != "m3"), member("m3", **third)]
+        known = [*(member(name, mount=theirs) for name in answers if name != "m3"), member("m3", **third)]
         return census.take([pattern], answers, known).unknown
 
     return take
@@ -58,3 +59,26 @@ def test_one_computers_disk_is_shared_only_with_machines_that_have_it(waited_for
 def test_a_machine_that_fails_to_read_a_file_of_the_others_is_passed_over(waited_for):
     others = {"m3": Listing(trouble=Trouble("Input/output error", FILE.path))}
     assert waited_for(ON_A_DISK, others, boot="b") == []
+
+
+@pytest.mark.parametrize("others", NO_LIST)
+def test_a_servers_folder_is_not_shared_with_a_machine_that_had_its_own_disk_there(waited_for, others):
+    served = "2 1 0:50 / /data rw - nfs4 server:/data rw\n"
+    own = "3 1 8:2 / /data{} rw - xfs /dev/sdb rw\n"
+    assert waited_for(ON_A_SERVER, others, theirs=served, boot="b", mount=served) == []
+    assert waited_for(ON_A_SERVER, others, theirs=served, boot="b", mount=served + own.format("/x")) == []
+    for mount in ("", own.format(""), served + own.format("/week/late")):
+        assert waited_for(ON_A_SERVER, others, theirs=served, boot="b", mount=mount) == ["m3"]
+    assert waited_for(ON_A_SERVER, others, FILE.path, theirs=served, boot="b") == []
+
+
+def test_a_disk_that_is_not_mounted_is_waited_for_unless_the_others_share_it(waited_for):
+    def lacks(point):
+        return {"m3": Listing(unmounted=Trouble("not mounted", point))}
+
+    own = {"m2": Listing((replace(FILE, path="/data/week/b.csv"),), Whereabouts("u", "other"))}
+    assert waited_for(ON_A_DISK, own | lacks("/data")) == ["m3"]
+    assert waited_for(Listing(), lacks("/data")) == ["m3"]
+    assert waited_for(ON_A_SERVER, lacks("/data/week/late")) == ["m3"]
+    assert waited_for(ON_A_SERVER, lacks("/data")) == []
+    assert waited_for(ON_A_DISK, {"m2": Listing()} | lacks("/data"), FILE.path) == []

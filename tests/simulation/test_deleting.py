@@ -2,9 +2,13 @@
 
 import asyncio
 
+import pytest
+
 from elastic_cp.protocol.core.records import Inputs, JobRecord
 from elastic_cp.tensor.source import Schema
-from tests.simulation.scenarios import scenario, training
+from tests.simulation import users
+from tests.simulation.scenarios import play, request, scenario, training
+from tests.simulation.world import World
 
 NOTHING = Inputs((), Schema(modes=(), value=None))
 
@@ -23,3 +27,18 @@ async def test_the_leader_finishes_a_deletion_whose_client_died(world):
     record = await registry.update_job(job, JobRecord.erased)
     await asyncio.sleep(15)
     assert await registry.inputs(record) == NOTHING
+
+
+@pytest.mark.parametrize("kind", ["ListInputs", "Describe"])
+def test_a_listing_that_ends_after_the_deletion_leaves_no_name(kind):
+    """The leader is not told, so it goes on to write its list."""
+
+    async def story(world):
+        world.wires.delays.append(lambda flight: flight.kind == kind and 0.5)
+        job, registry = await users.submit(world), world.control.registry
+        await world.when(request(kind))
+        await registry.erase_inputs(record := await registry.update_job(job, JobRecord.erased))
+        await asyncio.sleep(5)
+        assert await registry.inputs(record) == NOTHING and world.records[job].deleted
+
+    play(story, World(0))

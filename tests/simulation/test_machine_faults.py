@@ -8,8 +8,10 @@ import pytest
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.epochs import allocation
+from elastic_cp.protocol.load import room
 from elastic_cp.protocol.load.messages import ListInputs
-from elastic_cp.tensor.input import whereabouts
+from elastic_cp.tensor.input import reading, whereabouts
+from elastic_cp.tensor.source import Batch
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import (
     finished,
@@ -22,6 +24,7 @@ from tests.simulation.scenarios import (
     stalled,
     written,
 )
+from tests.simulation.test_full_disks import fill
 from tests.simulation.world import World
 
 ALL = range(inputs.FILE_COUNT)
@@ -129,6 +132,25 @@ def test_a_job_is_refused_unless_the_disks_hold_all_that_it_keeps_at_once(versio
     play(story, world)
 
 
+@pytest.mark.parametrize("has_saved", [False, True])
+def test_a_job_whose_versions_turn_out_too_large_for_the_disks_fails(has_saved, monkeypatch):
+    monkeypatch.setattr(room, "POISSON_NUMBERS_A_ROW", 0)
+    world = World(0, 3, 1)
+    for place in world.places:
+        place.disk_bytes, place.platter.free_bytes = 1500, lambda: 1500
+
+    async def story(world):
+        job = await users.submit(world, exchanges=10**6)
+        await world.when(written(lambda record: record.version if has_saved else record.layout))
+        await world.when(request("SaveShards"), lambda _: fill(world.places))
+        await users.until(world, lambda: world.records[job].ended, within_s=20)
+        assert "too large for the cluster" in world.records[job].reason
+        fill(world.places, False)
+        await world.control.delete(job)
+
+    play(story, world)
+
+
 @scenario()
 async def test_a_loaded_job_without_its_input_waits_for_copies_that_are_late(world):
     job = await users.submit(world, exchanges=40)
@@ -226,6 +248,74 @@ def test_input_that_is_written_to_behind_its_time_is_read_again(changes, reading
     play(story, World(0, 4, 1))
 
 
-@pytest.mark.xfail(strict=True, reason="the third reading is taken as it is")
-def test_input_that_is_written_to_during_three_readings_is_read_a_fourth_time(monkeypatch):
-    test_input_that_is_written_to_behind_its_time_is_read_again(3, 4, monkeypatch)
+@pytest.mark.parametrize("column", ["values", 0, 1])
+@pytest.mark.parametrize("is_put_back", [False, True])
+def test_a_third_reading_of_input_that_is_written_to_is_not_fitted(column, is_put_back, monkeypatch):
+    """If the change is put back, the file ends as it began, and only the rows that were read show it."""
+    shuffles, asked = [], []
+    monkeypatch.setattr(whereabouts, "stamp", lambda path: (1, 1, len(shuffles)))
+
+    def note(seen):
+        if reply("Shuffle")(seen):
+            shuffles.append(seen.detail.request.epoch)
+        elif request("FindRewritten")(seen):
+            asked.append(seen.detail.request.epoch)
+
+    def read_piece(*arguments):
+        is_changed = len(set(asked)) == (2 if is_put_back else 3)
+        for batch in as_stored(*arguments):
+            labels = [each[::-1] if mode == column else each for mode, each in enumerate(batch.labels)]
+            yield Batch(labels, batch.values + (column == "values")) if is_changed else batch
+
+    async def story(world):
+        nonlocal as_stored
+        world.watchers.append(note)
+        as_stored = reading.read_piece
+        with mock.patch.object(reading, "read_piece", read_piece):
+            job = await users.submit(world)
+            await users.until(world, lambda: world.records[job].ended)
+        record = world.records[job]
+        assert record.bad_input and "keeps changing" in record.reason and not record.layout
+        await world.control.delete(job)
+
+    as_stored = None
+    play(story, World(0, 4, 1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node's notes are lost with it")
+def test_a_rewrite_is_noticed_although_its_reader_was_lost(monkeypatch):
+    writes = []
+    monkeypatch.setattr(whereabouts, "stamp", lambda path: (1, 1, len(writes) * ("day-0" in path)))
+
+    async def story(world):
+        await users.assembled(world)
+        reader, *others = followers(world)
+        world.input_holders = [[reader.machine], *[[others[0].machine]] * 3]
+        job = await users.submit(world)
+        await world.when(request("FindRewritten", at=reader), lambda _: writes.append(reader.kill()))
+        reader.start()
+        return (await finished(world, job)).rereads
+
+    assert World(0, 4, 1).run(story)
+
+
+@pytest.mark.parametrize("kind", ["SurveyPiece", "Prepare"])
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_a_small_job_finds_a_file_that_only_its_own_machines_have_lost(kind, is_shared):
+    async def story(world):
+        if not is_shared:
+            world.input_holders = [[place.machine for place in world.places]] * inputs.FILE_COUNT
+        world.when(request(kind), lambda _: world.unmounted.extend(world.records[job].machines))
+        job = await users.submit(world)
+        await finished(world, job)
+        assert 0 < len(world.unmounted) < 9
+
+    world = World(0, 9)
+    world.rows_a_node = 10**6
+    play(story, world)
+
+
+@scenario(one_host=True)
+async def test_a_job_on_one_host_never_says_that_it_needs_no_input(world):
+    record = await finished(world, await users.submit(world, exchanges=40))
+    assert not any(event.text.startswith("loaded") for event in record.events)

@@ -74,10 +74,16 @@ def drain(
 
 
 @app.command()
-def forget(name: NodeOrMachine, cluster: p.ClusterPath) -> None:
+def forget(
+    name: NodeOrMachine,
+    cluster: p.ClusterPath,
+    lose_input: Annotated[
+        bool, Option("--lose-input", help="Although it alone had some input files.")
+    ] = False,
+) -> None:
     """Stop waiting for a node or machine that is gone for good."""
     with elastic_cp.Cluster(cluster) as connected:
-        connected.forget(name)
+        connected.forget(name, lose_input=lose_input)
     answer(f"{name}: forgotten")
 
 

@@ -25,6 +25,7 @@ from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.errors import InputError, require_local
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
+from elastic_cp.protocol.access import forgetting
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
 from elastic_cp.protocol.core.ports import Network
@@ -182,9 +183,12 @@ class Cluster:
         """Moves work and copies off a node or a machine, or lets it have them again."""
         self._run(self._control.drain(name, undo=undo))
 
-    def forget(self, name: str) -> None:
-        """Removes a node or a machine that will not come back, so that nothing waits for it."""
-        self._run(self._control.forget(name))
+    def forget(self, name: str, *, lose_input: bool = False) -> None:
+        """Removes a node or a machine that will not come back, so that nothing waits for it.
+
+        If it alone had some of a job's input, that needs `lose_input`.
+        """
+        self._run(forgetting.forget(self._control, name, lose_input=lose_input))
 
     def margin(
         self,

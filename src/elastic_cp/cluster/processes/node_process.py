@@ -1,5 +1,6 @@
 """The life of one node's process: claim the folder, listen, build the Host, run the Node."""
 
+import dataclasses
 import logging
 import math
 import os
@@ -22,6 +23,7 @@ from elastic_cp.cluster.processes.launch import NodePlan
 from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.cluster.storage import disk
+from elastic_cp.cluster.storage.mount_points import MountPoints
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
 from elastic_cp.tensor.input import whereabouts
 
@@ -75,7 +77,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
 
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:
-    return Host(
+    host = Host(
         me=me,
         network=network,
         ledger=ledger,
@@ -86,4 +88,9 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         cores=resources.cores(),
         release_memory=resources.release_memory,
         disk_bytes=shutil.disk_usage(me.data_dir).total,
+    )
+    if config.is_local:  # Its user sees the same folders.
+        return host
+    return dataclasses.replace(
+        host, unmounted=MountPoints(Path(me.data_dir), config.data_folders or ()).unmounted
     )

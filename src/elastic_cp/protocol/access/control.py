@@ -131,6 +131,7 @@ class Control:
                 fresh,
                 run=record.run + 1,
                 epoch=record.epoch + 1,
+                waited_in=record.epoch + 1,
                 layout=None,
                 searches={},
                 manifests=(),

@@ -148,7 +148,7 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     home: str = ""
     """Its machine's address, first port and data folder, which tell apart two machines with one name."""
     disks: tuple[tuple[str, str], ...] = ()
-    """Its computer's own disks in the data folders, as `whereabouts.disks_of` gives them."""
+    """What is mounted in the data folders, as `whereabouts.disks_of` gives them."""
 
 
 def fail_together(addresses: Iterable[str]) -> bool:
@@ -174,3 +174,5 @@ class Host:
     """Gives freed memory back to the system."""
     disk_bytes: int = 1 << 60
     """The size of the file system that holds the node's files, when the node started."""
+    unmounted: Callable[[Sequence[str]], str | None] = lambda _: None
+    """Names an empty mount point that may hide input under some paths. It blocks on the disk."""

@@ -148,7 +148,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     blocks: Folder | None = None
     """Their copies, each entered when it is made. On one host that is only after a failure."""
     loaded: bool = False
-    """Whether the job has said that it is loaded, and so no longer depends on any one machine."""
+    """Whether it has said that it is loaded, or is on one host: it depends on no one machine of several."""
     memory: tuple[Memory, ...] = ()
     """What each block needs. Empty in a record from before that was kept."""
 
@@ -289,6 +289,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Theirs, with those that read its input or keep its copies."""
     waited_in: int = 0
     """An epoch in which the job waited for its turn or advanced. Earlier failures are not held against it."""
+    released_in: int = 0
+    """An epoch that was raised only to have the nodes drop the blocks of this stalled job."""
     rolled_back_in: int = 0
     """The last epoch that ended by going back to a version, or with its rank. Workers' rows are void."""
     setbacks: int = 0

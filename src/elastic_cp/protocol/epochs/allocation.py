@@ -96,6 +96,10 @@ class Claim:
         return record.layout is None, record.turn, self.loan, record.submitted_at, record.id
 
     @property
+    def is_stalled(self) -> bool:
+        return self.record.state == "stalled"
+
+    @property
     def workers(self) -> set[str]:
         """Those that it has, or last had."""
         return {node.id for node in self.share.workers} if self.share else set(self.record.workers)
@@ -112,6 +116,8 @@ class Allocation:
     def __init__(self, members: Membership, leader: Member) -> None:
         self._members, self._leader = members, leader
         self._line: dict[str, Claim] = {}
+        self._parked: dict[str, Mapping[str, int]] = {}
+        """By job and host: the memory that a job has left its blocks in, without a place in the line."""
         self._freed = Signal()
         self._last_turn, self._loans = 0, itertools.count(1)
         self._loan_ends: dict[str, asyncio.TimerHandle] = {}
@@ -129,6 +135,33 @@ class Allocation:
         self._line.pop(claim.record.id, None)
         claim.share, claim.waits, claim.memory = None, False, {}
         self._freed.notify()
+
+    def step_aside(self, claim: Claim) -> None:
+        """Leaves the line for a while. Its blocks stay on the nodes, and count until `forget_memory`."""
+        record, memory = claim.record, Counter[str]()
+        if record.layout:  # An earlier leader may have placed them.
+            each = sum(block.kept + block.fitting for block in record.layout.memory) // max(
+                1, len(claim.workers)
+            )
+            for node in self._members.alive():
+                memory[node.host] += each * (node.id in claim.workers)
+        self._parked[record.id] = claim.memory or self._parked.get(record.id, +memory)
+        self.leave(claim)
+
+    def forget_memory(self, job: str) -> None:
+        if self._parked.get(job) != {}:
+            self._parked[job] = {}
+            self._freed.notify()
+
+    def end(self, claim: Claim) -> None:
+        self._parked.pop(claim.record.id, None)
+        self.leave(claim)
+
+    def is_in_the_way(self, job: str) -> bool:
+        """Whether another job waits for memory on a host where this one has left its blocks."""
+        hosts = self._parked.get(job, {}).keys()
+        waiting = (each for each in self._line.values() if not each.share and hosts & each.memory.keys())
+        return not all(map(self._has_room, waiting))
 
     def is_empty(self) -> bool:
         return not self._line
@@ -156,6 +189,9 @@ class Allocation:
         most = len(everyone.workers)
         is_large = _is_large(claim, most)
         others = [each for each in self._line.values() if each is not claim]
+        if claim.loan and any(each.share and each.is_stalled for each in others):
+            # A sum stores nothing, so it need not wait for stalled jobs, or for those that wait behind them.
+            others = [each for each in others if each.loan or (each.share and not each.is_stalled)]
         large = [each for each in others if _is_large(each, most)]
         small = [each for each in others if not _is_large(each, most)]
         company, small_jobs = small if is_large else others, _jobs_by_node(small)
@@ -215,6 +251,7 @@ class Allocation:
         """If others hold that memory, the job loses its share, and no later job gets the memory first."""
         claim = self._line[job]
         is_new, claim.memory = not claim.memory, memory
+        self._parked.pop(job, None)
         if not self._has_room(claim, yields=is_new):
             claim.share = None
         self._freed.notify()
@@ -224,6 +261,9 @@ class Allocation:
         free, taken = Counter[str](), Counter[str]()
         for node in self._members.alive():
             free[node.host] += node.memory_bytes
+        for job, memory in self._parked.items():
+            if job != claim.record.id:
+                taken.update(memory)
         for other in self._line.values():
             if other is not claim and (other.share or (yields and other.order < claim.order)):
                 taken.update(other.memory)

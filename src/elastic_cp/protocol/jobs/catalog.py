@@ -40,7 +40,7 @@ def retention(record: JobRecord) -> Retention:
         before = record.latest.shards.path
     return Retention(
         open_from=record.epoch + record.ended,
-        idle=record.state not in ACTIVE,
+        idle=record.state not in ACTIVE or record.released_in == record.epoch,
         before=before,
         keep=tuple(folder.path for folder in record.folders()),
         deleted=record.deleted,

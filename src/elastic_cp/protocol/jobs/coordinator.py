@@ -49,6 +49,8 @@ BATCH_FAILURES_S = 0.1
 LONGEST_BATCH_S = 2.0
 QUEUE_STALLS_AFTER_S = 3.0
 """The recovery of a job ahead is no stall of those that wait for it."""
+RELEASE_S = 2.0
+"""For the nodes to hear of it, and to let go of a job's blocks."""
 COORDINATOR_LOST = "the coordinator was lost"
 
 log = logging.getLogger(__name__)
@@ -126,7 +128,7 @@ class Coordinator:
                 self._cluster.learn(record)
             await asyncio.sleep(TICK_S)
         finally:
-            self._cluster.allocation.leave(self._claim)
+            self._cluster.allocation.end(self._claim)
 
     async def _until_superseded(self) -> None:
         run = self._writer.record.run
@@ -264,6 +266,7 @@ class Coordinator:
         phase, self._attempt, self._failure = writer.phase, None, None
         writer.enter(QUEUE_PHASE)
         await writer.set_state("queued")
+        self._cluster.allocation.forget_memory(writer.record.id)
         if writer.record.fruitless_epochs <= MOST_FRUITLESS_EPOCHS:
             await writer.write(lambda record: replace(record, waited_in=record.epoch))
         allocation, moved_at = self._cluster.allocation, now()
@@ -293,13 +296,28 @@ class Coordinator:
             return None
         self._reads_on_drained = False
         await self._writer.set_state("stalled", str(stall))
-        self._cluster.allocation.leave(self._claim)
+        self._cluster.allocation.step_aside(self._claim)
         if isinstance(stall, Hindrance):
             self._stalls.note(str(stall), room_bytes)
         with self._writer.idle():
-            await self._stalls.wait_out(stall, view)
+            await first(self._stalls.wait_out(stall, view), self._give_memory_up())
         self._stalled_in, self._blind = self._writer.record.epoch, Blind()
         return str(stall)
+
+    async def _give_memory_up(self) -> None:
+        """A stalled job keeps its blocks until another needs their room. Never returns."""
+        allocation, writer = self._cluster.allocation, self._writer
+        while not allocation.is_in_the_way(writer.record.id):
+            await allocation.until_changed()
+
+        def change(record: JobRecord) -> JobRecord:
+            record = replace(record, epoch=record.epoch + 1, released_in=record.epoch + 1)
+            return writer.noted(record, "giving its memory to another job")
+
+        await writer.write(change)
+        await asyncio.sleep(RELEASE_S)
+        allocation.forget_memory(writer.record.id)
+        await asyncio.Future()
 
     async def _rest_if_fruitless(self) -> None:
         """A job whose epochs keep failing before a version may be what crashes the nodes. Let others by.
@@ -314,7 +332,7 @@ class Coordinator:
             and self._stalled_in != record.epoch - 1
         ):
             self._attempt = None
-            allocation.leave(self._claim)
+            allocation.step_aside(self._claim)
             await asyncio.sleep(FRUITLESS_REST_S)
             allocation.join(self._claim)
 

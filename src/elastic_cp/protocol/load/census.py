@@ -4,10 +4,12 @@ The input is every file that any machine has, each counted once. A machine that 
 hold more, so nothing is decided without it, unless the others show that the input lies in a shared place.
 A machine that has nothing there shows that not all share it. One computer's own disk, however many machines
 see it, is shared only with those that had it too. An error on a file that the others list shows sharing.
+A server's folder is not shared with a machine that had a disk of its own there. A disk that is not mounted is
+waited for, unless it is where the others see one shared folder.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -87,7 +89,9 @@ def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequenc
             return True
         if bare:
             return False
-        return not all(place.disk for place in places) or any(
+        if sharers := [disks.get(name, ()) for name, each in listings.items() if not each.whereabouts.disk]:
+            return not whereabouts.has_a_disk_instead(disks.get(machine, ()), sharers, open_ended)
+        return any(
             whereabouts.have_same_disks(disks.get(machine, ()), disks.get(other, ()), open_ended)
             for other in listings
         )
@@ -98,7 +102,22 @@ def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequenc
     unknown = {name for name, each in troubles.items() if not has_no_more(name) or is_of_its_own(each.path)}
     if not (listings and placement.share_a_host(known)):
         unknown |= {machine for machine in disks.keys() - answers.keys() if not has_no_more(machine)}
-    return Census(sources, unmatched, sorted(unknown), troubles, bare)
+    lacking = _unmounted(answers, copies) if searched else {}
+    return Census(sources, unmatched, sorted({*unknown, *lacking}), troubles | lacking, bare)
+
+
+def _unmounted(answers: Mapping[str, Listing], paths: Collection[str]) -> dict[str, Trouble]:
+    """By machine, the missing disks that are not just their way to the others' shared folder."""
+    lacking = {machine: answer.unmounted for machine, answer in answers.items() if answer.unmounted}
+    others = [answer for answer in answers.values() if answer.files and not answer.unmounted]
+    is_shared = whereabouts.are_one(each.whereabouts for each in others) and (
+        len(others) > 1 or not others[0].whereabouts.disk
+    )
+    return {
+        machine: trouble
+        for machine, trouble in lacking.items()
+        if not (is_shared and any(is_within(path, trouble.path) for path in paths))
+    }
 
 
 def _without_the_mount(listings: Mapping[str, Listing]) -> frozenset[str]:

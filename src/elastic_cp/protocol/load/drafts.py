@@ -7,6 +7,7 @@ So any node may collect a block's twin, named `~block`, which a later epoch can 
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.epochs.messages import Drafted
 from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load.digests import Digests
 from elastic_cp.tensor.builder import BlockBuilder
 from elastic_cp.tensor.draft import Draft
 
@@ -18,12 +19,13 @@ class Drafts:
         self._plan: m.Prepare | None = None
         self.stamps: dict[str, tuple[int, int, int] | None] = {}
         """Of the files that this node has read for these or other nodes' drafts, from before it began."""
+        self.digests = Digests()
 
     def get(self, name: int) -> Draft | None:
         return self._twins.get(~name) if name < 0 else self.by_block.get(name)
 
     def clear(self) -> None:
-        self.by_block, self._twins, self.stamps = {}, {}, {}
+        self.by_block, self._twins, self.stamps, self.digests = {}, {}, {}, Digests()
 
     def report(self) -> Drafted | None:
         if self._plan is None or not (sound := self._sound()):
@@ -35,9 +37,9 @@ class Drafts:
         """Keeps those that the plan gives to this node again, and begins its others."""
         same = self._plan is not None and (self._plan.run, self._plan.grid) == (plan.run, plan.grid)
         kept, binary = self._sound() if same else {}, loss_named(plan.loss).binary
-        self._plan, stamps = plan, self.stamps if same else {}
-        self.clear()
-        self.stamps = stamps
+        if not same:
+            self.clear()
+        self._plan, self.by_block, self._twins = plan, {}, {}
         for name in (name for name, destination in plan.destinations.items() if destination == address):
             block = max(name, ~name)
             draft = kept.get(block) or Draft(BlockBuilder(plan.schema, plan.grid, block, binary), plan.pieces)

@@ -119,8 +119,8 @@ async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) ->
         node.machine for node in view.usable if node.works
     }
     for machine, answer in answers.items():
-        if answer.trouble and answer.trouble.is_fault:
-            blind.faults[machine] = answer.trouble.text
+        if (trouble := answer.trouble or answer.unmounted) and trouble.is_fault:
+            blind.faults[machine] = trouble.text
     if faulty := census.machine_at_fault(
         refusal
     ):  # A listing reads too little of a file to meet every error.

@@ -31,7 +31,6 @@ SURVEYED_PIECES = 32
 KEPT_GRID_SHARE = 0.75
 """A load goes on with its grid unless that has less than this share of the blocks it could have now."""
 TWINS_AFTER_FAILURES = 3
-MOST_REREADS = 2
 NODES_A_SPARE = 64
 """One in so many gets no block, the leader first. A lost block would else halve some survivor's speed."""
 
@@ -78,7 +77,7 @@ async def load(view: View, inputs: Inputs) -> None:
     await refuse_two_spellings(view, inputs.schema, built[0].seen, dictionaries)
     problem = await admitted(view, problem, inputs.schema, dictionaries)
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
-    room.check_room(view, memory, problem.shape)
+    room.check_room(view, memory, problem.shape, problem.totals.nnz)
     measured, _ = await both(
         view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem)), view.confirm()
     )
@@ -107,8 +106,8 @@ async def load(view: View, inputs: Inputs) -> None:
         shape, counts = (" x ".join(f"{n:,}" for n in numbers) for numbers in (problem.shape, grid.counts))
         one_host = layout.loaded or fail_together(node.address for node in view.members)
         record = replace(record, layout=layout, one_host=one_host)
-        done = "loaded" if layout.loaded else "read"
-        return writer.noted(record, f"{done} {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks")
+        text = f"read {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks"
+        return writer.noted(record, text)
 
     await writer.write(commit)
 
@@ -209,12 +208,13 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
 async def _require_one_state(view: View) -> None:
     """Begins the load again if a file may have been written to between its pieces, with its time put back.
 
-    A new owner, mode or hard link looks the same, so that fails no job. On some mounts it always does.
+    A new owner, mode or hard link looks the same, so that fails no job. On some mounts it always does,
+    so the last reading is judged by its rows.
     """
-    if view.writer.record.rereads >= MOST_REREADS:
-        return
     request = m.FindRewritten(view.epoch)
     if paths := sorted(filter(None, (await view.each(view.members, lambda _: request)).values())):
+        if view.writer.record.rereads >= shuffling.MOST_REREADS:
+            raise InputError(f"{paths[0]}: the file keeps changing while it is read; fit a copy of it")
         text = f"{paths[0]} may have been written to while it was read; reading the input again"
         await view.writer.write(
             lambda record: view.writer.noted(replace(record, rereads=record.rereads + 1), text)

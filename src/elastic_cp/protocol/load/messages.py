@@ -42,6 +42,8 @@ class Listing(msgspec.Struct, frozen=True):
     trouble: Trouble | None = None
     outside: tuple[str, ...] = ()
     """The patterns that were passed over."""
+    unmounted: Trouble | None = None
+    """Beside the files, a disk is missing that may have more."""
 
 
 class ListInputs(Request[Listing], frozen=True):
@@ -85,6 +87,8 @@ class Prepare(Request[None], frozen=True, dict=True):
     """The longest of any node's, so that a slow server does not cost a load for each node that uses it."""
     squeeze: bool
     """Within one host, that would cost more than the bytes do."""
+    compares: bool = False
+    """Whether a file whose inode changes is judged by its rows."""
 
     @functools.cached_property
     def _unpacked(self) -> tuple[dict[int, str], Mesh]:
@@ -121,7 +125,10 @@ class Shuffle(Request[int], frozen=True):
 
 
 class FindRewritten(Request[str | None], frozen=True):
-    """Names a file whose inode has changed since the node began to read it, but not its size or time."""
+    """Names a file whose inode has changed since the node began to read it, but not its size or time.
+
+    If the plan `compares`, only one whose rows have changed too.
+    """
 
     epoch: Epoch
 

@@ -84,7 +84,11 @@ class Reader:
             found = files.list_files(tuple(roots), allowed, step)
             paths = [file.path for file in found]
             folders = [root for root in roots.values() if os.path.isdir(root)]
-            return m.Listing(tuple(found), whereabouts.of(paths, folders, step), outside=outside)
+            unmounted = None
+            if point := self._host.unmounted([root for root in roots.values() if root not in paths]):
+                text = "its disk is not mounted (if that is gone for good, remove the empty folder)"
+                unmounted = self._trouble(access.Unreadable(point, text, is_fault=True), ())
+            return m.Listing(tuple(found), whereabouts.of(paths, folders, step), None, outside, unmounted)
         except InputError as error:
             if not (cause := access.unreadable_behind(error, latest)):
                 raise
@@ -122,7 +126,7 @@ class Reader:
                 return reading.read_schema(file, request.options)
 
         def schemas(on_step: OnStep) -> Iterator[Schema | None]:
-            for run in small_files.runs(request.sources, joinable):
+            for run in small_files.runs(request.sources, lambda source: source.file):
                 on_step(run[0].name)
                 if (own := self._joined(run)) and (
                     schema := reading.read_joined_schema(own, request.options)
@@ -170,12 +174,18 @@ class Reader:
         if len(run) == 1:
             return []
         check = files.allowed_checker(self._host.data_folders)
+
+        def own(source: Source) -> InputFile:
+            if source.upload:
+                path = self._host.disk.path(source.upload.name)
+                return replace(source.file, path=path, mtime_ns=os.stat(path).st_mtime_ns)
+            check(source.file.path)
+            return source.seen_from(self._host.me.machine)
+
         try:
-            for source in run:
-                check(source.file.path)
-        except InputError:
+            return list(map(own, run))
+        except (InputError, OSError):
             return []
-        return [source.seen_from(self._host.me.machine) for source in run]
 
     @contextlib.contextmanager
     def _opened(self, source: Source) -> Iterator[InputFile]:
@@ -211,10 +221,6 @@ class Reader:
             return bool(files.list_files([path], self._host.data_folders))
         except InputError:
             return False
-
-
-def joinable(source: Source) -> InputFile | None:
-    return None if source.upload else source.file
 
 
 def _is_sound(path: str, stored: Stored) -> bool:

@@ -8,15 +8,16 @@ from collections.abc import Callable, Sequence
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import KEPT_VERSIONS
+from elastic_cp.protocol.core.records import KEPT_VERSIONS, Layout, Manifest
 from elastic_cp.protocol.epochs.messages import Opened
 from elastic_cp.protocol.epochs.view import Hindrance, View
 from elastic_cp.tensor import needs
 
 VERSIONS_AT_ONCE = KEPT_VERSIONS + 2
 """With the best, and the one that is being written."""
-POISSON_SHARE = 0.5
-"""Of a version's bytes, what is stored under the Poisson loss, whose factors are mostly zeros."""
+POISSON_SHARE, POISSON_NUMBERS_A_ROW = 0.5, 5
+"""Poisson factors are mostly zeros. Stored versions took 7 to 84% of their size, which nothing foretells, so
+a new job is judged by the lesser of these."""
 SQUEEZED_SHARE = 0.5
 """Of a block's bytes in memory, what its stored copy takes."""
 
@@ -44,39 +45,72 @@ def memory_shortage(view: View, by_block: Sequence[needs.Memory], twins: Sequenc
     return None
 
 
-def check_room(view: View, by_block: Sequence[needs.Memory], shape: Sequence[int]) -> None:
+def check_room(
+    view: View, by_block: Sequence[needs.Memory], shape: Sequence[int], entries: int | None = None
+) -> None:
     """Refuses a new job that is too large, unless nodes are missing that might make up for it.
 
     A disk is judged by its size. One that is only full is no fault of the job's, which waits for room.
+    Blocks count once their `entries` are known, since any part of the rows may be repeats.
     """
-    wanted = _disk_bytes_a_host(view, by_block, shape)
-    size, free = _room(view, lambda opened: opened.disk_bytes), _room(view, lambda opened: opened.free_bytes)
-    need = f"it needs about {_amount(wanted)} of disk a host"
-    reason = memory_shortage(view, by_block)
-    if not reason and wanted > max(size, free):
-        reason = f"{need}, and no two machines have disks of over {_amount(size)}"
-    if reason:
-        if len(view.members) < len(view.cluster.members.nodes):
-            raise Hindrance(f"the job is too large for the nodes that can be used: {reason}")
-        raise InputError(f"the job is too large for the cluster: {reason}")
-    if 0 < free < wanted:  # Disks with nothing left refuse the first file, and say why.
-        raise Hindrance(f"files cannot be saved on two machines ({need}, and no two have that much free)")
+    if reason := memory_shortage(view, by_block):
+        _refuse(view, reason)
+
+    def version_bytes(rank: int) -> int:
+        if not view.spec.settings.is_poisson:
+            return needs.version_bytes(shape, rank)
+        a_row = min(POISSON_SHARE * rank, POISSON_NUMBERS_A_ROW)
+        return int(4 * sum(min(rows * a_row, entries or math.inf) for rows in shape))
+
+    *earlier, largest = map(version_bytes, view.writer.record.ranks)
+    wanted = _require_disks(view, sum(earlier) + _at_once(view) * largest, by_block if entries else ())
+    if 0 < _room(view, lambda opened: opened.free_bytes) < wanted:
+        # Disks with nothing left refuse the first file, and say why.
+        raise Hindrance(
+            f"files cannot be saved on two machines ({_need(wanted)}, and no two have that much free)"
+        )
 
 
-def _disk_bytes_a_host(view: View, by_block: Sequence[needs.Memory], shape: Sequence[int]) -> int:
-    """At the job's peak, on the host with the most blocks."""
-    *earlier, largest = view.writer.record.ranks
-    versions = 2 if view.spec.assigns else VERSIONS_AT_ONCE
-    stored = needs.version_bytes(shape, sum(earlier) + versions * largest)
-    if view.spec.settings.is_poisson:
-        stored = int(POISSON_SHARE * stored)
-    if not (
-        is_one_host := placement.share_a_host(view.members)
-    ):  # There, blocks are copied only after a failure.
+def check_refusal(view: View, layout: Layout) -> None:
+    """The disks have refused a version. Ends a job for which even empty ones would be too small."""
+    record = view.writer.record
+    kept = sum(_stored_bytes(final) for final in record.finals.values())
+    if record.latest:
+        _require_disks(view, kept + _at_once(view) * _stored_bytes(record.latest), layout.memory)
+    else:
+        _require_disks(view, kept + needs.version_bytes(layout.problem.shape, record.rank), layout.memory)
+
+
+def _stored_bytes(manifest: Manifest) -> int:
+    return sum(file.size for file in manifest.shards.files)
+
+
+def _at_once(view: View) -> int:
+    return 2 if view.spec.assigns else VERSIONS_AT_ONCE
+
+
+def _require_disks(view: View, versions_bytes: int, by_block: Sequence[needs.Memory]) -> int:
+    """Returns the need at the job's peak, on the host with the most blocks."""
+    stored, is_one_host = versions_bytes, placement.share_a_host(view.members)
+    if not is_one_host:  # There, blocks are copied only after a failure.
         stored += int(SQUEEZED_SHARE * sum(block.kept for block in by_block))
     most = max(Counter(node.host for node in view.blocks).values())
     copies = placement.copy_count(view.members)
-    return min(stored * copies * most // len(view.blocks), stored * (copies if is_one_host else 1))
+    wanted = min(stored * copies * most // len(view.blocks), stored * (copies if is_one_host else 1))
+    size = _room(view, lambda opened: max(opened.disk_bytes, opened.free_bytes))
+    if wanted > size:
+        _refuse(view, f"{_need(wanted)}, and no two machines have disks of over {_amount(size)}")
+    return wanted
+
+
+def _refuse(view: View, reason: str) -> None:
+    if len(view.members) < len(view.cluster.members.nodes):
+        raise Hindrance(f"the job is too large for the nodes that can be used: {reason}")
+    raise InputError(f"the job is too large for the cluster: {reason}")
+
+
+def _need(count: int) -> str:
+    return f"it needs about {_amount(count)} of disk a host"
 
 
 def _room(view: View, of: Callable[[Opened], int]) -> int:

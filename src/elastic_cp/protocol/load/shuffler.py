@@ -1,7 +1,6 @@
 """A node's part in the shuffle: reading pieces, and passing their entries to the blocks."""
 
 import asyncio
-import contextlib
 from collections.abc import Callable, Iterator, Sequence
 
 from elastic_cp import objects
@@ -14,7 +13,7 @@ from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.post import Post
-from elastic_cp.protocol.load.reader import Reader, joinable
+from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor import shuffle
 from elastic_cp.tensor.draft import Draft
 from elastic_cp.tensor.input import small_files, whereabouts
@@ -80,7 +79,7 @@ class Shuffler:
         blocks = request.blocks or tuple(plan.destinations)
         rows = SPLIT_ROWS * (1 if any(mode.kind == "text" for mode in plan.schema.modes) else INTEGER_SPLITS)
         how = plan.schema, plan.options, plan.loss
-        stamps = self._drafts.stamps
+        stamps, digests = self._drafts.stamps, self._drafts.digests
 
         def stamped(source: Source) -> Source:
             if not (source.upload or objects.is_url(source.name) or source.name in stamps):
@@ -88,9 +87,15 @@ class Shuffler:
             return source
 
         def read(order: m.ReadOrder) -> Iterator[Batch]:
-            yield from self._reader.batches(stamped(order.source), order.piece, *how)
+            source = stamped(order.source)
+            if plan.compares:
+                yield from digests.noting(self._batches, source, order.piece)
+            else:
+                yield from self._batches(source, order.piece)
 
         def read_joined(run: Sequence[m.ReadOrder]) -> Joined | None:
+            if plan.compares:
+                return None
             return self._reader.joined_batch([stamped(order.source) for order in run], *how)
 
         bundle = _Bundle(request.orders, read, read_joined)
@@ -118,12 +123,15 @@ class Shuffler:
 
     async def find_rewritten(self, _: m.FindRewritten) -> str | None:
         """A new size or time is no concern here: it is noticed in every piece that is read after it."""
-        stamps = dict(self._drafts.stamps)
+        stamps, digests, compares = dict(self._drafts.stamps), self._drafts.digests, self.plan.compares
 
         def find(on_step: OnStep) -> str | None:
             for path, before in stamps.items():
                 on_step(path)
-                if (
+                if compares:
+                    if whereabouts.stamp(path) != before and digests.differ(self._batches, path, on_step):
+                        return path
+                elif (
                     before
                     and (after := whereabouts.stamp(path))
                     and before[:2] == after[:2]
@@ -132,10 +140,14 @@ class Shuffler:
                     return path
             return None
 
-        if not stamps or not stamps.keys().isdisjoint(self._reader.hung()):
+        if not stamps:
             return None
-        with contextlib.suppress(Refused):  # The rows are here, so a mount that hangs now holds up no load.
-            return await self._reader.watched("the input", find)
+        try:
+            if compares or stamps.keys().isdisjoint(self._reader.hung()):
+                return await self._reader.watched("the input", find)
+        except Refused:  # The rows are here, so a mount that hangs now holds up no load.
+            if compares:  # Unless they are in doubt.
+                raise
         return None
 
     async def deliver(self, request: m.Deliver) -> None:
@@ -145,6 +157,9 @@ class Shuffler:
     async def count_labels(self, _: m.CountLabels) -> tuple[int, ...]:
         extents = [await self._sort(draft) for draft in list(self._drafts.by_block.values())]
         return tuple(map(max, zip(*(extent.layers for extent in extents), strict=True)))
+
+    def _batches(self, source: Source, piece: int) -> Iterator[Batch]:
+        return self._reader.batches(source, piece, self.plan.schema, self.plan.options, self.plan.loss)
 
     async def _state(self) -> tuple[m.Prepare, Post[m.Parcel]]:
         """Bundles and chunks may overtake the plan."""
@@ -197,7 +212,7 @@ class _Bundle:
         self.rows = 0
         self._unread = [(order, read(order)) for order in reversed(orders)]
         self._read_joined = read_joined
-        runs = small_files.runs(orders, lambda order: None if order.start else joinable(order.source))
+        runs = small_files.runs(orders, lambda order: None if order.start else order.source.file)
         self._runs = {run[0].number: run for run in runs if len(run) > 1}
         self._ahead: Batch | None = None
         self._reached = self._dropped = 0

@@ -21,6 +21,8 @@ BUNDLE_ROWS = 4_000_000
 BUNDLES_IN_FLIGHT = 2
 """A node reads one bundle while it sends another."""
 BUNDLE_MEMORY_BYTES = 300e6
+MOST_REREADS = 2
+"""For the inodes' change times alone. After them, the nodes compare the rows."""
 
 
 def pieces_of(inputs: Inputs) -> list[tuple[Source, int]]:
@@ -81,6 +83,7 @@ async def shuffle(
         packing.pack(({name: node.address for name, node in placed.items()}, view.mesh)),
         max(opened.read_patience_s for opened in view.opened.values()),
         squeeze=not placement.share_a_host(view.members),
+        compares=view.writer.record.rereads >= MOST_REREADS,
     )
 
     sizes = [source.file.rows / source.file.pieces for source, _ in pieces]

@@ -24,6 +24,7 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.load import room
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import predicting, ranks
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
@@ -174,6 +175,7 @@ class Versions:
                 except Refused as refusal:
                     if refusal.code != "disk":
                         raise
+                    room.check_refusal(view, self._layout)
                     view.obstacle = view.obstacle or f"a version cannot be saved on two machines ({refusal})"
                 await asyncio.sleep(SAVE_AGAIN_S)
             raise AssertionError

@@ -22,7 +22,7 @@ _MOST_DISKS = 8
 _ONE_COMPUTERS = resources.DISK_FILE_SYSTEMS + resources.MEMORY_FILE_SYSTEMS
 
 Disks = tuple[tuple[str, str], ...]
-"""Mount points, each with a hash of the computer and of what is mounted there."""
+"""Mount points, each with a hash of the computer and of what is mounted there; none if that is shared."""
 
 
 class Whereabouts(msgspec.Struct, frozen=True, array_like=True):
@@ -52,24 +52,45 @@ def of(
     return Whereabouts(_hash(changed), _hash((_boot(), inodes)) if inodes else "")
 
 
-def disks_of(folders: Sequence[str]) -> Disks:
-    """For a node to leave behind, so that it can be asked while the node is away. It touches no mount."""
-    mounts = {"/": _hash(_boot())}
+def mounts() -> dict[str, str]:
+    """All that there are, as in `Disks`. It touches none."""
+    found, boot = {"/": _hash(_boot())}, _boot()
     for line in _MOUNTS.read_bytes().split(b"\n")[:-1] if _MOUNTS.exists() else ():
         _, _, device, root, point, *rest = line.split(b" ")
-        if rest[rest.index(b"-") + 1].decode() in _ONE_COMPUTERS:
-            mounts[os.fsdecode(codecs.escape_decode(point)[0])] = _hash((_boot(), device, root))
-    disks = _holding(tuple(mounts.items()), folders)
-    return disks if len(disks) <= _MOST_DISKS else (("/", _hash(disks)),)
+        is_own = rest[rest.index(b"-") + 1].decode() in _ONE_COMPUTERS
+        found[os.fsdecode(codecs.escape_decode(point)[0])] = _hash((boot, device, root)) if is_own else ""
+    return found
+
+
+def disks_of(folders: Sequence[str]) -> Disks:
+    """For a node to leave behind, so that it can be asked while the node is away."""
+    disks = holding(tuple(mounts().items()), folders)
+    own = [disk for disk in disks if disk[1]]
+    return disks if len(disks) <= _MOST_DISKS else (("/", _hash(own) if own else ""),)
 
 
 def have_same_disks(one: Disks, other: Disks, patterns: Sequence[str]) -> bool:
     """Whether two machines are on one computer, with the same disks wherever the patterns may lead."""
-    roots = [re.sub(r"/[^/]*[*?[].*", "", pattern) or "/" for pattern in patterns]
-    return bool(one) and _holding(one, roots) == _holding(other, roots)
+    return bool(one) and _reached(one, patterns) == _reached(other, patterns)
 
 
-def _holding(disks: Disks, folders: Sequence[str]) -> Disks:
+def has_a_disk_instead(one: Disks, sharers: Iterable[Disks], patterns: Sequence[str]) -> bool:
+    """Whether a machine has a disk of its own where the `sharers` see a server's files.
+
+    They may have reached the server by a link or a later mount. Then the same mounts as theirs show nothing.
+    """
+
+    def kinds(disks: Disks) -> dict[str, bool]:
+        return {point: bool(disk) for point, disk in _reached(disks, patterns)}
+
+    return any(kinds(one).values()) and kinds(one) not in map(kinds, sharers)
+
+
+def _reached(disks: Disks, patterns: Sequence[str]) -> Disks:
+    return holding(disks, [re.sub(r"/[^/]*[*?[].*", "", pattern) or "/" for pattern in patterns])
+
+
+def holding(disks: Disks, folders: Sequence[str]) -> Disks:
     """Those that the folders lie on, and those that are mounted within them."""
     found = set()
     for folder in folders:

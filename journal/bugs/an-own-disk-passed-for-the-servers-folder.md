@@ -1,0 +1,18 @@
+# A silent machine's own disk passed for the folder that the others mount from a server
+
+Status: fixed.
+Cases: none; a lead from reading the census
+
+**Found by** independent reading of the census (model-run).
+
+**How it showed.** Three machines saw one folder through FUSE, and a fourth had a disk of its own at that path, with half of the rows. While the fourth was down, a job converged on 300 of 600 rows. It now waits.
+If the fourth has the same mount as the others, the job still goes on without it.
+
+**Cause.** Files on a network file system were taken to be shared with every machine. The roster could not say otherwise: it held only a machine's own disks, so a server's mount looked like the root disk.
+
+**Fix.** The roster also has the network mounts in the data folders. A machine that is silent or cannot tell is waited for if it had a disk of its own where the pattern leads. If the machines that see the server had the
+same kinds of mounts at their start, they reach it by a link or a later mount, and the table shows nothing. Then it is done without, as before: waiting would stop every such site whenever one machine is down.
+
+**Test.** `a_servers_folder_is_not_shared_with_a_machine_that_had_its_own_disk_there` in `tests/simulation/test_census.py`.
+
+**Cost.** New jobs wait while the file server's own node is down, and for a machine that is down and had started without its mount.

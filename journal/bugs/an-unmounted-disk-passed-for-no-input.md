@@ -1,0 +1,27 @@
+# A disk that was not mounted passed for a machine without input
+
+Status: fixed.
+Cases: none; the README had it as having no fix
+
+**Found by** reading the census against the known issues (model-run).
+
+**How it showed.** Four machines each had 300 rows on a disk of their own, in separate mount namespaces. One was started again without its disk. The next job converged on 900 rows. It now stalls with
+`its disk is not mounted`, and converges on 1,200 once the disk is back.
+
+**Cause.** An empty mount point looks like an empty folder, and that was taken to prove that no fix exists. It does for a listing, but a machine knows more than its listing.
+
+**Fix.** Each node keeps the mount points that it has seen in the data folders, in its own folder, and also reads `/etc/fstab`. If one on the way to a pattern is now a plain folder with no file in it, the listing says so.
+The job waits, unless the other machines see one shared folder there, so a lost network mount still holds nobody up. A disk that goes after the listing stalls the job, where it failed it. Removing the empty folder ends the wait.
+
+| Other evidence | Why not |
+|---|---|
+| The machine held input for earlier jobs | Next week's files may rightly lie elsewhere, and old ones get deleted |
+| All its peers hold files of their own | So it is whenever there are more machines than files |
+| The mounts in the roster | The entry is replaced by the very restart that loses the disk |
+
+**What no fix covers.** A disk that the node has never seen and `fstab` does not name, as after wiping the node's folder; and a mount point that holds files of its own, which is what moving the data there also leaves.
+A local cluster does not look, since its user sees the same folder.
+
+**Tests.** `tests/cluster/test_mount_points.py`, and `a_disk_that_is_not_mounted_is_waited_for...` in `tests/simulation/test_census.py`.
+
+**Cost.** A disk that is taken out for good stalls jobs on a folder above it until its empty mount point is removed.

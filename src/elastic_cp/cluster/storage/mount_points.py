@@ -1,0 +1,65 @@
+"""Tells a disk that is not mounted from a folder without input.
+
+A mount point is known from `/etc/fstab`, or since this node has seen something mounted there. One that is now
+a plain folder with no file in it may stand for any input. Removing that folder ends the doubt.
+"""
+
+import codecs
+import contextlib
+import os
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+
+from elastic_cp.cluster.storage import files
+from elastic_cp.tensor.input import whereabouts
+from elastic_cp.tensor.input.access import is_within
+
+FSTAB = Path("/etc/fstab")
+
+
+class MountPoints:
+    def __init__(self, node_folder: Path, data_folders: Sequence[str]) -> None:
+        """It touches no mount, since one may hang."""
+        self._path, self._writing = node_folder / "mount-points", threading.Lock()
+        self._data_folders = [folder for folder in data_folders if folder.startswith("/")]
+        self._saved = set(map(os.fsdecode, _content(self._path).split(b"\0"))) - {""}
+        self._seen = set(self._saved)
+        self._note(whereabouts.mounts(), self._data_folders)
+
+    def unmounted(self, roots: Sequence[str]) -> str | None:
+        """A mount point on the way to these paths, or within them, that lacks its disk. May block."""
+        mounts = whereabouts.mounts()
+        real = [os.path.realpath(root) for root in roots if root.startswith("/")]
+        for point in sorted((self._note(mounts, [*self._data_folders, *real]) | _in_fstab()) - mounts.keys()):
+            if not any(is_within(root, point) or is_within(point, root) for root in real):
+                continue
+            # Within a network mount, others come and go as they are used.
+            is_on_own_disk = mounts[max(each for each in mounts if is_within(point, each))]
+            if is_on_own_disk and os.path.isdir(point) and not any(names for _, _, names in os.walk(point)):
+                return point
+        return None
+
+    def _note(self, mounts: dict[str, str], folders: Sequence[str]) -> set[str]:
+        with self._writing:
+            self._seen |= {point for point, _ in whereabouts.holding(tuple(mounts.items()), folders)} - {"/"}
+            if self._seen != self._saved:
+                with contextlib.suppress(OSError):  # A node on a full disk goes on working.
+                    files.write_durably(self._path, b"\0".join(map(os.fsencode, sorted(self._seen))))
+                    self._saved = set(self._seen)
+            return set(self._seen)
+
+
+def _in_fstab() -> set[str]:
+    rows = (line.split() for line in _content(FSTAB).splitlines() if not line.lstrip().startswith(b"#"))
+    points = (row[1] for row in rows if len(row) > 3 and b"noauto" not in row[3].split(b","))
+    return {
+        os.path.normpath(os.fsdecode(codecs.escape_decode(each)[0])) for each in points if each[:1] == b"/"
+    }
+
+
+def _content(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError:
+        return b""

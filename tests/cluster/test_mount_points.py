@@ -1,0 +1,69 @@
+"""An empty mount point is told from a folder without input."""
+
+import pytest
+
+from elastic_cp.cluster.storage import mount_points
+from elastic_cp.cluster.storage.mount_points import MountPoints
+from elastic_cp.tensor.input import whereabouts
+
+
+@pytest.fixture
+def data(tmp_path, monkeypatch):
+    monkeypatch.setattr(whereabouts, "_MOUNTS", tmp_path / "mounts")
+    monkeypatch.setattr(mount_points, "FSTAB", tmp_path / "fstab")
+    (tmp_path / "data" / "a disk" / "week").mkdir(parents=True)
+    return tmp_path / "data"
+
+
+def mount(data, *kinds):
+    lines = (f"2 1 8:2 / {data}{point} rw - {kind} /dev/sdb rw\n" for point, kind in kinds)
+    (data.parent / "mounts").write_text("".join(lines))
+
+
+def node(data):
+    return MountPoints(data.parent, [str(data)])
+
+
+DISK = (r"/a\040disk", "xfs")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_disk_that_was_mounted_is_missed(data, restarts):
+    mount(data, DISK)
+    points, disk = node(data), str(data / "a disk")
+    assert points.unmounted([str(data)]) is None
+    mount(data)
+    points = node(data) if restarts else points
+    (data / "link").symlink_to(disk)
+    for root in (data, disk, f"{disk}/week", f"{disk}/next", data / "link"):
+        assert points.unmounted([str(root)]) == disk
+    assert points.unmounted([f"{data}/other", "s3://bucket/week"]) is None
+    mount(data, DISK)
+    assert points.unmounted([str(data)]) is None
+
+
+@pytest.mark.parametrize(("options", "is_missed"), [("defaults,nofail", True), ("noauto,user", False)])
+def test_a_disk_that_was_never_seen_is_known_from_fstab(data, options, is_missed):
+    (data.parent / "fstab").write_text(
+        f"# disks\n\nnone swap swap sw\nUUID=1 {data}{DISK[0]}/ xfs {options} 0 2\n"
+    )
+    assert bool(node(data).unmounted([str(data)])) == is_missed
+
+
+def test_a_folder_that_is_used_or_removed_stands_for_no_disk(data):
+    mount(data, DISK)
+    points, file = node(data), data / "a disk" / "week" / "monday.csv"
+    mount(data)
+    file.touch()
+    assert points.unmounted([str(data)]) is None
+    file.unlink()
+    file.parent.rmdir()
+    file.parent.parent.rmdir()
+    assert points.unmounted([str(data)]) is None
+
+
+def test_a_mount_that_comes_on_demand_is_not_missed(data):
+    mount(data, ("", "autofs"), (DISK[0], "nfs4"))
+    points = node(data)
+    mount(data, ("", "autofs"))
+    assert points.unmounted([str(data)]) is None

@@ -1,0 +1,35 @@
+"""A machine that alone had some input is not forgotten unawares, since later listings would do without it."""
+
+import pytest
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.access.forgetting import forget
+from tests.simulation import users
+from tests.simulation.scenarios import finished, followers, play
+from tests.simulation.world import World
+
+
+@pytest.mark.parametrize("way_out", ["copy", "consent"])
+def test_a_machine_with_the_only_copy_of_a_file_is_forgotten_only_knowingly(way_out):
+    async def story(world):
+        gone, spare, bare = followers(world)[:3]
+        others = [world.leader.machine]
+        world.input_holders = [[gone.machine], others, others, [spare.machine, *others]]
+        await finished(world, await users.submit(world))
+        for place in (gone, spare, bare):
+            place.kill()
+        await users.until(world, lambda: len(world.roster.absent) == 3)
+        await forget(world.control, spare.machine)
+        await forget(world.control, bare.id)
+        for name in (gone.machine, gone.id):
+            with pytest.raises(InputError, match=r"only m.* had .*day-0\.parquet"):
+                await forget(world.control, name)
+        assert gone.id in world.roster.members
+        if way_out == "copy":
+            world.input_holders[0] = others
+        await forget(world.control, gone.machine, lose_input=way_out == "consent")
+        assert gone.id not in world.roster.members
+        for place in (gone, spare, bare):
+            place.start()
+
+    play(story, World(0, 7))
