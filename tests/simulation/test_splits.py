@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from tests.simulation import users
-from tests.simulation.scenarios import finished, play
+from tests.simulation.scenarios import finished, play, training
 from tests.simulation.world import World
 
 
@@ -44,3 +44,20 @@ def test_the_side_with_most_nodes_gets_the_lease_and_keeps_it(seed):
         mend()
 
     play(story, World(seed, 9))
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("sizes", [(2, 2, 2), (3, 3, 3), (2, 2, 2, 2)])
+def test_the_first_turn_comes_after_four_changes_of_leader(sizes, seed):
+    async def story(world):
+        job = await training(world, exchanges=10**6)
+        term, (_, mend) = world.lease.term, split(world, *sizes)
+        await users.until(world, lambda: world.lease.term > term)
+        await world.control.cancel(job)  # Or the sides that lack its files would rightly pass the lease on.
+        await users.until(world, lambda: world.lease.term == term + 4)
+        await asyncio.sleep(30)
+        assert world.lease.term == term + 4
+        await users.until(world, lambda: world.lease.term > term + 4, within_s=15)
+        mend()
+
+    play(story, World(seed, sum(sizes)))

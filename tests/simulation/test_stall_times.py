@@ -73,6 +73,11 @@ def test_a_stall_clears_within_5_seconds_of_a_missing_file(phase_s):
     clears_within(5, missing_files, LONG_STALL_S + phase_s)
 
 
+@pytest.mark.parametrize("phase_s", range(0, 60, 12))
+def test_a_stall_clears_within_5_seconds_of_room_on_the_disks(phase_s):
+    clears_within(5, full_disk, LONG_STALL_S + phase_s)
+
+
 @pytest.mark.parametrize("phase_s", range(0, 60, 10))
 @pytest.mark.parametrize("cause", [full_disk, hung_input, lost_mount])
 def test_a_stall_clears_within_a_minute_of_a_mended_disk_or_input_folder(cause, phase_s):

@@ -165,6 +165,27 @@ async def test_a_silence_that_proved_harmless_buys_the_next_more_time(world):
     await world.control.cancel(job)
 
 
+@pytest.mark.parametrize(("first_s", "survives"), [(0.0, False), (1.7, True)])
+def test_a_harmless_silence_also_lengthens_the_short_wait_of_training(first_s, survives):
+    async def story(world):
+        job, (one, other, *_) = await long_job(world), plain_followers(world)
+        assert {one.id, other.id} <= set(world.records[job].workers)
+        epoch = world.records[job].epoch
+        for place, seconds in ((one, first_s), (other, 2.4)):
+            await world.when(
+                lambda seen, place=place: (
+                    seen.what == "reply"
+                    and (seen.name, place) in (("Heartbeat", seen.detail.caller.place), ("Rouse", seen.place))
+                )
+            )
+            world.scheduler.after(seconds, place.pause())
+            await asyncio.sleep(5)
+        assert (world.records[job].epoch == epoch) == survives
+        await world.control.cancel(job)
+
+    play(story, World(0, MACHINES))
+
+
 @pytest.mark.parametrize("count", [1, 12, 30])
 def test_a_stall_shows_within_5_seconds_however_many_fall_silent_and_its_reason_stays(count):
     async def story(world):

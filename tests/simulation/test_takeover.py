@@ -59,3 +59,28 @@ async def test_a_job_that_holds_up_no_other_does_not_rest(world):
         assert await seconds_to_recover(world, job) < 2
         victim.start()
     assert world.records[job].fruitless_epochs > coordinator.MOST_FRUITLESS_EPOCHS
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("machines", "nodes", "losses", "limit_s"),
+    [(3, 2, 1, 3 + 1.25), (2, 1, 3, 3 + 4.1), (16, 1, 1, 2 * 4.2 + 7)],
+)
+def test_a_silent_leader_is_replaced_within_the_stated_time(machines, nodes, losses, limit_s, seed):
+    """With the next in line on its machine, with one that has just led, and with all successors silent."""
+
+    async def story(world):
+        for _ in range(losses):
+            await asyncio.sleep(6 + seed / 7)
+            lease, began, silent = world.lease, world.now, [world.leader]
+            if machines == 16:
+                silent += [place for place in followers(world) if place.node._following.pulse.successor]
+            elif nodes == 2:
+                silent += [place for place in world.places if place.machine != world.leader.machine]
+            wakes = [place.pause() for place in silent]
+            await world.when(lambda seen, lease=lease: seen.name == "seat" and world.lease != lease)
+            assert world.now - began < limit_s
+            for wake in wakes:
+                wake()
+
+    play(story, World(seed, machines, nodes, width=4 if machines == 16 else None))

@@ -1,6 +1,7 @@
 """One job on a cluster: watching it, ending it, and exporting its versions."""
 
 import asyncio
+import contextlib
 import threading
 from collections.abc import Callable, Collection
 from functools import partial
@@ -28,6 +29,7 @@ from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
 from elastic_cp.protocol.core.tasks import both, first, now
+from elastic_cp.protocol.jobs.messages import Progress
 
 _POLL_S = 0.25
 """The job's end cuts the pause short."""
@@ -289,14 +291,16 @@ async def status_of(
     if record.ended:
         return status
     if record.state == "queued":
-        down, place = await both(
-            _no_node_runs(control, None if patient else _ROLL_CALL_S), _queue_place(control, record.id)
-        )
-        status = replace(status, queue_place=place)
-        return replace(status, state="stalled", reason=_NO_NODES) if down else status
+        insists = patient and not record.uploading
+        down = _no_node_runs(control, None if patient else _ROLL_CALL_S)
+        is_down, progress = await both(down, _progress_in_queue(control, record.id, insists=insists))
+        reason = progress.failure if progress else _NO_COORDINATOR if insists else None
+        reason = _NO_NODES if is_down else reason
+        status = replace(status, queue_place=progress.queue_place if progress else None)
+        return replace(status, state="stalled", reason=reason) if reason else status
     due_at = now() + timeout_s
     if progress := await control.progress(record.id, timeout_s):
-        if record.state == "running" and progress.failure:
+        if record.state != "stalled" and progress.failure:
             status = replace(status, state="stalled", reason=progress.failure)
         elif progress.epoch > record.epoch and (newer := await _undeleted(control, record.id)):
             return await status_of(control, newer)  # The coordinator vouches only for its own epoch.
@@ -318,12 +322,16 @@ async def status_of(
     return replace(status, state="stalled", reason=record.reason or _NO_COORDINATOR)
 
 
-async def _queue_place(control: Control, job: str) -> int | None:
-    try:
-        progress = await asyncio.wait_for(control.progress(job), _ROLL_CALL_S)
-    except TimeoutError:
-        return None
-    return progress.queue_place if progress else None
+async def _progress_in_queue(control: Control, job: str, *, insists: bool) -> Progress | None:
+    """A job that is new, or whose leader is being replaced, has no coordinator for a moment."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(PROGRESS_TIMEOUT_S if insists else _ROLL_CALL_S):
+            while not (progress := await control.progress(job)) and insists:
+                if (record := await _undeleted(control, job)) is None or record.ended:
+                    return Progress(epoch=0, phase="")  # It needs none any more, as the next look will show.
+                await asyncio.sleep(_POLL_S)
+            return progress
+    return None
 
 
 async def _undeleted(control: Control, job: str) -> JobRecord | None:

@@ -1,6 +1,10 @@
-"""Brings one of a job's stored files to a client, from whichever node has a sound copy."""
+"""Brings one of a job's stored files to a client, from whichever node has a sound copy.
+
+It has no time limit. The network notices a dead path, a holder its hung disk, and the leader a pause.
+"""
 
 import asyncio
+import math
 from collections.abc import Iterable
 from functools import partial
 
@@ -19,7 +23,6 @@ from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor.factor_files import EarlierRows
 
 INVENTORY_TIMEOUT_S = 5.0
-_FETCH_TIMEOUT_S = 30.0
 _PAUSE_S = 0.25
 
 
@@ -45,7 +48,7 @@ async def fetch(
     async def from_any(holders: Iterable[Member]) -> Array | None:
         roll_call = RollCall(alive)
         for holder in holders:
-            asking = ask(control.network, holder.address, Get(name, stored.checksum), _FETCH_TIMEOUT_S)
+            asking = ask(control.network, holder.address, Get(name, stored.checksum), math.inf)
             data: Array | None = await first(asking, roll_call.until_lost(holder.incarnation))
             if data is not None and packing.checksum(data) == stored.checksum:
                 return data

@@ -117,6 +117,8 @@ class Inputs(msgspec.Struct, frozen=True):
 
     sources: tuple[Source, ...]
     schema: Schema
+    without: tuple[str, ...] = ()
+    """The machines that did not see the files which are recorded as being on all."""
 
 
 class Layout(msgspec.Struct, frozen=True, kw_only=True):

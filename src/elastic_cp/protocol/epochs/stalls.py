@@ -1,7 +1,7 @@
 """When a stalled job is worth another epoch.
 
-An epoch costs a write to the ledger, and may read all the input again. So a job that waits for a node or a
-file only watches for it, and one whose obstacle cannot be watched tries again ever more rarely.
+An epoch costs a write to the ledger, and may read all the input again. So a job that waits for a node, a
+file or room watches for it, and one whose obstacle cannot be watched tries again ever more rarely.
 
 Such a try proves nothing until it gets further than the last. Until then a job that keeps meeting an obstacle
 goes on showing it, or each try would restart the clock of whoever waits for the stall to end.
@@ -50,7 +50,7 @@ class Stalls:
         ):
             return None
         room = refuges.on_two_machines({node: opened.free_bytes for node, opened in view.opened.items()})
-        return None if room > 2 * self._room_bytes + refuges.LEAST_ROOM_BYTES else self._reason
+        return None if _has_grown(room, self._room_bytes) else self._reason
 
     async def wait_out(self, stall: Stall, view: View) -> None:
         """`view` is the one that met the stall."""
@@ -64,15 +64,30 @@ class Stalls:
             # A mended obstacle shows until the doubt is over, unless it is one of room.
             doubt_s = self._doubted_for_s if self._room_bytes == math.inf else 0.0
             causes.append(asyncio.sleep(max(FIRST_RETRY_S, min(self._retry_s, LONGEST_RETRY_S - doubt_s))))
+            causes.append(_until_room_appears(view))
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
         await first(*causes)
         self._tried_at = self._writer.seconds()
+
+
+def _has_grown(room: float, before: float) -> bool:
+    return room > 2 * before + refuges.LEAST_ROOM_BYTES
 
 
 def _reached(record: JobRecord) -> object:
     """Changes with every piece of work that the ledger keeps."""
     searched = [(found.standings.generations, found.standings.done) for found in record.searches.values()]
     return record.layout is None, searched, record.version
+
+
+async def _until_room_appears(view: View) -> None:
+    least = math.inf
+    while True:
+        room = refuges.on_two_machines(await refuges.measure(view.down, view.cluster.members))
+        if _has_grown(room, least):
+            return
+        least = min(least, room)
+        await asyncio.sleep(LOOK_EVERY_S)
 
 
 async def _until_a_copy_appears(view: View) -> None:

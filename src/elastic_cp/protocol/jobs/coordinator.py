@@ -243,7 +243,8 @@ class Coordinator:
             place for s in sources for place in (s.upload.stored.holders if s.upload else s.machines or ())
         }
         drained = filter(members.roster.is_drained, members.alive())
-        return [node for node in drained if not sources or places & {node.id, node.machine}]
+        may_be_any = not sources or bool(self._blind.machines and sources[0].machines is None)
+        return [node for node in drained if may_be_any or places & {node.id, node.machine}]
 
     async def _take_share(self) -> Share | None:
         """The ledger learns of the jobs' turns in the order in which they were given.

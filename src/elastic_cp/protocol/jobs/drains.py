@@ -72,6 +72,9 @@ class Drains:
         for key, record in reading.items():
             if key not in self._inputs and (inputs := await self._cluster.registry.inputs(record)):
                 self._inputs[key] = {frozenset(s.machines): s.name for s in inputs.sources if s.machines}
+                if inputs.without:
+                    having = frozenset(node.machine for node in self._members.known()) - {*inputs.without}
+                    self._inputs[key][having] = inputs.sources[0].name
 
     def closed_to(self, record: JobRecord) -> Closed:
         serial = self._members.drain_serial

@@ -188,7 +188,7 @@ class Election:
         is_counted = False
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
-            if not (is_counted or leader.root.hears_most()):
+            if not is_counted and leader.root.is_in_a_minority():
                 hold_s, is_counted = _hold_s(await self._registry.count_minority(lease.term)), True
                 leader.root.holds_until = now() + hold_s
             if leader.root.defends_lease() and (renewed := await self._registry.claim_lease(lease, revision)):

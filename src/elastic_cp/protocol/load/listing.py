@@ -46,7 +46,8 @@ async def fixed_inputs(view: View) -> Inputs:
             f"the warm start has the modes {', '.join(record.warm_start.modes)}, "
             f"but the input has {', '.join(names)}"
         )
-    return await registry.fix_inputs(record, Inputs(tuple(sources), schema))
+    without = () if sources[0].machines else sorted(view.blind.machines.get(sources[0].name, ()))
+    return await registry.fix_inputs(record, Inputs(tuple(sources), schema, tuple(without)))
 
 
 def is_at_hand(view: View, source: Source) -> bool:
@@ -69,6 +70,8 @@ def readers(view: View, source: Source) -> Sequence[Member]:
         able = [node for node in view.members if node.machine in source.machines]
     if blind := view.blind.machines.get(source.file.path):
         able = [node for node in able if node.machine not in blind]
+        if not (able or source.machines or source.upload):  # Drained machines may be the ones that see it.
+            able = [node for node in view.members if node.machine not in blind]
     faults = view.blind.faults
     if faults and not source.upload:
         able = [node for node in able if node.machine not in faults] or (able if source.machines else [])
@@ -114,9 +117,12 @@ async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) ->
     answers = dict(zip((node.machine for node in asked), await every(map(look, asked)), strict=True))
     seen = {machine: {file.path: file for file in answer.files} for machine, answer in answers.items()}
     blind, learned = view.blind, False
-    # A job that stalls on its share of the nodes tries again on all.
+    # A file that none of these see may be on machines that are down, drained or outside the job's share.
+    # It is not if the rest of its input is here.
+    members, wanted = view.cluster.members, {source.file.path for source in sources}
+    sees_input = any(not wanted.isdisjoint(files) for files in seen.values())
     is_everyone = {node.machine for node in view.members} >= {
-        node.machine for node in view.usable if node.works
+        node.machine for node in (view.usable if sees_input else members.known()) if node.works
     }
     for machine, answer in answers.items():
         if (trouble := answer.trouble or answer.unmounted) and trouble.is_fault:

@@ -41,8 +41,9 @@ class Root:
         self._direct: set[str] = set()
         """The addresses that speak to the root."""
 
-    def hears_most(self) -> bool:
-        return self._members.hears_most
+    def is_in_a_minority(self) -> bool:
+        """The leader that a split surprises sets itself aside, before it has given the others up."""
+        return not self._members.hears_most or self._members.is_aside_for_cut(self._lease.leader)
 
     def defends_lease(self) -> bool:
         """If not, the lease is open to the nodes that cannot reach this one: they may be better placed."""

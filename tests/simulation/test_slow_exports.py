@@ -1,0 +1,22 @@
+"""A link to the client that is only slow fails no export."""
+
+import asyncio
+
+from elastic_cp.protocol.storage.messages import Get
+from tests.simulation import users
+from tests.simulation.scenarios import finished, scenario
+
+
+@scenario()
+async def test_a_warm_jobs_files_may_take_any_time(world):
+    await finished(world, job := await users.submit(world, warm=True))
+    for place in world.places:
+
+        async def slowly(request, get=place.node._store.get):
+            await asyncio.sleep(45)
+            return await get(request)
+
+        place.node._handlers[Get] = slowly
+    await users.export(world, job)
+    for place in world.places:
+        place.node._handlers[Get] = place.node._store.get
