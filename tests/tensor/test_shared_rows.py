@@ -93,7 +93,6 @@ def test_exports_that_are_sorted_by_card_are_refused_where_no_time_is_fitted(tmp
         look(tmp_path, modes=UNTIMED)
 
 
-@pytest.mark.xfail(strict=True, reason="a group of entries is looked for within one batch")
 def test_a_shuffled_copy_of_a_large_table_is_refused(tmp_path):
     rows = taps(100_000)
     for seed in range(2):

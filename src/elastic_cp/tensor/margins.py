@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Iterable, Sequence
+from functools import reduce
 
 import msgspec
 import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor import sightings
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.calendar import EPOCH, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
 from elastic_cp.tensor.labels import Labels
@@ -62,6 +64,7 @@ class Margin(msgspec.Struct, eq=False):
     clock: Clock | None = None
     hours: "Margin | None" = None
     """With a clock: the sums for each of its hours."""
+    sightings: bytes = b""
 
     @classmethod
     def empty(cls, modes: int, clock: Clock | None = None) -> "Margin":
@@ -72,6 +75,7 @@ class Margin(msgspec.Struct, eq=False):
     def add_batches(self, batches: Iterable[Batch]) -> None:
         """The batches' first modes are the margin's."""
         for batch in filter(lambda batch: len(batch.values), batches):
+            self.sightings = sightings.joined(self.sightings, batch.seen.sightings)
             columns = list(map(encode_column, batch.labels[: len(self.labels) - bool(self.clock)]))
             values = batch.values.astype(np.float64)
             if self.clock and self.hours:
@@ -94,6 +98,7 @@ class Margin(msgspec.Struct, eq=False):
         for part in filter(lambda part: part.sums.size, parts):
             cells = np.ravel_multi_index(np.ix_(*whole._places(part.labels)), whole.sums.shape)
             call("margin_add", whole.sums, cells, part.sums, cells.size)
+        whole.sightings = reduce(sightings.joined, (part.sightings for part in parts))
         if hours := [part.hours for part in parts if part.hours]:
             whole.clock, whole.hours = parts[0].clock, cls.total(hours)
         return whole

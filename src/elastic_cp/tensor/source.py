@@ -1,5 +1,6 @@
 """Input files and their entries, as the readers describe them."""
 
+import dataclasses
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
@@ -10,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import left_out
+from elastic_cp.tensor import left_out, sightings
 from elastic_cp.tensor.calendar import DayHours, joined_hours
 
 DateOrder = Literal["dmy", "mdy", "ymd"]
@@ -200,6 +201,8 @@ class Landmark(msgspec.Struct, frozen=True, array_like=True):
     windows: tuple[int, ...]
     groups: bytes
     other_cells: OtherCells = ()
+    lower_halves: bytes = b""
+    """Of the keys of a timed file's first group, which is looked for in whole files."""
 
 
 class Schema(msgspec.Struct, frozen=True, kw_only=True):
@@ -257,10 +260,12 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     lists: frozenset[str] = frozenset()
     """Those of `leave_out` that have a row's label."""
     numerals: frozenset[Numerals] = frozenset()
+    sightings: bytes = b""
 
     def __or__(self, other: "Seen") -> "Seen":
         hours = joined_hours(self.hours + other.hours)
-        return Seen(hours, self.lists | other.lists, self.numerals | other.numerals)
+        met = sightings.joined(self.sightings, other.sightings)
+        return Seen(hours, self.lists | other.lists, self.numerals | other.numerals, met)
 
 
 NOTHING_SEEN = Seen()
@@ -283,3 +288,6 @@ class Batch:
     """Each row's local time, for the modes that are made from times."""
     others: Mapping[str, pa.Array] = field(default_factory=dict)
     """Columns that were asked for besides, as the file has them."""
+
+    def with_sightings(self, met: bytes) -> "Batch":
+        return dataclasses.replace(self, seen=self.seen | Seen(sightings=met)) if met else self

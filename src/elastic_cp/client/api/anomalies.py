@@ -22,6 +22,7 @@ from elastic_cp.client.verify.entries import files_of
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.input.files import local_files
+from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.margins import Margin, schema_for
 from elastic_cp.tensor.source import InputFile, InputOptions
@@ -107,6 +108,8 @@ def _sum_here(
             return margin
 
         try:
-            return Margin.total(list(pool.map(read, range(resources.cores()))))
+            total = Margin.total(list(pool.map(read, range(resources.cores()))))
         finally:
             list(pieces)  # After an error or an interrupt, the other threads find nothing left to read.
+    refuse_scattered(schema, total.sightings)
+    return total

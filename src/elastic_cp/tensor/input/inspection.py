@@ -17,6 +17,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import choose_grid, threads_for
 from elastic_cp.tensor.input import files as input_files
+from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.input.reading import (
     FirstBad,
     Piece,
@@ -119,6 +120,7 @@ def inspect(
             list(pool.map(census.seek_lists, pieces))
     options.require_lists_used(census.seen)
     census.refuse_two_spellings()
+    refuse_scattered(schema, census.seen.sightings)
     return census.report(files, Settings(rank=rank, loss=loss), nodes)
 
 

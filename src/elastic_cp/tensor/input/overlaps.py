@@ -8,11 +8,14 @@ A landmark is found if WINDOW of its entries follow each other. A part that was 
 lies scattered in its table, so GROUP of its entries suffice, in any order, where chance cannot explain them.
 Each landmark has two windows and two groups, since the end of a batch may cut through one. Timed events have
 two more groups, the earliest and the latest: exports that are sorted by card share only some of their days.
+Their first group may also lie anywhere in a file, as in a copy that is sorted otherwise. That shows only once
+all the input's sightings are joined.
 
 Entries without a date can be the same in different rows, so the other columns may rule them out. Dated slots
 are ruled out only by the columns of their folders, and timed events by none.
 """
 
+import itertools
 from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
@@ -20,22 +23,23 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import xxhash
 
+from elastic_cp.errors import InputError
+from elastic_cp.tensor import sightings
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
 from elastic_cp.tensor.input import other_columns
 from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.sightings import GROUP, REPEATS_IN_A_GROUP
 from elastic_cp.tensor.source import Batch, InputFile, Landmark, Schema
 
 WINDOW = 128
-GROUP = 24
 FIRST_ROWS = 2048
 """Among which the earliest and the latest are chosen."""
 MOST_LANDMARKS = 512
 """They are stored with the job, and sent to every node."""
 ADD_THEM_UP = "fit with --allow-overlap to add them up"
 """Later commands have the option from the result."""
-_REPEATS_IN_A_GROUP = 2
-"""Where entries repeat more often than this, they are common enough to occur in any file."""
 _SLOT_S = 300
 _ODD = np.uint64(0x9E3779B97F4A7C15)
 _SIEVE_BITS = 18
@@ -47,12 +51,12 @@ class Overlap(NamedTuple):
     """In the batch."""
     landmark: Landmark
 
-    @property
-    def cause(self) -> str:
-        return (
-            f"here are the same entries as {self.landmark.path} begins with, so they would count twice. "
-            f"Leave one of the files out, or {ADD_THEM_UP}"
-        )
+
+def refusal(place: str, mark: Landmark) -> InputError:
+    return InputError(
+        f"{place}: here are the same entries as {mark.path} begins with, so they would count twice. "
+        f"Leave one of the files out, or {ADD_THEM_UP}"
+    )
 
 
 def landmarks(
@@ -79,6 +83,7 @@ def landmarks(
             }
             is_timed = dated is not None and bool((dated[own] % _SLOT_S).any())
             groups = _groups(keys[counts]) if is_timed or file.partitions else b""
+            lower = _distinct(keys[counts])[:GROUP].astype("<u4").tobytes() if is_timed and groups else b""
             if is_timed and dated is not None:
                 some = start + np.flatnonzero(batch.values[start : min(stop, start + FIRST_ROWS)])
                 if (np.diff(dated[some]) < 0).any():
@@ -87,13 +92,19 @@ def landmarks(
                 home = file.path, file.fingerprint, file.partitions
                 folders = {name.lower() for name, _ in file.partitions if not is_timed}
                 telling = tuple(each for each in cells if dated is None or each[0] in folders)
-                found.append(Landmark(*home, as_text, is_timed, tuple(sorted(windows)), groups, telling))
+                wanted = tuple(sorted(windows)), groups
+                found.append(Landmark(*home, as_text, is_timed, *wanted, telling, lower))
     return tuple(found)
 
 
 def _groups(keys: np.ndarray) -> bytes:
-    distinct = list(dict.fromkeys(_short(keys).tolist()))
-    return np.array(distinct[:GROUP] + distinct[-GROUP:] if len(distinct) >= GROUP else [], "<u4").tobytes()
+    distinct = _short(_distinct(keys)).astype("<u4")
+    return distinct[:GROUP].tobytes() + distinct[-GROUP:].tobytes() if len(distinct) >= GROUP else b""
+
+
+def _distinct(keys: np.ndarray) -> np.ndarray:
+    distinct: np.ndarray = keys[np.sort(np.unique(_short(keys), return_index=True)[1])]
+    return distinct
 
 
 def chosen(schemas: Sequence[Schema], merged: Schema) -> tuple[Landmark, ...]:
@@ -107,21 +118,21 @@ def chosen(schemas: Sequence[Schema], merged: Schema) -> tuple[Landmark, ...]:
     return tuple(suited[:MOST_LANDMARKS])
 
 
-def first_overlap(
+def search(
     batch: Batch,
     schema: Schema,
     files: Sequence[InputFile],
     rows: Sequence[int],
     unfitted: other_columns.Piece | None = None,
-) -> Overlap | None:
+) -> Overlap | Batch:
     """Where another file's landmark is, among the files that have so many `rows` each in the batch.
 
-    Without `unfitted` that is only a suspicion.
+    Without `unfitted` that is only a suspicion. If none is there whole, returns the batch with its sightings.
     """
-    if not schema.landmarks or len(batch.values) < GROUP:
-        return None
+    if not schema.landmarks or not len(batch.values):
+        return batch
     keys, ends = _keys(batch, schema, schema.landmarks[0].as_text), np.cumsum(rows)
-    windows, groups = _wanted(schema.landmarks)
+    windows, groups, firsts = _wanted(schema.landmarks)
 
     def file_at(row: int) -> InputFile:
         return files[int(ends.searchsorted(row, "right"))]
@@ -147,7 +158,27 @@ def first_overlap(
                     and stands(mark)
                 ):
                     return Overlap(places[0][0], mark)
-    return None
+    return batch.with_sightings(
+        sightings.packed(
+            (number, _file_number(file_at(row)), entry, int(sums[-1]) + row)
+            for row in itertools.chain(*met.values())
+            for number, entry in firsts.get(int(keys[row]), ())
+            if _may_repeat(file_at(row), schema.landmarks[number])
+        )
+    )
+
+
+def refuse_scattered(schema: Schema, met: bytes) -> None:
+    """`met` has the sightings of the whole input."""
+    for number, file in sightings.whole_groups(met):
+        other = next((mark.path for mark in schema.landmarks if _file_number(mark) == file), "another file")
+        raise refusal(f"{other}, in another order", schema.landmarks[number])
+
+
+def _file_number(file: InputFile | Landmark) -> int:
+    return (
+        xxhash.xxh3_64_intdigest(repr((file.fingerprint, file.partitions)).encode()) % sightings.FILE_NUMBERS
+    )
 
 
 def _may_repeat(file: InputFile, mark: Landmark) -> bool:
@@ -161,7 +192,7 @@ def _is_no_chance(
     places: list[list[int]], file: InputFile, mark: Landmark, unfitted: other_columns.Piece | None
 ) -> bool:
     """Single events, each with its minute; or a partition's entries in a file above it, with its columns."""
-    are_rare = sum(map(len, places)) <= GROUP + _REPEATS_IN_A_GROUP
+    are_rare = sum(map(len, places)) <= GROUP + REPEATS_IN_A_GROUP
     has_columns = (
         mark.is_timed or not unfitted or all(unfitted.has_column(name) for name, _ in mark.partitions)
     )
@@ -193,15 +224,20 @@ class _Wanted:
 
 
 @lru_cache(maxsize=4)
-def _wanted(marks: tuple[Landmark, ...]) -> tuple[_Wanted, _Wanted]:
+def _wanted(marks: tuple[Landmark, ...]) -> tuple[_Wanted, _Wanted, dict[int, list[tuple[int, int]]]]:
+    """The windows, the groups, and the first groups' whole keys, with the numbers of landmark and entry."""
+    firsts: dict[int, list[tuple[int, int]]] = {}
     windows: dict[int, list[Landmark]] = {}
     groups: dict[int, list[Landmark]] = {}
-    for mark in marks:
+    for number, mark in enumerate(marks):
+        halves = (np.frombuffer(half, "<u4").tolist() for half in (mark.groups, mark.lower_halves))
+        for entry, (upper, lower) in enumerate(zip(*halves, strict=False)):
+            firsts.setdefault(upper << 32 | lower, []).append((number, entry))
         for window in mark.windows:
             windows.setdefault(window, []).append(mark)
         for key in np.frombuffer(mark.groups, "<u4").tolist():
             groups.setdefault(key, []).append(mark)
-    return _Wanted(windows), _Wanted(groups)
+    return _Wanted(windows), _Wanted(groups), firsts
 
 
 def _short(keys: np.ndarray) -> np.ndarray:

@@ -122,9 +122,9 @@ def read_joined(
     except InputError:
         return None
     kept = small_files.rows_by_file(found, lines)
-    if kept is None or overlaps.first_overlap(found[0], schema, files, kept):
+    if kept is None or isinstance(batch := overlaps.search(found[0], schema, files, kept), overlaps.Overlap):
         return None
-    return Joined(found[0], kept, [total - rows for total, rows in zip(lines, kept, strict=True)])
+    return Joined(batch, kept, [total - rows for total, rows in zip(lines, kept, strict=True)])
 
 
 def _needs_each_file(mode: Mode) -> bool:

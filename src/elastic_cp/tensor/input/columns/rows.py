@@ -14,11 +14,10 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.calendar import DayHours
-from elastic_cp.tensor.input import other_columns
+from elastic_cp.tensor.input import other_columns, overlaps
 from elastic_cp.tensor.input.columns import cells
 from elastic_cp.tensor.input.columns.timestamps import hours_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
-from elastic_cp.tensor.input.overlaps import first_overlap
 from elastic_cp.tensor.numerals import signs_in
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.spellings import TWO_SPELLINGS, tidied, without_idle_zeros, words_of
@@ -57,9 +56,10 @@ def batches(
         for start in range(0, len(named.columns[names[0]]), BATCH_ROWS):
             some = _Rows(table, named, start, options)
             batch = some.batch(schema, first_bad)
-            if alone and (overlap := first_overlap(batch, schema, [alone], [len(batch.values)], unfitted)):
-                raise InputError(f"{some.place(overlap.row)}: {overlap.cause}")
-            yield dataclasses.replace(batch, others=some.kept_of(chunk, also)) if also else batch
+            found = overlaps.search(batch, schema, [alone], [len(batch.values)], unfitted) if alone else batch
+            if isinstance(found, overlaps.Overlap):
+                raise overlaps.refusal(some.place(found.row), found.landmark)
+            yield dataclasses.replace(found, others=some.kept_of(chunk, also)) if also else found
 
 
 def _no_labels(schema: Schema) -> list[pa.Array]:
