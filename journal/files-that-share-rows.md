@@ -31,8 +31,8 @@ With `--since` or `--until`, text is read until its first kept rows, up to 2 mil
 
 ## Limits
 
-The landmarks are stored with the job, so of more than 512 files a sample is looked for. A part of under 24 timed entries, or under 128 others, is too short to tell from chance. A shuffled copy is found only while its first
-entries fall into one batch of the table.
+The landmarks are stored with the job, so of more than 512 files a sample is looked for. A part of under 24 timed entries, or under 128 others, is too short to tell from chance. A copy in another order is found only by timed
+entries, through a last step after the reading.
 
 What the columns that are not fitted add, and the groups for exports that are sorted by card, are in [the bug's entry](bugs/shared-rows-counted-twice.md).
 

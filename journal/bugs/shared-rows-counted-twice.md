@@ -35,7 +35,20 @@ The cost: up to 12 more columns of each file's first rows are read, and a piece'
 **A miss.** The same test had two exports of real trips, each sorted by bike, with two days in both: 2,411 trips counted twice. Only a quarter of either's first rows were shared, and a group needs all 24.
 Accepting a share of a group would have given up the bound on chance. Instead a timed file that is not in order of time has two more groups: the earliest and the latest of its first 2,048 entries.
 
-**Open.** A shuffled copy of a table of several pieces, and such exports where no time is fitted. Each has an expected failure in `tests/tensor/test_shared_rows.py`, beside the tests of the above.
+**Open.** Such exports where no time is fitted. They have an expected failure in `tests/tensor/test_shared_rows.py`, beside the tests of the above. Two weeks of the same commuters have the same untimed entries, so single entries prove nothing there.
+
+**A copy in another order.** A group had to lie within one batch, so a large table beside a copy that was sorted by card, or shuffled, was added up: the check depended on how files are cut. Now each batch reports where it met the entries of a timed
+landmark's first group (`tensor/sightings.py`). The reports are joined with the rest of what the readers saw, and `fit`, `assign`, `inspect` and `anomalies` apply the same rule to a whole file: all 24, and at most 26 in all.
+
+| Option | Why not |
+|---|---|
+| Read a whole file again when a batch meets one entry | Tables without the card meet entries by chance in most pieces, and each would read a file again |
+| Compare the sum of each file's keys | Exact, and needs no times, but finds only whole copies |
+| Report sightings by the 32-bit keys that a landmark had | By calculation 8,600 false ones in 3 billion rows, sent to every block. So a landmark keeps 96 more bytes, and sightings are of whole keys |
+
+A landmark with over 104 sightings is dropped as common, so six or more copies in different orders can pass. The refusal comes after the reading, not during it, and names no line.
+`tests/tensor/test_scattered_rows.py` has seeded orders, parts and chance meetings; 11 of its 12 seeds fail without the fix. Its first form cut files so finely that no first batch had 24 rows, and so failed with the fix too.
+`tests/cli/test_reordered_copies.py` shows it on a cluster.
 
 **The cure for false alarms let whole copies through.** A third independent test (model-run) exported a week of hourly counts twice, with a column `exported`: 403,632 counts for 201,816. A copy whose unfitted 18-digit tickets had kept 15 digits
 also counted twice. b34adea refused both. One differing column overruled any number of equal entries, and times on a 5-minute grid were not exempt. Three changes:

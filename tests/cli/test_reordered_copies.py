@@ -1,0 +1,31 @@
+"""A table beside a shuffled copy, each in several pieces, which different nodes read."""
+
+import random
+
+import pytest
+
+from elastic_cp import InputError, anomalies, fit
+from tests.tensor.test_counted_once import TIMED, TWICE, save, taps
+
+OPEN = pytest.mark.xfail(strict=True, reason="the nodes' sightings are not looked at")
+
+
+@pytest.fixture(scope="module")
+def twice(tmp_path_factory):
+    folder, rows = tmp_path_factory.mktemp("twice"), taps(100_000)
+    for seed in range(2):
+        save(folder / f"{seed}.csv", random.Random(seed).sample(rows, len(rows)))
+    return folder
+
+
+@OPEN
+def test_a_fit_refuses_it(cluster, twice):
+    with pytest.raises(InputError, match=TWICE):
+        fit(twice, 2, modes=TIMED, cluster=cluster)
+
+
+@pytest.mark.parametrize("on_nodes", [False, pytest.param(True, marks=OPEN)])
+def test_anomalies_refuses_it(cluster, twice, on_nodes):
+    result = fit(twice / "0.csv", 2, modes=TIMED, cluster=cluster)
+    with pytest.raises(InputError, match=TWICE):
+        anomalies(result, twice, ["station"], cluster=cluster if on_nodes else None)
