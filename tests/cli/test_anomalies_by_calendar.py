@@ -7,7 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from elastic_cp import DaysLeftOut, InputError, anomalies, fit
+from elastic_cp import CellsLeftOut, DaysLeftOut, InputError, anomalies, fit
 from elastic_cp.client.anomalies import question
 from tests.cli.travellers import BY_HOUR, MONDAY, later, taps
 
@@ -145,12 +145,16 @@ def test_days_that_are_names_are_days(fitted):
         assert listed(result, closed(rows), ["station", "day"]) == {("Stop 03", "Wed")}
 
 
-@pytest.mark.xfail(strict=True, reason="one earlier week cannot tell what is usual on the day of its holiday")
-def test_an_outage_is_found_on_a_day_that_was_a_holiday_the_week_before(cluster):
+@pytest.mark.parametrize("by", [BY, ["station", "hour-of-week"]])
+def test_an_outage_is_found_on_a_day_that_was_a_holiday_the_week_before(fitted, by):
     rows = taps()
-    holiday = rows[(rows["time"].dt.day_of_week != 2) | (rows.index % 60 == 0)]
-    result = fit(holiday, 3, modes=BY_HOUR, cluster=cluster)
-    assert ("Stop 03", 2) in listed(result, closed(later(rows)))
+    result = fitted(rows[(rows["time"].dt.day_of_week != 2) | (rows.index % 60 == 0)])
+    with pytest.warns(CellsLeftOut, match="far less on Wednesday, so a fall then cannot be judged"):
+        assert [each.labels["station"] for each in anomalies(result, later(rows), by)] == [None]
+        (found,) = (each for each in anomalies(result, closed(later(rows)), by) if each.labels["station"])
+    station, time = found.labels.values()
+    assert (station, time if by == BY else time // 24, found.observed) == ("Stop 03", 2, 0)
+    assert by != BY or found.expected == pytest.approx(len(rows) - len(closed(rows)), rel=0.2)
 
 
 def test_the_dates_of_another_column_are_not_the_inputs_calendar(fitted):

@@ -1,24 +1,95 @@
-"""A closure of the same hours on several days, judged with the earlier input at hand."""
+"""What happens at the same hours of several days is a change, and no habit of the model's."""
 
+import warnings
+
+import numpy as np
+import pandas as pd
 import pytest
 
-from elastic_cp import anomalies, fit
+from elastic_cp import CellsLeftOut, anomalies, fit
 from tests.cli.travellers import BY_HOUR, later, taps
+from tests.client.handmade import write_result
+from tests.client.test_anomalies import BUSIEST, HOURS, RATES, STATIONS, week
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="what repeats passes for a model's habit")
+HOURLY = ["station", "hour-of-week"]
+QUESTIONS = [HOURLY, ["station", "weekday"], ["station"]]
+ROWS = later(taps(seed=1, scale=8))
+HUB, TIME = ROWS["station"].mode()[0], ROWS["time"].dt
+
+
+def fitted(cluster, folder, modes):
+    taps(scale=8).to_parquet(folder / "earlier.parquet")
+    return fit(folder / "earlier.parquet", 3, folder / "result", modes=modes, cluster=cluster, seed=0)
 
 
 @pytest.fixture(scope="module")
 def result(cluster, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("closures")
-    taps(scale=8).to_parquet(folder / "earlier.parquet")
-    return fit(folder / "earlier.parquet", 3, folder / "result", modes=BY_HOUR, cluster=cluster, seed=0)
+    return fitted(cluster, tmp_path_factory.mktemp("closures"), BY_HOUR)
 
 
-@pytest.mark.parametrize("days", [1, pytest.param(5, marks=OPEN)])
-def test_a_station_that_is_shut_every_morning_is_listed(result, days):
-    rows = later(taps(seed=1, scale=8))
-    busiest, time = rows["station"].mode()[0], rows["time"].dt
-    is_shut = (rows["station"] == busiest) & time.hour.between(7, 9) & (time.day_of_week < days)
-    found = anomalies(result, rows[~is_shut], ["station", "hour-of-week"])
-    assert busiest in {each.labels["station"] for each in found}
+def mornings(days):
+    return (ROWS["station"] == HUB) & TIME.hour.between(7, 9) & (TIME.day_of_week < days)
+
+
+def stations(found):
+    return {each.labels["station"] for each in found}
+
+
+@pytest.mark.parametrize("by", QUESTIONS)
+@pytest.mark.parametrize("days", [0, 1, 3, 5])
+def test_a_station_that_is_shut_every_morning_is_listed(result, days, by):
+    assert stations(anomalies(result, ROWS[~mornings(days)], by)) == ({HUB} if days else set())
+
+
+def test_it_is_listed_where_days_and_hours_are_two_modes(cluster, tmp_path):
+    result = fitted(cluster, tmp_path, ["card", "station", "time:weekday", "time:hour"])
+    found = anomalies(result, ROWS[~mornings(5)], ["station", "weekday"])
+    assert {tuple(each.labels.values()) for each in found} == {(HUB, day) for day in range(5)}
+
+
+def test_a_daily_crowd_and_a_daily_move_are_listed(result):
+    crowd = pd.concat([ROWS, *[ROWS[mornings(5)]] * 3])
+    moved = ROWS.assign(time=ROWS["time"] + pd.to_timedelta(mornings(5) * 4, "h"))
+    for rows in (crowd, moved):
+        assert stations(anomalies(result, rows, HOURLY)) == {HUB}
+
+
+def exact_model(folder, rates):
+    """A component for each station, and no earlier input."""
+    labels = {"card": ["a", "b", "c"], "station": STATIONS, "hour-of-week": HOURS.tolist()}
+    totals = rates.sum(axis=1)
+    factors = [np.full((3, len(rates)), 1 / 3), np.eye(len(rates)), rates.T / totals]
+    return write_result(folder, labels, factors, totals.tolist())
+
+
+IS_MORNING = (HOURS < 120) & np.isin(HOURS % 24, [7, 8, 9])
+
+
+@pytest.mark.filterwarnings("error::elastic_cp.CellsLeftOut")
+@pytest.mark.parametrize("by", QUESTIONS)
+def test_a_model_alone_shows_it_where_the_stations_total_has_fallen(tmp_path, by):
+    result, rates = exact_model(tmp_path, RATES), RATES.copy()
+    assert not anomalies(result, week(rates, 0), by)
+    rates[BUSIEST, IS_MORNING] = 0
+    assert stations(anomalies(result, week(rates, 0), by)) == {STATIONS[BUSIEST]}
+
+
+def test_a_daily_closure_that_no_hour_and_no_day_tells_is_listed(tmp_path):
+    rates = np.tile(np.where(IS_MORNING, 4.0, 0.5), (len(STATIONS), 1))
+    result = exact_model(tmp_path, rates)
+    rates[7, IS_MORNING] = 0
+    assert stations(anomalies(result, week(rates, 0), HOURLY)) == {"S7"}
+
+
+def test_a_daily_move_that_a_model_alone_cannot_judge_is_not_passed_in_silence(tmp_path):
+    result, rates = exact_model(tmp_path, RATES), RATES.copy()
+    moved = rates[BUSIEST] * IS_MORNING
+    rates[BUSIEST] += np.roll(moved, 4) - moved
+    with pytest.warns(CellsLeftOut, match="can be judged only where"):
+        assert not anomalies(result, week(rates, 0), HOURLY)
+
+
+def test_an_hour_that_the_whole_network_lacks_is_no_stations_closure(tmp_path):
+    rows = week(RATES * (HOURS != 2 * 24 + 16), 0)
+    with warnings.catch_warnings(action="ignore"):
+        assert not anomalies(exact_model(tmp_path, RATES), rows, ["station", "weekday"])

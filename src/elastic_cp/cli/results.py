@@ -143,10 +143,11 @@ def anomalies(
         )
     for note in notes:
         say(str(note.message))
+    is_partial = any(note.category in (elastic_cp.DaysLeftOut, elastic_cp.CellsLeftOut) for note in notes)
     if as_json:
         answer_json(found)
     elif not found:
-        answer("no anomalies")
+        answer("no anomalies in what could be judged" if is_partial else "no anomalies")
     else:
         times = {name: time_of(result, name) if name in result.modes else "weekday" for name in names}
 

@@ -1,25 +1,17 @@
 """Lays a margin of the input beside the earlier periods', and lists the cells that are far apart."""
 
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from elastic_cp.client.anomalies.days import DaysLeftOut, date_of, partial_days
+from elastic_cp.client.anomalies.judging import Judged, judge
 from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, counted, modelled
 from elastic_cp.client.anomalies.question import WEEKDAY, Question
-from elastic_cp.client.anomalies.scores import (
-    CLOSED,
-    LEAST_DAY_SCORE,
-    cell_scores,
-    checked_by_counts,
-    day_levels,
-    least_score,
-    only_moved,
-    scores,
-)
+from elastic_cp.client.anomalies.scores import CLOSED, LEAST_DAY_SCORE
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -28,7 +20,7 @@ from elastic_cp.tensor.margins import Margin
 
 
 class CellsLeftOut(UserWarning):
-    """Some cells could not be told from a model's own errors, and are not listed."""
+    """Some cells could not be told from a model's own errors, an earlier holiday or any week's changes."""
 
 
 class Anomaly(msgspec.Struct, frozen=True):
@@ -58,77 +50,57 @@ def findings(
     seen = now.cells * is_judged[:, None]
     expected = _median(earlier, are_whole, now) * is_judged[:, None]
     model = _median(models, are_whole, now) * is_judged[:, None]
-    is_counted = all(each.is_counted for each in earlier)
+    has_counts = [each.is_counted for each in earlier]
+    judged = judge(
+        asked,
+        seen,
+        expected,
+        model if any(has_counts) else None,
+        is_counted=all(has_counts),
+        shape=[len(axis.labels) for axis in axes],
+    )
 
-    levels, of_days = day_levels(seen.sum(axis=2), expected.sum(axis=2))
     anomalies = [
         Anomaly(
-            dict.fromkeys(asked.by) | ({WEEKDAY: day} if len(levels) > 1 else {}),
+            dict.fromkeys(asked.by) | ({WEEKDAY: day} if seen.shape[1] > 1 else {}),
             float(seen[:, day].sum()),
             float(expected[:, day].sum()),
-            float(of_days[day]),
+            float(judged.of_days[day]),
         )
-        for day in np.flatnonzero(of_days >= LEAST_DAY_SCORE).tolist()
+        for day in np.flatnonzero(judged.of_days >= LEAST_DAY_SCORE).tolist()
     ]
-
-    scaled = expected * levels[:, None]
-    found = _scores(asked, seen, expected, model if any(each.is_counted for each in earlier) else None)
-    if not asked.time:
-        seen, scaled = (each[:, expected.any(axis=(0, 2))].sum(axis=(1, 2)) for each in (seen, scaled))
-        expected = expected.sum(axis=(1, 2))
-    shape = [*(len(axis.labels) for axis in axes), -1]
-    seen, expected, scaled, found = (each.reshape(shape) for each in (seen, expected, scaled, found))
-    is_listed = found >= least_score(found.size)
-    if axes and not is_counted:
-        is_ordinary = np.repeat(of_days < LEAST_DAY_SCORE, now.cells.shape[2]) if asked.time else True
-        is_listed &= ~_beyond_judging(seen * is_ordinary, scaled * is_ordinary, is_listed & is_ordinary)
+    _name_the_doubts(judged)
     names, columns = [*asked.modes, asked.time], [*(a.labels for a in axes), _times(asked, results[0], now)]
-    for cell in map(tuple, np.argwhere(is_listed)):
+    for cell in map(tuple, np.argwhere(judged.scores)):
         own = {name: column[row] for name, column, row in zip(names, columns, cell, strict=True)}
-        figures = (float(each[cell]) for each in (seen, expected, found))
+        figures = (float(each[cell]) for each in (judged.seen, judged.expected, judged.scores))
         anomalies.append(Anomaly({name: own[name] for name in asked.by}, *figures))
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
 
-def _beyond_judging(seen: Array, model: Array, is_far: Array) -> Array:
-    if (is_moved := only_moved(seen, model, is_far)).any():
+def _name_the_doubts(judged: Judged) -> None:
+    if judged.doubtful:
         warnings.warn(
-            f"{np.count_nonzero(is_moved):,} of the cells differ from the model while their labels' totals "
-            "do not, as with its own errors; they can be judged only where the result's input can be read",
+            f"{judged.doubtful:,} of the cells differ from the model while their labels' totals "
+            "hardly do, as with its own errors; they can be judged only where the result's input can be read",
             CellsLeftOut,
             4,
         )
-    return is_moved
-
-
-def _scores(asked: Question, seen: Array, expected: Array, model: Array | None) -> Array:
-    """`model` is the models' median, where `expected` is that of the earlier inputs."""
-
-    def against(seen: Array, expected: Array, *, excuses: bool = True) -> Array:
-        levels, of_days = day_levels(seen.sum(axis=2), expected.sum(axis=2))
-        scaled = expected * levels[:, None]
-        if not asked.time:
-            seen = seen[:, expected.any(axis=(0, 2))]
-            return scores(*(each.sum(axis=(1, 2)) for each in (seen, scaled, expected)))
-        if excuses:
-            return cell_scores(seen, expected, levels, of_days >= LEAST_DAY_SCORE)
-        return scores(seen, scaled, expected)
-
-    def of(reduced: Callable[[Array], Array]) -> Array:
-        now, before = reduced(seen), reduced(expected)
-        if model is None:
-            return against(now, before)
-        plain = against(now, before, excuses=False)
-        return checked_by_counts(against(now, reduced(model)), against(now, before), plain)
-
-    of_days = of(lambda cells: cells.sum(axis=2, keepdims=True))
-    if seen.shape[2] == 1:
-        return of_days
-    # At a quiet station no one hour of an outage stands out, so a day lends its score to its worst hour.
-    found, gaps = of(lambda cells: cells), seen - expected
-    worst = (gaps * np.sign(gaps.sum(axis=2, keepdims=True))).argmax(axis=2, keepdims=True)
-    np.put_along_axis(found, worst, np.maximum(of_days, np.take_along_axis(found, worst, 2)), 2)
-    return found
+    if judged.common:
+        warnings.warn(
+            f"{judged.common:,} of the cells have hours that fell silent, but hours as busy have come alive "
+            "at other labels, so they cannot be told from an ordinary week's",
+            CellsLeftOut,
+            4,
+        )
+    if judged.after_holidays:
+        days = ", ".join(DAY_NAMES[day] for day in judged.after_holidays)
+        warnings.warn(
+            f"the earlier period had far less on {days}, so a fall then cannot be judged, "
+            "and an outage may be missed; add an ordinary week with --baseline",
+            CellsLeftOut,
+            4,
+        )
 
 
 def _whole_days(now: Period, earlier: Sequence[Period]) -> tuple[Array, Array]:

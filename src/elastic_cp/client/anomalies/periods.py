@@ -83,6 +83,8 @@ def modelled(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, no
             week = days * result.weights @ _by_hour(result, clock.hours, "hour", HOURS_A_DAY).T
         else:
             week = spread_over_hours(days @ result.weights, now.timeline.week())
+        if clock.time != "hour-of-week":
+            hours = (days[:, None] * _within_a_day(result, clock, now.timeline)).reshape(HOURS_A_WEEK, -1)
         timeline = Timeline.of_week(week)
         wanted = now.timeline.week().any(axis=1) * calendar_scales(now.weekdays, weekdays)
         times = {HOURS_A_WEEK: hours, DAYS_A_WEEK: days, 1: wanted[None] @ days}[clock.slots]
@@ -91,6 +93,13 @@ def modelled(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, no
     cells = np.einsum(result.weights, [0], *operands, list(range(1, len(factors) + 1)), optimize=True)
     has_true_hours = clock is not None and clock.time == "hour-of-week"
     return Period(_by_day(cells, len(times)), timeline, weekdays, False, has_true_hours)
+
+
+def _within_a_day(result: ResultFolder, clock: Clock, now: Timeline) -> Array:
+    """Each component's hours, or the input's where the result has none."""
+    if clock.hours in result.exported_modes:
+        return _by_hour(result, clock.hours, "hour", HOURS_A_DAY)
+    return np.asarray(now.week().sum(axis=0)[:, None] / now.week().sum())
 
 
 def calendar_scales(now: Array, before: Array) -> Array:

@@ -21,7 +21,11 @@ class Question:
     time: str | None
     """The name in `by` that stands for the days, or for the week's hours."""
     clock: Clock | None
-    """Days are told apart wherever they can be: only they tell a holiday or a short input from an outage."""
+    """Days are told apart wherever they can be: only they tell a holiday or a short input from an outage.
+
+    So are hours, since a closure of a few is lost in its day's total.
+    """
+    is_by_hour: bool = False
 
     def check(self, result: ResultFolder) -> None:
         summary = result.summary
@@ -53,10 +57,14 @@ def question(result: ResultFolder, by: Sequence[str]) -> Question:
     if not days or not (kind := time_of(result, days)):
         check_size(sizes)
         return Question(list(by), modes, None, None)
-    slots = HOURS_A_WEEK if time == days and kind == "hour-of-week" else DAYS_A_WEEK
+    is_by_hour = time == days and kind == "hour-of-week"
+    slots = HOURS_A_WEEK if is_by_hour else DAYS_A_WEEK
     if not time and 2 * slots * math.prod(sizes) > MOST_CELLS:  # With room for new labels.
         slots = 1
     check_size([*sizes, slots] if slots > 1 else sizes)
     hours = next((mode for mode in result.exported_modes if time_of(result, mode) == "hour"), None)
+    has_hours = kind == "hour-of-week" or (hours is not None and hours not in modes)
+    if has_hours and modes and 4 * HOURS_A_WEEK * math.prod(sizes) <= MOST_CELLS:
+        slots = HOURS_A_WEEK
     clock = Clock(tuple(modes), days, kind, None if kind == "hour-of-week" else hours, slots)
-    return Question(list(by), modes, time, clock)
+    return Question(list(by), modes, time, clock, is_by_hour)

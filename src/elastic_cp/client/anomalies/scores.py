@@ -7,6 +7,7 @@ places every day, and because real counts vary more than Poisson's. Both are mea
 import bisect
 import functools
 from statistics import NormalDist
+from typing import Literal
 
 import numpy as np
 
@@ -29,6 +30,9 @@ CELLS_OF_A_ROUGH_MODEL = 20
 """With so many errors between two modes, a cell is listed only if its label's total bears it out."""
 CLOSED = 1 / 8
 """Less than this part of what was expected, day after day, is a closure and no habit."""
+
+Habits = Literal["none", "excused", "scored"]
+"""Of a guide: errors that repeat on like days. Counts have none. A model's do not add to the variation."""
 
 
 def day_levels(seen: Array, model: Array) -> tuple[Array, Array]:
@@ -53,15 +57,24 @@ def plain_scores(observed: Array, expected: Array) -> Array:
     return np.asarray(np.abs(_deviations(observed, expected, float(VARIATIONS[0]))))
 
 
-def cell_scores(seen: Array, model: Array, levels: Array, is_unusual: Array) -> Array:
+def like_days(numbers: Array) -> tuple[Array, Array]:
+    """Where the working days are among these, and where those of the weekend."""
+    return np.flatnonzero(numbers < WORKDAYS), np.flatnonzero(numbers >= WORKDAYS)
+
+
+def cell_scores(seen: Array, model: Array, levels: Array, is_unusual: Array, habits: Habits) -> Array:
     """The arrays are (labels, days, hours). Unusual days are judged apart, so as not to blunt the others."""
     found, scaled = np.zeros_like(seen), model * levels[:, None]
     judged = np.flatnonzero(model.any(axis=(0, 2)) & seen.any(axis=(0, 2)))
+
+    def usual_on(days: Array) -> Array:
+        return scaled[:, days] if habits == "none" else _usual(seen[:, days], scaled[:, days], days)
+
     if len(days := judged[~is_unusual[judged]]):
-        usual = _usual(seen[:, days], scaled[:, days], days)
-        found[:, days] = scores(seen[:, days], usual, model[:, days], scaled[:, days])
+        now, usual, guides = seen[:, days], usual_on(days), [model[:, days], scaled[:, days]]
+        found[:, days] = _outside(now, guides + [usual] * (habits == "excused"), _variation(now, usual))
     if len(days := judged[is_unusual[judged]]):
-        usual = _usual(seen[:, judged], scaled[:, judged], judged)[:, is_unusual[judged]]
+        usual = usual_on(judged)[:, is_unusual[judged]]
         # A holiday may go as any other day does, such as a Sunday.
         totals = scaled[:, days].sum(axis=(0, 2))[:, None]
         alike = (model[:, [day]] * (totals / model[:, day].sum()) for day in judged)
@@ -71,13 +84,16 @@ def cell_scores(seen: Array, model: Array, levels: Array, is_unusual: Array) -> 
 
 def scores(observed: Array, usual: Array, *guides: Array) -> Array:
     """How far each count lies outside all that might be expected. `usual` is the best guess."""
-    least, most = (functools.reduce(pick, guides, usual) for pick in (np.minimum, np.maximum))
-    nearest = np.clip(observed, least, most)
-    return np.asarray(np.abs(_deviations(observed, nearest, _variation(observed, usual))))
+    return _outside(observed, [usual, *guides], _variation(observed, usual))
+
+
+def _outside(observed: Array, guides: list[Array], variation: float) -> Array:
+    least, most = (functools.reduce(pick, guides) for pick in (np.minimum, np.maximum))
+    return np.asarray(np.abs(_deviations(observed, np.clip(observed, least, most), variation)))
 
 
 def checked_by_counts(of_model: Array, of_counts: Array, plain: Array) -> Array:
-    """One score from those against the models, and against the earlier inputs with and without any excuse.
+    """One score from those against the models, and against the counts with and without a holiday's excuse.
 
     A model is the steadier guide, but a cell that is as it was is no finding, whatever the model expects. And
     one that is far from what it was is a finding, once that count's own noise has been allowed for.
@@ -152,7 +168,7 @@ def _usual(observed: Array, expected: Array, numbers: Array) -> Array:
     """
     seen, model = observed + 0.5, expected + 0.5
     ratios, usual = seen / model, model.copy()
-    for days in (np.flatnonzero(numbers < WORKDAYS), np.flatnonzero(numbers >= WORKDAYS)):
+    for days in like_days(numbers):
         if len(days) < 2:
             continue
         habit = ratios[:, days[::-1]] if len(days) == 2 else np.median(ratios[:, days], axis=1)[:, None]
