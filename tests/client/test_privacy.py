@@ -112,6 +112,5 @@ def test_a_few_cards_are_pointed_out_whatever_the_sizes(tmp_path, cards, validat
         assert "100% of it is 3 of the cards" in Page(each.report()).text
 
 
-@pytest.mark.xfail(strict=True, reason="neither the name, the size nor the labels say that these are people")
 def test_ids_under_a_harmless_name(tmp_path):
     assert "PERSON" not in shared(result_with(tmp_path, {"fare": numbered("PERSON{}", 50)} | STOPS), tmp_path)

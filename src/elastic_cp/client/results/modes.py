@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 
 from elastic_cp.client.results import privacy
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people
+from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people, words_of
 from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time
 
@@ -37,7 +37,7 @@ def time_of(result: ResultFolder, mode: str) -> Time | None:
         return None
     if time := _certain_time(result, mode):
         return time
-    name, words = mode.lower(), privacy.words_of(mode)
+    name, words = mode.lower(), words_of(mode)
     if name == "weekday":
         is_from_0 = _largest(result, mode) < DAYS_A_WEEK and pc.min(result.labels(mode)).as_py() == 0
         return "weekday" if is_from_0 else None
@@ -146,7 +146,7 @@ def plural(result: ResultFolder, mode: str) -> str:
 
 def _phrase(mode: str) -> str:
     """`start station` for `start_station_id` and for `station_start`."""
-    noun, words = privacy.subject(mode), privacy.words_of(mode)
+    noun, words = privacy.subject(mode), words_of(mode)
     others = [word for word in words if word not in (noun, "id")]
     return " ".join([*others, noun]) if noun and "of" not in words else ""
 

@@ -1,4 +1,4 @@
-"""Words that suggest people, anywhere in the name of a mode or a column, also within a word."""
+"""What the name of a mode or a column suggests. A word for people counts anywhere, also within a word."""
 
 import re
 
@@ -9,6 +9,22 @@ _PEOPLE = (
     "mail|driver|staff|employee|agent|worker|subscri|student|pupil|patient|resident(?!ial)|citizen|visitor|"
     f"guest|owner|buyer|shopper|payer|cyclist|people|{_JOINING}|{_BIRTH}"
 )
+_EVENTS = """tap taps trip journey ride travel service operating business transaction txn event boarding
+    alighting departure arrival pickup dropoff entry exit validation checkin checkout hire rental register
+    order sale sales purchase invoice visit click log logged reading measured observed flight calendar"""
+_PLAIN_TIMES = """time times timestamp stamp ts dt datetime date dates day week month quarter year period t
+    when at on of local utc start started end ended begin stop in out id key"""
+_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_a-zA-Z]+")
+
+
+def words_of(name: str) -> list[str]:
+    return [word.lower() for word in _WORD.findall(name)]
+
+
+def speaks_of_events(name: str) -> bool:
+    """Of a column of times: it names an event, or nothing but a time."""
+    words = set(words_of(name))
+    return not words.isdisjoint(_EVENTS.split()) or words.issubset(_PLAIN_TIMES.split())
 
 
 def speaks_of_people(name: str) -> bool:

@@ -4,13 +4,14 @@ A size can hide a mode, and never shows one: a small network has more stops than
 like eight fares.
 """
 
-import re
-
+import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people
+from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people, words_of
 from elastic_cp.tensor.arrays import is_text
+from elastic_cp.tensor.calendar import days_of
 from elastic_cp.tensor.factor_files import LABEL
 
 TIMES = "time hour hr minute day weekday dow date week month quarter season year period"
@@ -18,12 +19,13 @@ PLACES = """station stop halt platform gate terminal dock pier airport origin de
     borough city region country line route"""
 KINDS = "fare tariff product category class type kind direction channel"
 
-MOST_KINDS = 200
+MOST_KINDS, MOST_NUMBERED_KINDS = 200, 20
+LEAST_TWINS = 20
+LABELS_LOOKED_AT = 10_000
 
 _SORTS = "category class type kind"
 """Sorts of people are not people."""
 _QUALIFIERS = "id name code number no nr num key label index idx in out on off from to start end"
-_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_a-zA-Z]+")
 _CONTACTS = (
     r"[^\s@]@[^\s@]+\.\w",
     r"\+\d[\d ()./-]{6,}",
@@ -35,10 +37,10 @@ _CONTACTS = (
 )
 """E-mail; telephone numbers with a plus, with a trunk zero, and in threes; IPv4; IPv6; and MAC."""
 _CONTACT = "|".join(f"(?:{pattern})" for pattern in _CONTACTS)
-
-
-def words_of(mode: str) -> list[str]:
-    return [word.lower() for word in _WORD.findall(mode)]
+_KEY = r"(?i)[0-9a-f]{16}|[0-9a-f]{8}-[0-9a-f]{4}-|^[a-z0-9+/_-]{20,}=+$"
+"""Hashes, UUIDs and base64."""
+_LONG_NUMBER = r"^\D{0,4}(\d[ -]?){10,}$"
+"""As of a card or a telephone."""
 
 
 def subject(mode: str) -> str:
@@ -58,17 +60,54 @@ def why_hidden(result: ResultFolder, mode: str) -> str | None:
     if mode not in result.exported_modes:
         return "the result does not hold them"
     column, part = result.summary.made_from(mode)
-    # The hours of `card_tap_time` name nobody, but the dates of `customer_since` may.
-    is_personal = speaks_of_people(column) if part == "date" else bool(part) and speaks_of_birth(column)
-    if is_personal or _is_named_like_people(result, mode):
+    if (part and speaks_of_birth(column)) or _is_named_like_people(result, mode):
         return "they may stand for people"
+    if part not in (None, "date"):  # The hours of `card_tap_time` name nobody.
+        return None
     earlier = result.previous_factor(mode)
-    for labels in (result.labels(mode), *([earlier[LABEL]] if earlier else [])):
+    for labels in (result.labels(mode), *([earlier[LABEL].combine_chunks()] if earlier else [])):
         if is_text(labels.type) and pc.any(pc.match_substring_regex(labels, _CONTACT)).as_py():
             return "some look like people's addresses"
-        if is_among(mode, KINDS) and len(labels) > MOST_KINDS:
+        if (days := days_of(labels)) is not None or part:
+            if days is None or result.summary.may_be_peoples_dates(mode, days.tolist()):
+                return "they may be people's dates"
+        elif _look_like_ids(mode, labels):
             return "they may stand for people"
-    return None
+    return "they may stand for people" if _is_a_twin_of_people(result, mode) else None
+
+
+def _look_like_ids(mode: str, labels: pa.Array) -> bool:
+    """Under a name that says otherwise."""
+    if is_among(mode, KINDS) and len(labels) > MOST_KINDS:
+        return True
+    if not (is_text(labels.type) or pa.types.is_integer(labels.type)):
+        return False
+    texts = labels[:LABELS_LOOKED_AT].cast(pa.large_string())
+    pattern = _KEY if is_among(mode, TIMES) else f"{_KEY}|{_LONG_NUMBER}"
+    if 2 * len(texts.filter(pc.match_substring_regex(texts, pattern))) > len(texts):
+        return True
+    stems = pc.replace_substring_regex(texts.filter(pc.match_substring_regex(texts, r"\d")), r"\d+", "")
+    return any(
+        each["counts"] > MOST_NUMBERED_KINDS and (is_among(mode, KINDS) or speaks_of_people(each["values"]))
+        for each in pc.value_counts(stems).to_pylist()
+    )
+
+
+def _is_a_twin_of_people(result: ResultFolder, mode: str) -> bool:
+    """It has one label for each person: as many, and with the same totals where those can be told."""
+
+    def totals(mode: str) -> np.ndarray:
+        return np.sort(result.matrix(mode) @ result.weights)
+
+    def is_twin(other: str) -> bool:
+        if not result.summary.has_counts or other not in result.exported_modes:
+            return True
+        return bool(np.abs(totals(other) - totals(mode)).sum() <= 0.02 * result.weights.sum())
+
+    if (size := _size(result, mode)) < LEAST_TWINS or result.summary.made_from(mode)[1]:
+        return False
+    alike = (other for other in result.modes if _size(result, other) == size)
+    return any(_is_named_like_people(result, other) and is_twin(other) for other in alike)
 
 
 def _is_named_like_people(result: ResultFolder, mode: str) -> bool:
@@ -82,9 +121,11 @@ def _size(result: ResultFolder, mode: str) -> int:
 
 
 def maybe_people(result: ResultFolder) -> list[str]:
-    """Longest first."""
-    modes = [mode for mode in result.modes if _is_named_like_people(result, mode)]
-    return sorted(modes, key=lambda mode: -_size(result, mode))
+    """Longest first, and those that only their labels give away last."""
+    modes = sorted(result.modes, key=lambda mode: -_size(result, mode))
+    named = [mode for mode in modes if _is_named_like_people(result, mode)]
+    others = (mode for mode in modes if mode not in named and mode in result.exported_modes)
+    return named + [mode for mode in others if _look_like_ids(mode, result.labels(mode))]
 
 
 def people_in(result: ResultFolder) -> str | None:

@@ -9,8 +9,9 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from elastic_cp.client.results.dates import may_be_peoples
 from elastic_cp.client.results.layout import SUMMARY
-from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people
+from elastic_cp.client.results.names import speaks_of_birth
 from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
@@ -219,6 +220,11 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
                 return column, time
         return mode, None
 
+    def may_be_peoples_dates(self, mode: str, days: Collection[int]) -> bool:
+        column = self.made_from(mode)[0]
+        parts = {part for own, part in map(self.made_from, self.modes) if own == column}
+        return may_be_peoples(column, days, has_hours=not parts.isdisjoint(("hour", "hour-of-week")))
+
     def without_dates_of(self, modes: Collection[str]) -> "Summary":
         """`dates` are those of one mode's column. They go with that mode, and if they may be people's."""
 
@@ -228,8 +234,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             return mode == self.dated_by if self.dated_by else has_as_many or bool(self.made_from(mode)[1])
 
         def is_private(mode: str) -> bool:
-            column, part = self.made_from(mode)
-            return mode in modes or (part not in (None, "date") and speaks_of_people(column))
+            is_part = self.made_from(mode)[1] not in (None, "date")
+            days = [date.toordinal() for date in self.dates]
+            return mode in modes or (is_part and self.may_be_peoples_dates(mode, days))
 
         if not any(may_give(mode) and is_private(mode) for mode in self.modes):
             return self

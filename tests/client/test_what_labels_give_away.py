@@ -1,0 +1,88 @@
+"""Dates and ids are kept back by what they are, under a name that is harmless or in another language."""
+
+import datetime
+import hashlib
+import uuid
+
+import numpy as np
+import pytest
+
+from tests.client.handmade import random_matrices, write_result
+from tests.client.test_privacy import STOPS, WEIGHTS, result_with, shared
+from tests.client.test_report import numbered
+
+
+def dates(days):
+    return [datetime.date(1975, 1, 6) + datetime.timedelta(int(day)) for day in sorted(days)]
+
+
+SCATTERED = dates(np.random.default_rng(0).choice(360, 60, replace=False))
+
+
+def dated_by(folder, column, parts, days):
+    labels = {part: days if part == "date" else list(range(7)) for part in parts}
+    modes = [*(f"{column}:{part}" for part in parts), "station"]
+    options = {"rank": 2, "loss": "poisson", "method": "elastic", "modes": modes}
+    return result_with(folder, labels | STOPS, options=options, dates=days, dated_by=parts[0])
+
+
+@pytest.mark.parametrize("part", ["date", "weekday"])
+@pytest.mark.parametrize("column", ["Geburtsdatum", "fecha_alta", "生年月日", "expiry_date"])
+def test_dates_that_no_name_calls_events_are_kept_back(tmp_path, column, part):
+    assert "1975-" not in shared(dated_by(tmp_path, column, [part], dates(range(50))), tmp_path)
+
+
+@pytest.mark.parametrize("days", [SCATTERED, dates(range(0, 9000, 3))])
+@pytest.mark.parametrize("parts", [["date"], ["weekday"], ["hour-of-week"], ["date", "hour"]])
+def test_dates_that_are_no_period_are_kept_back_under_any_name(tmp_path, parts, days):
+    assert "1975-" not in shared(dated_by(tmp_path, "start_date", parts, days), tmp_path)
+
+
+@pytest.mark.parametrize("written", [lambda day: day, str, lambda day: int(f"{day:%Y%m%d}")])
+def test_so_are_such_labels_that_were_not_read_as_times(tmp_path, written):
+    result = result_with(tmp_path, {"date": list(map(written, SCATTERED))} | STOPS)
+    assert str(written(SCATTERED[5])) not in shared(result, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("column", "parts", "days"),
+    [
+        ("Zeitstempel", ["hour-of-week"], range(7)),
+        ("Zeitstempel", ["date", "hour"], range(31)),
+        ("started_at", ["date"], [-1800, *range(365)]),
+        ("time", ["weekday"], [-1800, 0, 1, 2, 4, 5, 6, 900]),
+        ("tpep_pickup_datetime", ["date"], [day for day in range(365) if day % 7 < 5 and day % 50]),
+        ("month", ["date"], [round(30.4 * month) for month in range(36)]),
+    ],
+)
+def test_the_dates_of_a_period_are_shown(tmp_path, column, parts, days):
+    result = dated_by(tmp_path, column, parts, dates(days))
+    assert result.hidden_modes() == {} and result.strip(tmp_path / "stripped").summary.dates == dates(days)
+
+
+IDS = {
+    "hashes": [hashlib.sha256(bytes([number])).hexdigest()[:20] for number in range(30)],
+    "uuids": [str(uuid.uuid5(uuid.NAMESPACE_OID, str(number))) for number in range(30)],
+    "telephones": [447700900000 + 7 * number for number in range(30)],
+    "named": numbered("card-{}x", 30),
+}
+
+
+@pytest.mark.parametrize("form", IDS)
+@pytest.mark.parametrize("mode", ["origin", "fare"])
+def test_ids_are_kept_back_by_their_form(tmp_path, mode, form):
+    text = shared(result_with(tmp_path, {mode: IDS[form]} | STOPS), tmp_path)
+    assert not any(str(label) in text for label in IDS[form])
+
+
+@pytest.mark.parametrize("is_twin", [True, False])
+def test_a_mode_with_one_label_for_each_person_is_kept_back(tmp_path, is_twin):
+    labels = {"card": numbered("A{}", 40), "gate": numbered("B{}", 40)} | STOPS
+    cards, gates, stops = random_matrices(labels, 2)
+    result = write_result(tmp_path, labels, [cards, cards[::-1] if is_twin else gates, stops], WEIGHTS)
+    assert ("gate" in result.hidden_modes()) == is_twin
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a result does not say who has which label")
+def test_cards_that_are_numbered_and_named_as_stations_are(tmp_path):
+    assert "origin" in result_with(tmp_path, {"origin": list(range(5000, 5050))} | STOPS).hidden_modes()
