@@ -22,6 +22,7 @@ from elastic_cp.model.block import Array
 
 DAY_NAMES = ("Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday")
 DAYS_A_WEEK, HOURS_A_DAY = len(DAY_NAMES), 24
+WORKDAYS = 5
 HOURS_A_WEEK = DAYS_A_WEEK * HOURS_A_DAY
 EPOCH = date(1970, 1, 1)
 
@@ -38,6 +39,11 @@ UNREAD_DATES = "date"
 
 DayHours = tuple[tuple[int, int], ...]
 """Days in order, each with a bit for every hour that has rows."""
+WeekdayHours = tuple[tuple[int, int], ...]
+"""From Monday, as such bits: the hours that all its dates have, and those that a cut may have taken.
+
+The second are those of a weekday's only date that lie beyond the input's end, and that like days all have.
+"""
 
 
 def days_of(labels: pa.Array) -> Array | None:
@@ -87,23 +93,60 @@ def slight_days(days: DayHours) -> tuple[int, ...]:
 
 
 def partial_days(days: DayHours) -> tuple[int, ...]:
-    """The first and the last, if the input is cut within them, so that they count as neither 0 nor 1.
+    """The first and the last, if the input has only a part of them, so that they count as neither 0 nor 1.
 
-    Such a day has some daytime, and beyond the cut lacks hours that its weekday's other dates all have.
+    Such a day has some daytime, and lacks hours that its weekday's other dates all have: beyond the cut, or
+    anywhere if the like days all have them too.
     """
-    if not days or _ends_complete(days):
-        return ()
-    (first, opening), (last, closing) = days[0], days[-1]
-    ends = (first, opening, (opening & -opening) - 1), (last, closing, -1 << closing.bit_length())
-    slight, partial = set(slight_days(days)), []
-    for day, hours, beyond in ends:
-        others = [
-            own for each, own in days if each != day and not (each - day) % DAYS_A_WEEK and each not in slight
-        ]
-        lacking = functools.reduce(operator.and_, others, beyond & _DAYTIME) if others else 0
-        if (hours & _DAYTIME).bit_count() > 1 and lacking.bit_count() >= _LEAST_HOURS_CUT:
+    partial = []
+    for day, hours, beyond in _ends(days):
+        own, like = _others(days, day)
+        lacking = _in_all(own) & (beyond | (~hours & _in_all(like))) & _DAYTIME
+        if lacking.bit_count() >= _LEAST_HOURS_CUT:
             partial.append(day)
     return tuple(partial)
+
+
+def weekday_hours(days: DayHours) -> WeekdayHours:
+    slight, found = set(slight_days(days)), []
+    lacking = {day: beyond & _in_all(_others(days, day)[1] or [_DAYTIME]) for day, _, beyond in _ends(days)}
+    for weekday in range(DAYS_A_WEEK if days else 0):
+        own = {day: hours for day, hours in days if _weekday(day) == weekday and day not in slight}
+        found.append((_in_all(list(own.values())), lacking.get(min(own), 0) if len(own) == 1 else 0))
+    return tuple(found)
+
+
+def is_cut(own: WeekdayHours, other: WeekdayHours) -> bool:
+    """Within its only date of a weekday. Short service looks the same, unless `other` period has none."""
+    usual = [hours for hours, _ in other] or [_DAYTIME] * DAYS_A_WEEK
+    pairs = zip(own, usual, strict=False)
+    return any((lacking & hours & _DAYTIME).bit_count() >= _LEAST_HOURS_CUT for (_, lacking), hours in pairs)
+
+
+def _ends(days: DayHours) -> list[tuple[int, int, int]]:
+    """The first day and the last, if they have some daytime, with their hours and those beyond them."""
+    if not days or _ends_complete(days):
+        return []
+    (first, opening), (last, closing) = days[0], days[-1]
+    ends = (first, opening, (opening & -opening) - 1), (last, closing, -1 << closing.bit_length())
+    return [end for end in ends if (end[1] & _DAYTIME).bit_count() > 1]
+
+
+def _others(days: DayHours, day: int) -> tuple[list[int], list[int]]:
+    """The hours of its weekday's other dates, and of all other working days or days of the weekend."""
+    apart = {day, *slight_days(days)}
+    others = [(_weekday(each), hours) for each, hours in days if each not in apart]
+    own = _weekday(day)
+    like = [hours for weekday, hours in others if (weekday < WORKDAYS) == (own < WORKDAYS)]
+    return [hours for weekday, hours in others if weekday == own], like
+
+
+def _in_all(hours: list[int]) -> int:
+    return functools.reduce(operator.and_, hours) if hours else 0
+
+
+def _weekday(day: int) -> int:
+    return (day + EPOCH.weekday()) % DAYS_A_WEEK
 
 
 def _ends_complete(days: DayHours) -> bool:

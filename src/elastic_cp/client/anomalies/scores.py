@@ -12,8 +12,9 @@ from typing import Literal
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.calendar import WORKDAYS
 
-DAYS, WORKDAYS = 7, 5
+DAYS = 7
 LEAST_SCORE, LEAST_DAY_SCORE = 5.0, 4.0
 """A cell's score has the model's errors in its tails. A day's total is fitted exactly."""
 FALSE_ALARMS = 0.01

@@ -113,7 +113,12 @@ def _is_a_twin_of_people(result: ResultFolder, mode: str) -> bool:
 def _is_named_like_people(result: ResultFolder, mode: str) -> bool:
     if is_among(mode, KINDS) and _size(result, mode) > MOST_KINDS:
         return True
-    return not is_among(mode, *([_SORTS] if speaks_of_people(mode) else [TIMES, PLACES, KINDS]))
+    return not is_harmless(mode)
+
+
+def is_harmless(mode: str) -> bool:
+    """As far as its name tells."""
+    return is_among(mode, *([_SORTS] if speaks_of_people(mode) else [TIMES, PLACES, KINDS]))
 
 
 def _size(result: ResultFolder, mode: str) -> int:
