@@ -146,8 +146,9 @@ def test_cards_are_assigned_by_the_weekdays_of_new_dates_and_lose_no_count(clust
     assert cards[["c0", "c1"]].to_numpy() == pytest.approx(42 * np.eye(2), abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="a new pattern has no column among the earlier ones")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new pattern has no column in `changes`")
 def test_a_new_patterns_taps_are_not_credited_to_an_earlier_one(cluster):
+    """The counts add up to the input's, so it fails whatever the fits are."""
     rows = later(taps())
     nights = rows["time"].min().normalize() + pd.to_timedelta(np.arange(6000) % 7 * 24 + 2, "h")
     new = rows[:6000].assign(card=1000 + np.arange(6000) % 100, station="Stop 00", time=nights)

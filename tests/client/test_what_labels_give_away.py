@@ -5,8 +5,10 @@ import hashlib
 import uuid
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
+from elastic_cp import inspect
 from tests.client.handmade import random_matrices, write_result
 from tests.client.test_privacy import STOPS, WEIGHTS, result_with, shared
 from tests.client.test_report import numbered
@@ -86,3 +88,8 @@ def test_a_mode_with_one_label_for_each_person_is_kept_back(tmp_path, is_twin):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a result does not say who has which label")
 def test_cards_that_are_numbered_and_named_as_stations_are(tmp_path):
     assert "origin" in result_with(tmp_path, {"origin": list(range(5000, 5050))} | STOPS).hidden_modes()
+
+
+def test_inspect_shows_no_card_where_there_are_more_stops_than_cards():
+    rows = pa.table({"card": numbered("P{}", 5) * 8, "station": numbered("S{}", 40)})
+    assert [mode.busiest for mode in inspect(rows, 2, modes=["card", "station"]).modes] == [(), ()]

@@ -5,13 +5,14 @@ Where the periods have other numbers of some weekday, the earlier amounts are fi
 """
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
+from elastic_cp.client.pages import misfit
 from elastic_cp.client.pages.coverage import period
 from elastic_cp.client.pages.periods import Periods, periods
-from elastic_cp.client.results.comparison import Comparison
+from elastic_cp.client.results.comparison import Comparison, compare
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import mode_of_days, named, plural
 from elastic_cp.client.results.summary import Summary
@@ -31,6 +32,12 @@ class Change:
     now: float
     before: float
     standard_error: float = 0.0
+    scale: float = 1.0
+    """What the earlier count was multiplied by, and its noise with it."""
+
+    @property
+    def matters(self) -> bool:
+        return bool(_matters(self.now, self.before, self.scale, self.standard_error))
 
     @property
     def by(self) -> float:
@@ -64,6 +71,10 @@ class Changes:
     """It is the inputs' own, and no sum of weights."""
     periods: Periods
     by_component: dict[str, float]
+    doubtful: list[str]
+    """The components whose change may come of a new pattern, or of the calendar. They have no figure."""
+    unexplained: float
+    """The counts that fit no earlier pattern, at the least."""
     groups: list[Group]
     """The one with the largest change first."""
     turnover: list[Turnover]
@@ -85,11 +96,17 @@ def changes(result: ResultFolder, shown: Summary, compared: Sequence[Comparison]
     ]
     total, groups, uncompared = None, [], dict(nouns)
     totals = summary.total or now.sum(), origin.total or before.sum()
-    if counted := [
-        Change(result.components[c.component], c.after, c.before * growth[c.component], c.standard_error)
+    counted = [
+        Change(name, c.after, c.before * scale, c.standard_error, scale)
         for c in summary.changes
-    ]:
-        groups.append(Group("Components", _largest(counted), True, days.is_scaled))
+        for name, scale in [(result.components[c.component], growth[c.component])]
+    ]
+    doubtful, new = _doubts(result, compared, days, counted) if counted else ([], 0.0)
+    counted = [each for each in counted if each.name not in doubtful]
+    if counted:
+        groups.append(
+            Group("Other components" if doubtful else "Components", _largest(counted), True, days.is_scaled)
+        )
     if summary.has_counts and origin.has_counts:
         total = Change("", *totals)
         for mode in compared:
@@ -98,7 +115,7 @@ def changes(result: ResultFolder, shown: Summary, compared: Sequence[Comparison]
             elif mode.are_all_new:
                 continue
             else:
-                found = _by_label(mode, mode.now @ now, mode.before @ (before * growth))
+                found = _by_label(mode, mode.now @ now, mode.before @ (before * growth), mode.before @ before)
                 groups.append(Group(_capital(nouns[mode.mode]), found, is_scaled=days.is_scaled))
             del uncompared[mode.mode]
     return Changes(
@@ -106,10 +123,12 @@ def changes(result: ResultFolder, shown: Summary, compared: Sequence[Comparison]
         None not in (summary.total, origin.total),
         days,
         {each.name: each.by for each in counted},
+        doubtful,
+        new,
         sorted((each for each in groups if each.changes), key=lambda each: -abs(each.changes[0].by)),
         turnover,
         [each.heading[0].lower() + each.heading[1:] for each in groups],
-        [*["components"] * (not counted), *uncompared.values()],
+        [*["components"] * (not summary.changes), *uncompared.values()],
         period(origin.dates),
     )
 
@@ -119,35 +138,59 @@ def _capital(noun: str) -> str:
     return noun[0].upper() + noun[1:]
 
 
-def _by_label(mode: Comparison, now: Array, before: Array) -> list[Change]:
-    rows = np.flatnonzero(_matters(now, before))
+def _doubts(
+    result: ResultFolder, compared: Sequence[Comparison], days: Periods, counted: list[Change]
+) -> tuple[list[str], float]:
+    of_days, (before, after) = mode_of_days(result), np.array([(c.before, c.now) for c in counted]).T
+    new = misfit.unexplained(compared, of_days, days, (result.weights, before, after))
+    shifts = misfit.calendar_shifts(compare(result, of_days) if of_days else None, days, result.rank) * before
+    doubtful = []
+    for each, shift in zip(counted, shifts, strict=True):
+        least = np.clip(each.before, each.now - shift - misfit.HIDDEN_PART * new, each.now + shift)
+        if each.matters and not replace(each, now=float(least)).matters:
+            doubtful.append(each.name)
+    return doubtful, new
+
+
+def _by_label(mode: Comparison, now: Array, before: Array, unscaled: Array) -> list[Change]:
+    rows = np.flatnonzero(_matters(now, before, _ratios(before, unscaled)))
     rows = rows[np.argsort(-np.abs(now - before)[rows])[:MOST_OF_A_KIND]]
     return [Change(named(mode.name(row), mode.mode), now[row], before[row]) for row in rows.tolist()]
 
 
 def _by_time(mode: Comparison, hours: Array, now: Array, before: Array, days: Periods) -> Iterator[Group]:
     weekdays = hours // HOURS_A_DAY % DAYS_A_WEEK
-    amounts = now, before * (days.now / days.before)[weekdays] if days.is_scaled else before
-    found = _largest(list(map(Change, DAY_NAMES, *(np.bincount(weekdays, a, DAYS_A_WEEK) for a in amounts))))
-    if days.is_scaled:
-        counts = dict(zip(DAY_NAMES, days.now, strict=True))
-        found = [Change(f"A {c.name}", c.now / counts[c.name], c.before / counts[c.name]) for c in found]
+    amounts = now, before * (days.now / days.before)[weekdays] if days.is_scaled else before, before
+
+    def largest(names: Sequence[str], places: Array) -> list[Change]:
+        now, before, unscaled = (np.bincount(places, each, len(names)) for each in amounts)
+        figures = zip(names, now, before, _ratios(before, unscaled), strict=True)
+        return _largest([Change(name, own, old, scale=scale) for name, own, old, scale in figures])
+
+    def for_one_date(change: Change) -> Change:
+        """A weekday that one period lacks keeps its sum."""
+        count = days.now[DAY_NAMES.index(change.name)]
+        is_in_both = days.is_scaled and min(change.now, change.before) >= 0.5
+        return Change(f"A {change.name}", change.now / count, change.before / count) if is_in_both else change
+
     if days.are_countable:
-        yield Group("Days", found)
+        yield Group("Days", list(map(for_one_date, largest(DAY_NAMES, weekdays))))
     if mode.time == "hour-of-week":
         names = [f"The hour from {hour:02d}:00" for hour in range(HOURS_A_DAY)]
-        sums = (np.bincount(hours % HOURS_A_DAY, each, HOURS_A_DAY) for each in amounts)
-        yield Group("Hours of the day", _largest(list(map(Change, names, *sums))), is_scaled=days.is_scaled)
+        yield Group("Hours of the day", largest(names, hours % HOURS_A_DAY), is_scaled=days.is_scaled)
 
 
-def _matters(now: Array | float, before: Array | float, standard_error: float = 0.0) -> Array:
-    noise = LEAST_DEVIATIONS * np.sqrt(now + before + standard_error**2)
+def _ratios(scaled: Array, unscaled: Array) -> Array:
+    return np.asarray(np.divide(scaled, unscaled, out=np.ones(len(scaled)), where=unscaled > 0))
+
+
+def _matters(now: Array | float, before: Array | float, scale: Array | float, error: float = 0.0) -> Array:
+    noise = LEAST_DEVIATIONS * np.sqrt(now + before * scale + error**2)
     return np.asarray(np.abs(now - before) > np.maximum(LEAST_CHANGE * before, noise))
 
 
 def _largest(found: list[Change]) -> list[Change]:
-    found = [each for each in found if _matters(each.now, each.before, each.standard_error)]
-    return sorted(found, key=lambda each: -abs(each.by))[:MOST_OF_A_KIND]
+    return sorted((each for each in found if each.matters), key=lambda each: -abs(each.by))[:MOST_OF_A_KIND]
 
 
 def _turnover(mode: Comparison, noun: str, weights: Array, old_weights: Array) -> Iterator[Turnover]:

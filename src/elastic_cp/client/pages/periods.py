@@ -43,6 +43,8 @@ def periods(result: ResultFolder, shown: Summary) -> Periods:
     if (
         summary.may_be_cut
         or origin.may_be_cut
+        or calendar.is_cut(summary.weekday_hours, origin.weekday_hours)
+        or calendar.is_cut(origin.weekday_hours, summary.weekday_hours)
         or (not origin.weekdays and may_end_within_a_day(origin.dates))
     ):
         return Periods(np.ones(DAYS_A_WEEK), np.ones(DAYS_A_WEEK), None, are_countable=False)

@@ -16,7 +16,7 @@ from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
-from elastic_cp.tensor.calendar import TIMES, Time
+from elastic_cp.tensor.calendar import TIMES, Time, WeekdayHours
 from elastic_cp.tensor.source import DateOrder, InputOptions
 
 FORMAT = 2
@@ -111,6 +111,7 @@ class Origin(msgspec.Struct, frozen=True):
     """How many Mondays, Tuesdays and so on it had. Empty where that was not recorded."""
     may_be_cut: bool = False
     """It may have had only a part of some day, so that `weekdays` is not certain."""
+    weekday_hours: WeekdayHours = ()
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -175,6 +176,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     slight_dates: list[datetime.date] = []
     has_partial_days: bool = False
     weekday_counts: list[int] = []
+    weekday_hours: WeekdayHours = ()
     unused_labels: dict[str, list[int]] = {}
     spread: dict[str, Spread] = {}
     similarities: list[float] = []
@@ -240,9 +242,17 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
 
         if not any(may_give(mode) and is_private(mode) for mode in self.modes):
             return self
-        origin = self.warm_start and replace(self.warm_start, dates=[], weekdays=[], may_be_cut=False)
+        origin = self.warm_start and replace(
+            self.warm_start, dates=[], weekdays=[], may_be_cut=False, weekday_hours=()
+        )
         return replace(
-            self, dates=[], slight_dates=[], has_partial_days=False, weekday_counts=[], warm_start=origin
+            self,
+            dates=[],
+            slight_dates=[],
+            has_partial_days=False,
+            weekday_counts=[],
+            weekday_hours=(),
+            warm_start=origin,
         )
 
     def without(self, omit: Collection[str]) -> "Summary":
@@ -259,7 +269,11 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             # The mode's rows cannot be compared without the number of each weekday, which names no date.
             origin = self.warm_start and replace(self.warm_start, dates=[])
             summary = replace(
-                summary, weekday_counts=self.weekdays, has_partial_days=self.may_be_cut, warm_start=origin
+                summary,
+                weekday_counts=self.weekdays,
+                weekday_hours=self.weekday_hours,
+                has_partial_days=self.may_be_cut,
+                warm_start=origin,
             )
         return replace(
             summary,

@@ -1,0 +1,57 @@
+"""How far a count in an earlier pattern may be from what that pattern really had.
+
+The nodes divide every count among the earlier patterns, held fixed. That misleads in two ways:
+- A new pattern's counts go to those most like it. They show as labels with more than the patterns explain.
+- Under another calendar a pattern's days have other shares, so counts pass between patterns.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.client.pages.periods import Periods
+from elastic_cp.client.results.comparison import Comparison
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY
+
+LEAST_EXCESS, LEAST_DEVIATIONS = 0.25, 5.0
+"""Of what a label's patterns explain, and of Poisson noise."""
+HIDDEN_PART = 2
+"""The patterns that took a new one's counts explain some of them, so it may be this many times the excess."""
+
+
+def unexplained(
+    compared: Sequence[Comparison], of_days: str | None, days: Periods, counts: tuple[Array, Array, Array]
+) -> float:
+    """The least that a new pattern has. `counts`: the weights, and the earlier patterns' then and now."""
+    weights, before, after = counts
+    excesses = [0.0]
+    for mode in compared:
+        rows, hours = mode.before.astype(np.float64), mode.hours() if mode.mode == of_days else None
+        if hours is not None:
+            rows = _under(days, rows, hours)
+        elif mode.are_all_new:
+            continue
+        amounts = [mode.now @ weights, rows @ after, rows @ before]
+        views = [np.arange(len(rows)) if hours is None else hours % (DAYS_A_WEEK * HOURS_A_DAY)]
+        if hours is not None and mode.time == "hour-of-week":
+            views.append(hours % HOURS_A_DAY)
+        for places in views:
+            now, *usual = (np.bincount(places, each) for each in amounts)
+            most = np.maximum(*usual)  # On a holiday the other days have more than the patterns explain.
+            noise = np.sqrt(now + most * max(1, after.sum() / before.sum(), *days.now / days.before))
+            is_excess = now - most > np.maximum(LEAST_EXCESS * most, LEAST_DEVIATIONS * noise)
+            excesses.append((now - most)[is_excess].sum())
+    return float(max(excesses))
+
+
+def calendar_shifts(mode: Comparison | None, days: Periods, rank: int) -> Array:
+    """By earlier component, the share of its counts that the calendar moves to other weekdays."""
+    if mode is None or (hours := mode.hours()) is None:
+        return np.zeros(rank)
+    return np.asarray(np.abs(_under(days, mode.before, hours) - mode.before).sum(axis=0) / 2)
+
+
+def _under(days: Periods, rows: Array, hours: Array) -> Array:
+    scaled = rows * (days.now / days.before)[hours // HOURS_A_DAY % DAYS_A_WEEK, None]
+    return np.asarray(scaled / np.maximum(scaled.sum(axis=0), np.finfo(np.float32).tiny))

@@ -1,0 +1,68 @@
+"""A warm report gives no figure that a new pattern, the calendar or scaled noise may have made."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from elastic_cp.client.results.summary import Change, Origin
+from tests.cli.travellers import text_of, what_changed
+from tests.client.handmade import write_result
+
+HOURS = np.arange(168)
+LABELS = {"card": list("abcd"), "station": ["North", "South", "Zoo"], "hour-of-week": HOURS.tolist()}
+STATIONS = np.array([[0.7, 0.29, 0.01], [0.29, 0.7, 0.01]]).T
+TIMES = np.stack([np.isin(HOURS % 24, range(6, 10)), np.isin(HOURS % 24, range(15, 20))], axis=1)
+BEFORE = np.array([20_000.0, 20_000.0])
+
+
+def warm(folder, after, stations=STATIONS, times=TIMES, weekdays=(1,) * 7, weights=None):
+    """The nodes counted `after` in the earlier patterns, which were of one week."""
+    origin = Origin("", "a", 1, BEFORE.tolist(), total=40_000.0, weekdays=[1] * 7)
+    result = write_result(
+        folder,
+        LABELS,
+        [np.full((4, 2), 0.25), stations, times / times.sum(axis=0)],
+        list(map(float, weights or after)),
+        warm_start=origin,
+        total=float(sum(after)),
+        weekday_counts=list(weekdays),
+        changes=[Change(number, 20_000.0, float(count)) for number, count in enumerate(after)],
+    )
+    (folder / "previous").mkdir()
+    for mode, rows in (("station", STATIONS), ("hour-of-week", TIMES / TIMES.sum(axis=0))):
+        table = pa.table({"label": LABELS[mode], "c0": rows[:, 0], "c1": rows[:, 1]})
+        pq.write_table(table, folder / "previous" / f"{mode}.parquet")
+    return result
+
+
+def test_a_new_patterns_counts_are_not_shown_as_an_earlier_ones_rise(tmp_path):
+    times = TIMES / TIMES.sum(axis=0) * BEFORE
+    times[HOURS % 24 == 2, 0] = 6000 / 7
+    result = warm(tmp_path, [26_000, 20_000], times=times)
+    opening = what_changed(result)
+    assert "The change of c0 cannot be told. At least 6,000 taps fit none" in opening
+    assert "earlier pattern, has" not in opening and "as it was has" not in opening
+    assert "+6,000" not in text_of(result)
+
+
+@pytest.mark.parametrize("after", [26_000, 14_000])
+def test_a_pattern_that_has_grown_or_shrunk_as_a_whole_keeps_its_figure(tmp_path, after):
+    opening = what_changed(warm(tmp_path, [after, 20_000]))
+    assert "in its earlier pattern, has 6,000" in opening and "cannot be told" not in opening
+
+
+def test_what_another_calendar_moves_between_patterns_is_no_change(tmp_path):
+    weekdays = [2, 2, 2, 1, 1, 1, 1]
+    times, usual = TIMES * np.repeat(weekdays, 24)[:, None], 20_000 * 10 / 7
+    result = warm(tmp_path, [usual + 3000, usual - 3000], times=times, weekdays=weekdays, weights=[usual] * 2)
+    opening = what_changed(result)
+    assert "c0, c1 cannot be told" in opening and "than the calendar gives" not in opening
+
+
+@pytest.mark.parametrize(("share", "is_listed"), [(0.0115, False), (0.014, True)])
+def test_an_earlier_counts_noise_is_scaled_with_it(tmp_path, share, is_listed):
+    """The zoo had 400 taps, so 15% is three of its deviations, however many weeks follow."""
+    stations = STATIONS + np.array([[0.01 - share], [0], [share - 0.01]])
+    opening = what_changed(warm(tmp_path, [260_000, 260_000], stations, weekdays=[13] * 7))
+    assert ("Zoo has" in opening) == is_listed
