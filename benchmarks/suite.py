@@ -85,10 +85,27 @@ def few_busy(rng) -> Drawn:
     return taps(rng, expected, [stations / stations.sum(axis=0), hours])
 
 
-def table(rng, rank, contrast) -> Drawn:
-    """Dense, with counts near 100,000. The patterns differ by about `contrast`."""
+def giant(rng) -> Drawn:
+    """One more rider has a pattern of its own, and 1,000 times the taps of all the others."""
+    truth = [
+        np.vstack([50 * rng.dirichlet(np.full(6, 0.1), 2000), np.zeros(6)]),
+        *columns(rng, (40, 24), 7, 0.3),
+    ]
+    truth[0] = np.column_stack([truth[0], np.r_[np.zeros(2000), 1e8]])
+    return _of_array(truth, rng.poisson(planted.full(truth)))
+
+
+def mixed_units(rng) -> Drawn:
+    """Three labels of a shared mode are in a unit of a million."""
+    truth, data = planted.planted("huber", (600, 15, 10), 4, seed=rng.integers(2**32))
+    units = np.where(np.arange(10) < 3, 1e6, 1)
+    return _of_array([*truth[:2], truth[2] * units[:, None]], data * units)
+
+
+def table(rng, rank, contrast, mean=1e5) -> Drawn:
+    """Dense, with counts near `mean`. The patterns differ by about `contrast`."""
     truth = [rng.gamma(2, 1, (size, 1)) * rng.lognormal(0, contrast, (size, rank)) for size in (40, 10, 4)]
-    truth[0] *= 1e5 / planted.full(truth).mean()
+    truth[0] *= mean / planted.full(truth).mean()
     return _of_array(truth, rng.poisson(planted.full(truth)))
 
 
@@ -117,6 +134,7 @@ class Case:
 
 COMMUTERS = partial(riders, count=8000, sizes=(150, 48), rank=8, mean=20)
 DISTRICTS = partial(districts, rank=16, run=250)
+FAINTER = partial(table, rank=3, contrast=0.1, mean=1e6)
 OVERLAP = partial(riders, sizes=(100, 48), rank=8, mean=200, spread=5, mixing=1)
 LOSSES = "gaussian huber bernoulli-odds bernoulli-logit negative-binomial:3 beta poisson-log gamma rayleigh"
 CASES = {
@@ -141,6 +159,13 @@ CASES = {
     "table of one pattern": Case(partial(table, rank=1, contrast=0), 3, most_exchanges=100, fast=True),
     "table, faint": Case(partial(table, rank=3, contrast=0.2), 3, most_exchanges=3000),
     "table": Case(partial(table, rank=3, contrast=1), 3, most_exchanges=3000),
+    **{
+        f"table, fainter, {x}": Case(FAINTER, 3, (4, 1, 1), settings={"loss": x})
+        for x in ("poisson", "gamma", "beta", "negative-binomial")
+    },
+    "table, fainter, 2x2": Case(FAINTER, 3, (2, 2, 1)),
+    "giant of 1,000 times": Case(giant, 7, (4, 1, 1)),
+    "mixed units, huber": Case(mixed_units, 4, (4, 1, 1), settings={"loss": "huber"}),
     "districts": Case(DISTRICTS, 16, (2, 8, 1), True),
     "districts, gaussian": Case(DISTRICTS, 16, (2, 8, 1), True, {"loss": "gaussian"}, fast=True),
     "districts, gaussian, 8x1": Case(DISTRICTS, 16, (8, 1, 1), True, {"loss": "gaussian"}),

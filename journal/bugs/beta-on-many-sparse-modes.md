@@ -1,10 +1,18 @@
-# `beta` does not converge on eight large, very sparse modes
+# `beta` did not converge on eight large, very sparse modes
 
-Status: open.
+Status: fixed.
 Cases: fits-5 (its last remark)
 
-**Found by** independent testing of the fits (model-run), once: 20,000 nonzeros in 8 modes of 2,000 labels failed as diverging.
+**Found by** independent testing of the fits (model-run), once: 20,000 nonzeros in 8 modes of 2,000 labels failed as diverging. With four planted patterns the fit went to -1,100, and on random cells to -1,900.
 
-Such a job now ends on its best version if that beats the null model. But the steps are still wrong. With four planted patterns a fit had 7 setbacks and reached 0.05, and on random cells it reached -2,183. The model there is near 1e-22, and the steps' float32 floors (`LEAST_MODEL`, and a fall of at most 1e28) probably bind. That is by reading. No fix was tried.
+**Cause.** The model there is near 1e-22 of the values. Under a beta of 0.5 a nonzero's fall is then 1e33, which the steps cut off at 1e28, and the rows met their floor of 1e-25.
 
-**Test.** `test_beta_beats_the_null_model_on_eight_sparse_modes` in tests/model/test_open_optima.py, expected to fail.
+**Fix.** The loss is homogeneous, so the steps may choose their unit. Below a density of 1e-8 and a beta of 1 they take one that is as much smaller, and multiply all slopes by the same factor (`units.thinning`). Other tensors are untouched. On the real programs the planted tensor converges at 0.975 in 4 s, and random cells at 0.64.
+
+**What failed.** The smaller unit alone gave 0.966 and then eight setbacks. A drawn cell stands for 1e24 others, and its rise for a small entry overflowed float32.
+
+**What is left.** On random cells the fit drifts down from its best, from 0.616 to 0.594 in 60 exchanges. It does so on five modes too (0.443 to 0.431), and did before. A step divides by a sampled rise, so its noise is probably a bias. At a beta of 0.2 the planted tensor reaches 0.999, but with eight setbacks.
+
+**Test.** The two tests of `beta` in tests/model/test_extreme_weights.py.
+
+**Cost.** One more multiplication for each cell, on such tensors only.

@@ -1,15 +1,32 @@
-# A faint table can still converge short: with a ridge, under `gamma`, or at float32's limit
+# A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice
 
-Status: open.
+Status: open in part.
 Cases: fits-12 (other forms)
 
-**Found** while [mending it for `poisson`](faint-tables-converged-at-the-null-model.md), by trying other losses and scales.
+**Found** while [mending it for `poisson`](faint-tables-converged-at-the-null-model.md), by trying other losses and scales. An independent test (model-run) found the giant slice.
 
-- `gamma` and `rayleigh` have no search. On the same table `gamma` rests at 0.22, where the planted model has 0.90.
-- With a ridge the Newton steps and the least squares are not used, since neither has the penalty yet.
-- With a mean of 1e13 and a contrast of 0.002, the loss is 2e-12 for each count, and the fit still rests short of 0.98, with the sweeps in float64 too. The samples' values and the rows are float32.
-- Beside one slice that holds 1,000 times all other counts, a sparse tensor converges at 0.37 to 0.53 where the planted model has 0.54 to 0.59, as it did in the previous release. An independent test (model-run) found that. Heat and floors go by the loss for each count, which such a slice dilutes. That is by reading.
+| Tensor | Before | After | Planted |
+|---|---|---|---|
+| Mean 1e7, patterns 5% apart, `gamma` | 0.22 | 0.912 | 0.903 |
+| The same, `beta` and `negative-binomial` | 0.82 and 0.86, `stopped` | 0.931 and 0.912 | 0.926 and 0.903 |
+| Mean 1e11, 0.5% apart, `poisson` | 0.88 | 0.950 | 0.945 |
+| Mean 1e13, 0.2% apart | -4.6 | 0.980 | 0.980 |
+| One slice with 1,000 times the others' counts, three seeds | 0.51, 0.37, 0.21 | 0.60, 0.58, 0.55 | 0.59, 0.56, 0.54 |
+| Ten slices with 20 times in all | 0.45 | 0.59 | 0.58 |
 
-`beta` and `negative-binomial` get the search, train too slowly, and end as `stopped`, which is true.
+**Causes and fixes.**
 
-**Test.** `test_a_faint_table_is_never_called_converged_far_from_its_optimum` and `test_a_giant_slice_hides_no_pattern` in tests/model/test_open_optima.py, expected to fail.
+- Only Poisson without a ridge had the solver. Near a fitted cell each of the non-negative losses is a square, weighed by a power of the model, and that power can be read off the loss (`faint.power_of`). So the alternating trial now serves them all, with the penalty in its equations, and `solvers/faint_steps.py` gives their slices' rows a Newton step. `gamma` and `rayleigh` get a searcher, which declines a tensor that is not faint.
+- Below 1e-9 for each count, the guess was that float32 values and rows were the limit. They were not: least squares on the search's own rows reached the planted fit. The Newton step took its gradient as a float32 sum of ratios less the exposure, and the error of that, over the Hessian's small eigenvalues, was larger than the step. It now sums the residuals. This also mended most of `predictive_fit` on faint tables, which had been as low as -0.2 for 0.98.
+- Where blocks share the slices, their rows had only EM, and at 1e11 rested at 0.10. They now start from the mean of the blocks' own optima.
+- A warm start counted the earlier patterns with the float32 kernel, whose error of 1e-7 for each count was more than their gain. It now uses the Newton steps too.
+- A giant slice reaches the search in pieces of single events. The guess was that it diluted the heat. In fact the pieces' noise, at the giant's weight, was more than all the other slices had to explain. Where heavy slices outweigh the rest twelvefold, the search now scales them down to twice the rest.
+- And the stopping rule's floor is 1e-4 of all counts, which a giant lifts above the whole gain: at a million times the others, fits ended at 0.51 of 0.59 even after a good search. The gauge is now in float64 whenever the loss for each count is faint, even if most slices are not.
+
+**What failed.** Capping each giant alone left ten of them at 0.33. Capping by the median slice, with no gate, took two thirds of the weight out of a tensor with Pareto sizes, and `test_samples_are_unbiased_however_uneven_the_slices` caught that; so did a gate of 6. With a gate of 30, ten slices with 20 times the others stayed at 0.45.
+
+**Open.** From about 1e8 times the others' counts, a giant still hides their patterns, and the fit says "converged" at 0.2 to 0.4 of 0.59. EM's float32 rounding of the giant is probably the cause; that is inferred. `test_giant_slices_hide_no_pattern` is expected to fail for that size.
+
+**Tests.** tests/model/test_faint_tables.py and tests/model/test_extreme_weights.py. The suite has the kinds `table, fainter` and `giant of 1,000 times`.
+
+**Cost.** `gamma` and `rayleigh` gather the search's samples once, even where they then decline. On the suite's other 62 kinds, with three seeds, no fit changed in its fourth digit.

@@ -9,30 +9,8 @@ from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.training.dividing import divided
 from tests.model.inprocess import Job, Partitioned
-from tests.model.planted import fitted, full
-from tests.model.test_magnitudes import faint_table, fit_of
-
-
-@pytest.mark.xfail(
-    strict=True, reason="only Poisson with no ridge has a solver for faint patterns, in float32"
-)
-@pytest.mark.parametrize(
-    ("mean", "contrast", "settings"),
-    [(1e7, 0.05, {"loss": "gamma"}), (1e7, 0.05, {"ridge": 1e-20}), (1e13, 0.002, {})],
-)
-def test_a_faint_table_is_never_called_converged_far_from_its_optimum(mean, contrast, settings):
-    random = np.random.default_rng(0)
-    means = faint_table(random, mean, contrast)
-    data = random.poisson(means).astype(float)
-    job = fitted(data, (3, 1, 1), most_exchanges=600, rank=3, **settings)
-    assert job.verdict is Verdict.STOPPED or job.fit() > 0.95 * fit_of(job, data, means)
-
-
-@pytest.mark.xfail(strict=True, reason="the model is below the float32 floors of the multiplicative steps")
-def test_beta_beats_the_null_model_on_eight_sparse_modes():
-    cells = np.random.default_rng(0).integers(2000, size=(20_000, 8))
-    tensor = Partitioned(cells, np.ones(len(cells)), (2000,) * 8, (3, *[1] * 7))
-    assert Job(tensor, Settings(rank=4, loss="beta"), entry_s=1e-5, searchers=1).run(20).fit() > -0.01
+from tests.model.planted import fitted
+from tests.model.test_magnitudes import faint_table
 
 
 def worst_group(drawn, settings, blocks):
@@ -74,21 +52,7 @@ def test_assigning_a_faint_table_gives_its_own_rows():
     assert np.abs(divided(job.tensor.blocks[0], shared, bool) - own).sum() < 0.02 * own.sum()
 
 
-@pytest.mark.xfail(strict=True, reason="the predictive fit is measured too coarsely for faint patterns")
 def test_a_faint_table_predicts_about_as_well_as_it_fits(tmp_path):
     data = faint_counts()
     result = fit((np.argwhere(data), data.ravel()), 3, tmp_path / "out", nodes=2)
     assert result.predictive_fit > result.fit - 0.2
-
-
-@pytest.mark.xfail(strict=True, reason="heat and floors go by the loss for each count, which a giant dilutes")
-def test_a_giant_slice_hides_no_pattern():
-    for seed in (6, 7, 5):
-        random = np.random.default_rng(seed)
-        factors = [random.gamma(0.15, 1, (size, 6)) for size in (2000, 40, 24)]
-        factors = [rows / rows.sum(axis=0) for rows in factors]
-        means = full(factors) * (1e5 / 6)
-        means[0] = 1e8 * np.outer(factors[1].mean(axis=1), factors[2].mean(axis=1))
-        data = random.poisson(means).astype(float)
-        job = fitted(data, (2, 1, 1), rank=7)
-        assert job.verdict is Verdict.STOPPED or job.fit() > 0.95 * fit_of(job, data, means)

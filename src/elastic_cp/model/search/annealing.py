@@ -61,9 +61,9 @@ class AnnealingSearcher:
         self._plain = _Oven(problem, Grouping(training, margins, None), self._contrast)
         self._scoring_memory = 2 * self._plain.memory
         self._alternating = None
-        may_be_faint = len(x) and len(training.values) and unexplained < FAINT and not problem.settings.ridge
+        may_be_faint = len(x) and len(training.values) and unexplained < FAINT
         if may_be_faint and most_are_faint(validation, 1.0, nulls):
-            self._alternating = AlternatingSearcher(problem.settings.rank, training, validation, margins)
+            self._alternating = AlternatingSearcher(problem, training, validation, margins)
 
     @functools.cached_property
     def _grouped(self) -> "_Oven":

@@ -11,10 +11,12 @@ from elastic_cp.model.kernel import Kernel
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.samples import COUNTED, Sample
 from elastic_cp.model.search.tournament import RENAMING_GAIN
+from elastic_cp.model.solvers import faint
 from elastic_cp.model.training.assigning import UNKNOWN
 from elastic_cp.model.training.scoring import poisson_null_losses
 from elastic_cp.model.training.slice_rows import INNER, slice_totals
 
+FAINT_STEPS = 4
 SAME_MARGINS = 0.02
 """Hellinger's distance. A quiet week of a million riders has 0.013, and a closed station 0.046 or more."""
 
@@ -64,16 +66,20 @@ def counted(
     # One more row stands for the labels that have gone, as in an assignment.
     shared = [np.vstack([each, np.maximum(1 - each.sum(axis=0), 0)]) for each in shared]
     sizes = tuple(size + (mode != block.slice_mode) for mode, size in enumerate(block.sizes))
-    kernel, own = (
-        Kernel(replace(block, sizes=sizes), rank, unit, threads=problem.threads),
-        np.repeat(totals[:, None] / rank, rank, 1),
-    )
-    kernel.set_slices(own := own.astype(np.float32), np.ones(rank), own)
-    kernel.set_shared(shared)
-    kernel.set_inner(INNER)
-    loss = kernel.gauge(len(own)).sum()
-    all_margins = [*margins[: block.slice_mode], totals, *margins[block.slice_mode :]]
-    null = poisson_null_losses(block, all_margins, len(own), margins[0].sum(), unit).sum()
+    own: Array = np.repeat(totals[:, None] / rank, rank, 1).astype(np.float32)
+    nulls = [(each / each.sum())[:, None].astype(np.float32) for each in margins]
+    if faint.is_faint(block, nulls):
+        null = faint.refitted(block, unit, totals[:, None] / unit, nulls, 0)[1].sum()
+        rows_in_units, losses = faint.refitted(block, unit, own / np.float64(unit), shared, FAINT_STEPS)
+        own, loss = rows_in_units * np.float64(unit), losses.sum()
+    else:
+        kernel = Kernel(replace(block, sizes=sizes), rank, unit, threads=problem.threads)
+        kernel.set_slices(own, np.ones(rank), own)
+        kernel.set_shared(shared)
+        kernel.set_inner(INNER)
+        loss = kernel.gauge(len(own)).sum()
+        all_margins = [*margins[: block.slice_mode], totals, *margins[block.slice_mode :]]
+        null = poisson_null_losses(block, all_margins, len(own), margins[0].sum(), unit).sum()
     chances = np.minimum(min(1, COUNTED / problem.totals.nnz) / sample.scales, 1)
     variances = (1 - chances) @ np.square(own / unit, dtype=np.float64)
     return Counted(own.sum(axis=0, dtype=np.float64) / unit, variances, float(null - loss), distance)

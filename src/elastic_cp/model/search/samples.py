@@ -2,6 +2,7 @@
 
 A slice's values are scaled so that it counts as much as in the tensor, on average over samples. The heavier
 it is, the likelier it comes. Under the losses for counts, a very heavy one comes in pieces, among the rest.
+Only giants that would drown the rest count for less than they should.
 """
 
 import math
@@ -28,6 +29,11 @@ ALIKE = 1.25
 """Hashed blocks are fair samples, unless one has this many times the mean block's entries or weight."""
 PIECE, HEAVY = 2, 16
 """In mean slices: the most that a visit should stand for, and the weight from which a slice is cut up."""
+DROWNING, GIANTS = 12, 2
+"""Where the heavy slices outweigh the others by the first, the noise of their pieces would hide all the
+others' patterns. They are then scaled down to the second."""
+LEAST_GIANT = 1 / 16
+"""Of the others' weight. No slice is scaled to less."""
 VISITS = 64
 """Its pieces are larger if there would be more."""
 
@@ -68,8 +74,7 @@ class Sample(msgspec.Struct, frozen=True, eq=False):
 
 
 def is_searched(problem: Problem) -> bool:
-    """Not under gamma and Rayleigh, where every search that was tried led to a worse fit than none."""
-    return not (problem.assigning or loss_of(problem).positive)
+    return not problem.assigning
 
 
 def searches_as_poisson(problem: Problem) -> bool:
@@ -142,6 +147,8 @@ def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
     by_weight, times = np.argsort(grades, kind="stable"), np.zeros(len(rates), np.int64)
     times[by_weight] = np.diff(np.floor(np.cumsum(rates[by_weight]) + random.random()), prepend=0)
     weights = cut.part / np.where(rates < 1, rates + 1e-30, np.maximum(times, 1))
+    if heavy.any():
+        weights[heavy] *= _giants_weights(problem, margins, heavy)
 
     slices = np.repeat(np.arange(len(times)), times)
     phases = (_runs(np.zeros_like(times), times) + random.random(len(times))[slices]) / times[slices]
@@ -159,6 +166,15 @@ def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
     values[is_event] = 1
     taken_block = _block(block, block.sizes, taken, block.indices.take(entries, axis=0), values)
     return Sample(taken_block, np.sqrt(scales) if loss.signed else scales, places)
+
+
+def _giants_weights(problem: Problem, margins: Array, heavy: Array) -> Array:
+    """For the `heavy` slices. Training gives them their full weight again."""
+    light = margins[~heavy]
+    others = problem.shape[problem.slice_mode] * float(light.sum()) / len(margins)
+    if not 0 < DROWNING * others < problem.totals.absolute:
+        return np.ones(1)
+    return np.clip(LEAST_GIANT * others / margins[heavy], GIANTS * others / problem.totals.absolute, 1)
 
 
 def _events(block: Block, slices: Array, gaps: Array, phases: Array) -> tuple[Array, Array]:

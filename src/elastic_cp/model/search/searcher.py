@@ -3,15 +3,20 @@
 from collections.abc import Callable
 from typing import Protocol
 
+import numpy as np
+
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.search.alternating import AlternatingSearcher
 from elastic_cp.model.search.annealing import AnnealingSearcher
 from elastic_cp.model.search.newcomers import has_newcomers
 from elastic_cp.model.search.overgrowing import OvergrowingSearcher
 from elastic_cp.model.search.restarting import RestartingSearcher
 from elastic_cp.model.search.samples import Sample, searches_as_poisson
-from elastic_cp.model.search.tournament import RENAMING_GAIN, Trial
+from elastic_cp.model.search.tournament import DECLINED, RENAMING_GAIN, Trial
+from elastic_cp.model.solvers import faint
+from elastic_cp.model.training.center import around
 
 HANDICAP = 1.5 * RENAMING_GAIN
 """It undoes the earlier rows' head start, and allows for a first trial that is well below a whole search."""
@@ -28,10 +33,38 @@ class Searcher(Protocol):
 
 
 def make_searcher(problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> Searcher:
+    if loss_of(problem).positive:
+        return _for_positive(problem, training, validation, margins)
     general = OvergrowingSearcher if loss_of(problem).signed else RestartingSearcher
     kind = AnnealingSearcher if searches_as_poisson(problem) else general
     searcher = kind(problem, training, validation, margins)
     return _MakingRoom(searcher, margins, loss_of(problem).nonnegative) if problem.warm else searcher
+
+
+def _for_positive(problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> Searcher:
+    """Unless its patterns are faint, every search that was tried led such a loss to a worse fit than none."""
+    unit, shares = (
+        problem.totals.absolute / problem.totals.nnz,
+        [(each / each.sum())[:, None] for each in margins],
+    )
+    own, common = training.weighed(unit=unit), validation.weighed(unit=unit)
+    if not faint.is_faint(common, shares):
+        return _Declining(problem.settings.rank, shares)
+    searcher = AlternatingSearcher(problem, own, common, margins)
+    return _MakingRoom(searcher, margins, nonnegative=True) if problem.warm else searcher
+
+
+class _Declining:
+    """Its rows are a random start, for a caller that needs some."""
+
+    def __init__(self, rank: int, shares: list[Array]) -> None:
+        self._rank, self._shares = rank, shares
+
+    def run(
+        self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
+    ) -> tuple[float, list[Array]]:
+        random = np.random.default_rng(trial.seed)
+        return DECLINED, [around(each, random.random((len(each), self._rank))) for each in self._shares]
 
 
 class _MakingRoom:

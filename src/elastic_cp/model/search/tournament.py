@@ -35,6 +35,8 @@ LARGE = 50_000_000
 """Nonzeros. Few nodes take longer to train on more than to search, so their trials count the least too."""
 MOST_COSTLY_THREADS = 8
 """Trials on several threads cost more. Up to this many, the budget stays the same for each core."""
+DECLINED = math.nan
+"""The score of a searcher that has no trial to suit the tensor. Training then starts without a search."""
 
 
 class Trial(msgspec.Struct, frozen=True, array_like=True):
@@ -120,6 +122,7 @@ def judge(
     work = count * max(cost * (LEAST_COST if entries > LARGE else 1), LEAST_COST)
     spent = generations * max(cost, 1) >= ENOUGH[0] and work >= ENOUGH[1]
     # The few best of many trials are close on any tensor.
-    done = spent or confirmations >= max(KEPT, len(trials) / 2)
+    declined = bool(trials) and all(math.isnan(score) for _, score in trials.values())
+    done = spent or declined or confirmations >= max(KEPT, len(trials) / 2)
     kept = tuple(each for each, _ in field)
     return Standings(generations, count, confirmations, kept, done), [winner for _, winner in field]

@@ -7,6 +7,8 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import FreeLoss, Huber, NegativeBinomial, NonnegativeLoss, PoissonLog, loss_named
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.solvers import faint
+from elastic_cp.model.solvers.faint_steps import FaintSteps
 from elastic_cp.model.solvers.large_odds import LARGE_ODDS, LargeOddsSteps
 from elastic_cp.model.solvers.log_link import LogLinkSteps, SampledLogLinkSteps
 from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
@@ -14,7 +16,7 @@ from elastic_cp.model.solvers.pooled import PooledLogLinkSteps, TiltedLogLinkSte
 from elastic_cp.model.solvers.robust import ListedHuberSteps, SparseHuberSteps
 from elastic_cp.model.solvers.squares import ExactGaussianSteps, GaussianSteps
 from elastic_cp.model.solvers.steps import JOINT_PACE, Steps, are_listed, lists_its_cells
-from elastic_cp.model.solvers.units import ridge_in_units, values_unit
+from elastic_cp.model.solvers.units import ridge_in_units, thinning, values_unit
 
 
 def can_converge(problem: Problem) -> bool:
@@ -25,6 +27,13 @@ def can_converge(problem: Problem) -> bool:
 def _shares_sparse_slices(problem: Problem) -> bool:
     sparse = not are_listed(problem.shape, problem.totals.nnz)
     return loss_named(problem.settings.loss).log_link and sparse and not problem.has_private_slices
+
+
+def _is_faint(problem: Problem, block: Block, margins: list[Array]) -> bool:
+    if not (len(block.values) and lists_its_cells(block, problem.blocks)):
+        return False
+    shares = [(each / each.sum())[:, None] for mode, each in enumerate(margins) if mode != block.slice_mode]
+    return faint.is_faint(block, shares)
 
 
 def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) -> Steps:
@@ -41,7 +50,9 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
             else 0
         )
         kind = LargeOddsSteps if odds > LARGE_ODDS else MultiplicativeSteps
-        return kind(loss, *common, replicated=not private)
+        if not loss.binary and _is_faint(problem, block, margins):
+            kind = FaintSteps
+        return kind(loss, *common, replicated=not private, thinning=thinning(problem))
     assert isinstance(loss, FreeLoss)
     if loss.quadratic and (
         settings.batch or settings.period or settings.method == "tied" or problem.blocks == 1

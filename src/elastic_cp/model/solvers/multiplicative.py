@@ -57,10 +57,14 @@ class MultiplicativeSteps(Steps):
         blocks: int,
         random: np.random.Generator,
         replicated: bool,
+        thinning: float = 1.0,
     ) -> None:
-        """The blocks' steps of shared rows are averaged, so each is linear. Slices may be `replicated`."""
-        super().__init__(ridge, block, blocks, random)
-        self._loss = loss
+        """The blocks' steps of shared rows are averaged, so each is linear. Slices may be `replicated`.
+
+        `thinning` multiplies all slopes alike. See `units.py`.
+        """
+        super().__init__(ridge * thinning, block, blocks, random)
+        self._loss, self._thinning = loss, thinning
         self._replicated = replicated
         # A ridge makes the rise grow with the row, so the plain ratio would overshoot.
         self._damping = 1 / (1 / loss.damping + bool(ridge))
@@ -182,6 +186,9 @@ class MultiplicativeSteps(Steps):
         # A component that is all but absent from this block must not be inflated to fill its share.
         return np.asarray(np.maximum(rows, LEAST_SHARE * totals / (rise + 1e-6 * rise.max())))
 
+    def _thinned(self, numbers: Array) -> Array:
+        return numbers if self._thinning == 1 else numbers * self._thinning
+
     def _model(self, cells: Cells, rows: Array) -> Array:
         m = cells.predict(rows, self.others)
         return np.asarray(np.maximum(m, LEAST_MODEL, out=m))
@@ -190,13 +197,13 @@ class MultiplicativeSteps(Steps):
         """Works out the fall at the chunk's nonzeros, and the rise at cells that stand for all of its own."""
         self._weighed_rows = rows
         m = self._model(chunk.nonzeros, rows)
-        self._fall_weights = np.minimum(self._loss.fall(chunk.x, m), 1e28)
+        self._fall_weights = np.minimum(self._loss.fall(self._thinned(chunk.x), m), 1e28)
         self._drawn, self._stands_for = self._all_cells(chunk, rows, self._draws_per_entry)
         if self._absent_only:
             self._fall_weights *= self._loss.rise(m)
             drop_nonzeros(self._drawn, self._stands_for, chunk.nonzeros)
         slopes = self._loss.rise(m if self.dense else self._model(self._drawn, rows))
-        self._rise_weights = self._stands_for * slopes
+        self._rise_weights = self._thinned(self._stands_for) * slopes
         if self._discounted and len(slopes):
             # The cells follow the model, so this is the mean discount. A small one needs few draws.
             discount = 1 - float(slopes.mean()) / self._slope_at_zero
@@ -235,7 +242,7 @@ class MultiplicativeSteps(Steps):
 
     def _steadied(self, fall: Array, rise: Array, rows: Array, product: Array) -> tuple[Array, Array]:
         """Lifts a sampled rise until it is safe to divide by, and the fall alike to keep the gradient."""
-        alone = _narrow(product) * np.maximum(rows, LEAST_MODEL) ** (self._power - 1)
+        alone = _narrow(self._thinned(product)) * np.maximum(rows, LEAST_MODEL) ** (self._power - 1)
         lift = np.maximum(LEAST_RISE * alone - rise, 0)
         return fall + lift, rise + lift
 

@@ -84,8 +84,12 @@ class Steps:
         """One of those rounds."""
         return self.refit(chunk, rows, step)
 
+    def start_replicated(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        """For rows that blocks share, in a period before training."""
+        return self.refit(chunk, rows, step)
+
     def end_round(self) -> None:
-        """After each of them."""
+        """After each round of a refit."""
 
     def add(self, chunk: Chunk, rows: Array) -> None:
         """Adds the chunk that was just refitted to the gradients of the other modes."""

@@ -10,13 +10,25 @@ from elastic_cp.model.problem import Problem
 
 LOG_UNITS = 256.0
 """A log link's unit is a power of this, so that ordinary counts stay as they are."""
+LEAST_DENSITY, LEAST_THINNING = 1e-8, 1e-24
 
 
 def unit_of(problem: Problem) -> float:
     """The size of a typical value, or 1 if the loss takes the values as they are."""
     if loss_named(problem.settings.loss).degree is None:
         return 1.0
-    return math.sqrt(problem.totals.squares / problem.totals.nnz)
+    return math.sqrt(problem.totals.squares / problem.totals.nnz) * thinning(problem)
+
+
+def thinning(problem: Problem) -> float:
+    """What keeps a very sparse tensor within float32 under a beta below 1, and is otherwise 1.
+
+    The model may be as small as the density, and its slope grows without bound as it shrinks. So the unit is
+    this much smaller, and the steps multiply their slopes by it.
+    """
+    degree = loss_named(problem.settings.loss).degree
+    density = problem.totals.nnz / math.prod(problem.shape)
+    return min(max(density / LEAST_DENSITY, LEAST_THINNING), 1.0) if degree and degree < 1 else 1.0
 
 
 def values_unit(problem: Problem) -> float:

@@ -59,7 +59,12 @@ def _nonnegative_rows(
     if earlier is not None:
         known = np.where(np.isnan(earlier), shares, earlier)
         return np.asarray((1 - WARM_SMOOTHING) * known + WARM_SMOOTHING * shares, np.float32)
-    return np.asarray(shares * (0.05 - 0.95 * np.log1p(-_noise(problem, mode, hashes))), np.float32)
+    return around(shares, _noise(problem, mode, hashes))
+
+
+def around(shares: Array, noise: Array) -> Array:
+    """Positive rows to start from. `noise` is uniform in [0, 1)."""
+    return np.asarray(shares * (0.05 - 0.95 * np.log1p(-noise)), np.float32)
 
 
 def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Sequence[Proposal]) -> Array:

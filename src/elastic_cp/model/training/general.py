@@ -191,8 +191,9 @@ class GeneralReplica:
         if plan.final and self._just_refitted:  # Out of time before any training: no shared row has moved.
             return [rows]
         steps.begin(center[1:])
+        replicated = steps.refit if plan.final else steps.start_replicated
         for effort in budget.rounds(steps.refit_efforts(plan.final) if self._private else [1]):
-            refit = functools.partial(steps.refit_alone, effort=effort) if self._private else steps.refit
+            refit = functools.partial(steps.refit_alone, effort=effort) if self._private else replicated
             for run, chunk in self._chunker.chunks(len(rows)):
                 if stopped():
                     return [rows]

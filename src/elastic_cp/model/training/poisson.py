@@ -70,6 +70,8 @@ class PoissonReplica:
     def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
         self._problem, self._block, self._margins = problem, block, margins
         self._settings, self._ridge = problem.settings, ridge_for_counts(problem)
+        self._own_ridge = self._ridge * problem.grid[block.slice_mode] / problem.blocks
+        """This block's part of the penalty on rows that others may share."""
         self._private = problem.has_private_slices
         self._shared_modes = [mode for mode in range(len(block.sizes)) if mode != block.slice_mode]
         self._shared_rows = sum(block.sizes[mode] for mode in self._shared_modes)
@@ -112,6 +114,11 @@ class PoissonReplica:
         if plan.refit:
             self._refit(center, own, budget, plan.final, stopped)
             self._solve_faint(center, own)
+            if not (self._private or plan.final) and self._is_faint:
+                # The mean of the blocks' own optima is near the tensor's, which EM then reaches.
+                own[:] = (
+                    self._refitted_exactly(center, center.own, FAINT_STEPS)[0] * self._unit * center.exposure
+                )
             finite = bool(np.isfinite(column_sums(own)).all())
             refitted = [Proposal(own) if each == mode else None for each in range(len(factors))]
             return refitted, Report(
@@ -176,21 +183,19 @@ class PoissonReplica:
         slices = self._groups.slices
         if not self._total:
             return Gauge(float(center.own[:slices].sum(axis=0) @ center.exposure) / self._unit, 0.0)
-        if self._is_faint:
-            rows = (own if self._private else center.own)[:slices]
-            _, losses = self._refitted_exactly(center, rows, FAINT_STEPS * self._private)
-            groups = self._groups.sums(self._nulls - losses, rows)
-            return Gauge(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
-        # Private rows were fitted to other shared rows than these, which would hide the center's progress.
-        self._load_slices(center, own if self._private else None, REFIT_INNER)
-        self._kernel.set_shared(center.shared)
-        if not self._private:
-            self._kernel.set_inner(
-                Inner(0),
-                self._ridge * self._problem.grid[self._block.slice_mode] / self._problem.blocks,
+        rows = own if self._private else center.own
+        if not self._is_faint:
+            # Private rows were fitted to other shared rows, which would hide the center's progress.
+            self._load_slices(center, own if self._private else None, REFIT_INNER)
+            self._kernel.set_shared(center.shared)
+            if not self._private:
+                self._kernel.set_inner(Inner(0), self._own_ridge)
+            losses = self._kernel.gauge(slices)
+        if self._is_below_float32:
+            _, losses = self._refitted_exactly(
+                center, rows[:slices], FAINT_STEPS * self._private * self._is_faint
             )
-        losses = self._kernel.gauge(slices)
-        groups = self._groups.sums(self._nulls - losses, own if self._private else center.own)
+        groups = self._groups.sums(self._nulls - losses, rows)
         return Gauge(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
 
     @functools.cached_property
@@ -200,26 +205,31 @@ class PoissonReplica:
 
     @functools.cached_property
     def _is_faint(self) -> bool:
+        """Whether most slices are too near the null model for the kernel, and not just a giant."""
+        return self._is_below_float32 and faint.most_are_faint(self._block, self._unit, self._rough_nulls)
+
+    @functools.cached_property
+    def _is_below_float32(self) -> bool:
         """Whether the gauged slices differ too little from the null model for the kernel."""
         values = self._block.values[: self._block.starts[self._groups.slices]]
-        if self._ridge or not len(values):
+        if not len(values):
             return False
         total = float(values.sum(dtype=np.float64))
         saturated = saturated_loss(loss_of(self._problem), values) + total * math.log(self._unit)
-        is_faint = bool(self._rough_nulls.sum() * self._unit - saturated < faint.FAINT * total)
-        return is_faint and faint.most_are_faint(self._block, self._unit, self._rough_nulls)
+        return bool(self._rough_nulls.sum() * self._unit - saturated < faint.FAINT * total)
 
     @functools.cached_property
     def _nulls(self) -> Array:
         sizes, total = self._groups.activity(self._unit), self._problem.totals.total
-        if not self._is_faint:
+        if not self._is_below_float32:
             return self._groups.raised(self._rough_nulls, sizes)
         rows = self._margins[self._block.slice_mode][: self._groups.slices, None] / self._unit
         shares = [(self._margins[mode][:, None] / total).astype(np.float32) for mode in self._shared_modes]
         return self._groups.raised_exactly(faint.refitted(self._block, self._unit, rows, shares, 0)[1], sizes)
 
     def _refitted_exactly(self, start: Start, rows: Array, steps: int) -> tuple[Array, Array]:
-        return faint.refitted(self._block, self._unit, rows / np.float64(self._unit), start.shared, steps)
+        rows, ridge = rows / np.float64(self._unit), self._own_ridge * self._unit
+        return faint.refitted(self._block, self._unit, rows, start.shared, steps, ridge)
 
     def _solve_faint(self, start: Start, own: Array) -> None:
         if self._private and self._is_faint:

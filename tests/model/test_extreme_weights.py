@@ -1,0 +1,45 @@
+"""A fit reaches its optimum beside giant slices, and where the model is far below float32's usual range."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.problem import Settings
+from tests.model.inprocess import Job, Partitioned
+from tests.model.planted import events, fitted, full
+from tests.model.test_magnitudes import fit_of
+
+TOO_LARGE = pytest.mark.xfail(strict=True, reason="EM's float32 rounding of the giant outweighs the others")
+
+
+@pytest.mark.parametrize(
+    ("giants", "counts", "seed"),
+    [(1, 1e8, 6), (1, 1e8, 7), (10, 2e5, 5), (1, 1e11, 5), pytest.param(1, 1e16, 5, marks=TOO_LARGE)],
+)
+def test_giant_slices_hide_no_pattern(giants, counts, seed):
+    random = np.random.default_rng(seed)
+    factors = [random.gamma(0.15, 1, (size, 6)) for size in (2000, 40, 24)]
+    factors = [rows / rows.sum(axis=0) for rows in factors]
+    means = full(factors) * (1e5 / 6)
+    means[:giants] = counts * np.outer(factors[1].mean(axis=1), factors[2].mean(axis=1))
+    data = random.poisson(means).astype(float)
+    job = fitted(data, (2, 1, 1), most_exchanges=100, rank=7)
+    assert job.verdict is Verdict.CONVERGED and job.fit() > 0.99 * fit_of(job, data, means)
+
+
+def eight_modes(cells):
+    cells = np.column_stack([np.unique(each, return_inverse=True)[1] for each in cells.T])
+    tensor = Partitioned(cells, np.ones(len(cells)), cells.max(axis=0) + 1, (3, *[1] * 7))
+    return Job(tensor, Settings(rank=4, loss="beta"), entry_s=1e-5, searchers=1)
+
+
+def test_beta_beats_the_null_model_on_eight_sparse_modes():
+    assert eight_modes(np.random.default_rng(0).integers(2000, size=(20_000, 8))).run(20).fit() > 0.5
+
+
+def test_beta_converges_on_patterns_in_eight_sparse_modes():
+    job = eight_modes(events((2000,) * 8, [5000] * 4)[0])
+    while job.verdict is Verdict.CONTINUE:
+        assert not job.setbacks and job.exchanges < 150
+        job.step()
+    assert job.verdict is Verdict.CONVERGED and job.fit() > 0.95

@@ -1,0 +1,81 @@
+"""Faint patterns are found under every loss with non-negative factors, with a ridge, and in a warm start."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.search import continuing, samples
+from tests.model.inprocess import sample, search
+from tests.model.planted import fitted, full, partitioned, planted
+from tests.model.test_magnitudes import faint_table, fit_of
+
+
+def table(mean=1e7, contrast=0.05):
+    random = np.random.default_rng(0)
+    means = faint_table(random, mean, contrast)
+    return means, random.poisson(means).astype(float)
+
+
+@pytest.mark.parametrize(
+    ("mean", "contrast", "settings"),
+    [
+        *((1e7, 0.05, {"loss": loss}) for loss in ("gamma", "beta", "beta:2", "negative-binomial")),
+        (1e7, 0.05, {"ridge": 1e-20}),
+        (1e7, 0.05, {"loss": "gamma", "ridge": 1e-30}),
+        (1e11, 0.005, {}),
+        (1e13, 0.002, {}),
+    ],
+)
+def test_a_faint_table_converges_at_its_optimum(mean, contrast, settings):
+    means, data = table(mean, contrast)
+    job = fitted(data, (3, 1, 1), most_exchanges=100, rank=3, **settings)
+    assert job.verdict is Verdict.CONVERGED and job.fit() > 0.99 * fit_of(job, data, means)
+
+
+@pytest.mark.parametrize("loss", ["poisson", "gamma"])
+@pytest.mark.parametrize("grid", [(2, 2, 1), (1, 2, 2)])
+def test_a_faint_table_converges_at_its_optimum_where_blocks_share_its_slices(loss, grid):
+    means, data = table(1e11, 0.005)
+    job = fitted(data, grid, most_exchanges=200, rank=3, loss=loss)
+    assert job.verdict is Verdict.CONVERGED and job.fit() > 0.98 * fit_of(job, data, means)
+
+
+def test_rayleigh_finds_faint_patterns_beyond_the_scale_that_the_null_model_lacks():
+    means, data = table()
+    job = fitted(data, (3, 1, 1), rank=3, loss="rayleigh")
+    assert 1 - job.fit() < 1 - fit_of(job, data, means * np.sqrt(np.pi / 4))
+
+
+@pytest.mark.parametrize("ridge", [1e-14, 1e-12])
+def test_a_ridge_on_a_faint_table_ends_below_what_the_plain_optimum_costs(ridge):
+    data = table()[1]
+
+    def cost(factors):
+        rows, *shared = (each.astype(float) for each in factors)
+        m, sizes = full(factors), rows * np.prod([each.sum(axis=0) for each in shared], axis=0)
+        return (m - data + data * np.log(data / m)).sum() + ridge * np.square(sizes).sum()
+
+    plain, held = (fitted(data, (3, 1, 1), rank=3, ridge=each).factors() for each in (0.0, ridge))
+    assert cost(held) < cost(plain)
+
+
+def test_gamma_starts_without_a_search_where_the_patterns_are_strong():
+    tensor = partitioned(planted("gamma", (60, 12, 8), 3)[1], (2, 1, 1))
+    found, standings = search(tensor, tensor.problem(Settings(rank=3, loss="gamma")), searchers=1)
+    assert found is None and standings.done and standings.trials == 1
+
+
+def test_a_warm_start_counts_the_patterns_of_a_faint_table():
+    data = table(1e9, 0.02)[1]
+    job = fitted(data, (1, 1, 1), rank=3)
+    own, *shared = job.read(0)
+    m, null = full(job.factors()), full([data.sum(axis=axes)[:, None] for axes in ((1, 2), (0, 2), (0, 1))])
+    gain = (data * np.log(m / (null / data.sum() ** 2)) - m + data).sum() / data.sum()
+    weights = own.sum(axis=0, dtype=float)
+    earlier, problem = continuing.Earlier(tuple(weights), gain), job.tensor.problem(job.settings, warm=True)
+    some = sample(job.tensor, problem, False, samples.counting_cuts(problem, False, [0])[0])
+    term = continuing.counted(problem, earlier, some, job.tensor.block_margins(0)[1:], shared)
+    counts, _, has_changed = continuing.judge(problem, earlier, [term])
+    assert term.gain / term.counts.sum() == pytest.approx(gain, rel=0.01) and not has_changed
+    assert np.allclose(counts, weights, rtol=0.01)
