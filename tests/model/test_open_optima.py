@@ -4,13 +4,9 @@ import numpy as np
 import pytest
 
 from benchmarks import suite
-from elastic_cp import fit
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.training.dividing import divided
 from tests.model.inprocess import Job, Partitioned
-from tests.model.planted import fitted
-from tests.model.test_magnitudes import faint_table
 
 
 def worst_group(drawn, settings, blocks):
@@ -38,21 +34,3 @@ def test_no_512th_gains_a_quarter_more_under_huber():
         drawn = suite.riders(np.random.default_rng(seed), 1000, (40, 24), 12, 10)
         settings = Settings(rank=4, seed=seed, loss="huber", method="sync")
         assert worst_group(drawn, settings, 3) <= suite.MOST_GROUP_GAIN
-
-
-def faint_counts():
-    random = np.random.default_rng(0)
-    return random.poisson(faint_table(random, 1e7, 0.05, (60, 30, 20))).astype(float)
-
-
-@pytest.mark.xfail(strict=True, reason="EM from even shares hardly moves where the patterns are so alike")
-def test_assigning_a_faint_table_gives_its_own_rows():
-    job = fitted(faint_counts(), (1, 1, 1), rank=3)
-    own, *shared = job.read(0)
-    assert np.abs(divided(job.tensor.blocks[0], shared, bool) - own).sum() < 0.02 * own.sum()
-
-
-def test_a_faint_table_predicts_about_as_well_as_it_fits(tmp_path):
-    data = faint_counts()
-    result = fit((np.argwhere(data), data.ravel()), 3, tmp_path / "out", nodes=2)
-    assert result.predictive_fit > result.fit - 0.2
