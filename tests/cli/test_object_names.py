@@ -26,8 +26,9 @@ def test_a_name_that_is_both_an_object_and_a_prefix_is_refused(bucket):
     bucket.put("both/taps.csv/_SUCCESS", b"")
     assert keys("both/taps.csv") == ["both/taps.csv"]
     bucket.put("both/taps.csv/part-0.csv", TABLE)
-    with pytest.raises(InputError, match="both an object and a prefix"):
-        keys("both/taps.csv")
+    for pattern in ("both/taps.csv", "both", "both/*.csv", "both/**"):
+        with pytest.raises(InputError, match="both an object and a prefix"):
+            keys(pattern)
     assert keys("both/taps.csv/*") == ["both/taps.csv/part-0.csv"]
     bucket.put("both/taps.csv", b"")  # Some programs stand for a folder so.
     assert keys("both/taps.csv") == ["both/taps.csv/part-0.csv"]

@@ -20,6 +20,9 @@ _UNPADDED = np.uint64(1 << 63)
 """Flipped in the hash of a listed id without its leading zeros."""
 _LOWERED = np.uint64(1 << 62)
 """Flipped in the hash of a listed label in lower case."""
+_UUID = "(?i)^" + "-?".join(f"([0-9a-f]{{{digits}}})" for digits in (8, 4, 4, 4, 12)) + "$"
+_UUID_FORMS = (r"\1\2\3\4\5", r"\1-\2-\3-\4-\5")
+_UUID_DIGITS = 32
 
 
 def refuse_rounded(mode: str, labels: Sequence[str]) -> None:
@@ -51,6 +54,20 @@ def among(column: pa.Array, listed: str, *, but_for_zeros: bool = False) -> np.n
         column = without_comma_and_zeros(column)
         return _found(without_idle_zeros(column), listed, _UNPADDED)
     return _found(column, listed, None)
+
+
+def among_as_uuids(column: pa.Array, listed: str) -> np.ndarray:
+    """A UUID is one id with or without its dashes, in either case."""
+    if pa.types.is_dictionary(column.type):
+        return among_as_uuids(column.dictionary, listed).take(as_numpy(column.indices))
+    found = np.zeros(len(column), np.bool_)
+    if is_text(column.type) and len(column) and pc.max(pc.binary_length(column)).as_py() >= _UUID_DIGITS:
+        coded = column.dictionary_encode()
+        is_uuid = as_numpy(pc.match_substring_regex(coded.dictionary, _UUID))
+        spellings = (pc.replace_substring_regex(coded.dictionary, _UUID, form) for form in _UUID_FORMS)
+        for texts in spellings if is_uuid.any() else ():
+            found |= (among_but_for_case(texts, listed) & is_uuid).take(as_numpy(coded.indices))
+    return found
 
 
 def among_but_for_case(column: pa.Array, listed: str) -> np.ndarray:

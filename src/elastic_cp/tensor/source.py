@@ -40,6 +40,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     drop_incomplete: bool = False
     date_order: DateOrder | None = None
     """How to read 01/02/2024, where the files do not show it."""
+    found_date_order: bool = False
+    """That order was found in an earlier input, and nobody stated it."""
     count_rows: bool = False
     time_format: str | None = None
     missing: tuple[str, ...] | None = None
@@ -203,6 +205,8 @@ class Landmark(msgspec.Struct, frozen=True, array_like=True):
     other_cells: OtherCells = ()
     lower_halves: bytes = b""
     """Of the keys of a timed file's first group, which is looked for in whole files."""
+    slot_cells: OtherCells | None = None
+    """For dated slots that are not in order of time: the other cells, which may rule a group out."""
 
 
 class Schema(msgspec.Struct, frozen=True, kw_only=True):

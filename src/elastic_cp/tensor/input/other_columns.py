@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
 from elastic_cp.tensor.input.formats.table import Table
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.source import MISSING, Landmark, OtherCells, Schema
+from elastic_cp.tensor.source import MISSING, OtherCells, Schema
 from elastic_cp.tensor.spellings import among
 
 _MOST_COLUMNS = 12
@@ -66,8 +66,8 @@ class Piece:
     def has_column(self, name: str) -> bool:
         return name.lower() in self._names
 
-    def rules_out(self, mark: Landmark) -> bool:
-        return any(self._lacks(*each) for each in mark.other_cells if each[0] in self._names)
+    def rules_out(self, cells: OtherCells) -> bool:
+        return any(self._lacks(*each) for each in cells if each[0] in self._names)
 
     def _lacks(self, name: str, wanted: Sequence[int], their_forms: Sequence[int]) -> bool:
         if name not in self._known:

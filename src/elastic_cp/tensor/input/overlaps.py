@@ -6,13 +6,13 @@ the labels and values that are fitted, so formats, codecs, filters and readers m
 
 A landmark is found if WINDOW of its entries follow each other. A part that was picked out by some column
 lies scattered in its table, so GROUP of its entries suffice, in any order, where chance cannot explain them.
-Each landmark has two windows and two groups, since the end of a batch may cut through one. Timed events have
-two more groups, the earliest and the latest: exports that are sorted by card share only some of their days.
-Their first group may also lie anywhere in a file, as in a copy that is sorted otherwise. That shows only once
-all the input's sightings are joined.
+Each landmark has two windows and two groups, since the end of a batch may cut through one. Dated entries
+have two more groups, the earliest and the latest: exports that are sorted by card share only some days.
+The first group of timed events may also lie anywhere in a file, as in a copy that is sorted otherwise. That
+shows only once all the input's sightings are joined.
 
-Entries without a date can be the same in different rows, so the other columns may rule them out. Dated slots
-are ruled out only by the columns of their folders, and timed events by none.
+Entries without a date can be the same in different rows, so the other columns may rule them out. So they may
+a group of dated slots. A window of those is ruled out only by folders' columns, and timed events by none.
 """
 
 import itertools
@@ -84,16 +84,18 @@ def landmarks(
             is_timed = dated is not None and bool((dated[own] % _SLOT_S).any())
             groups = _groups(keys[counts]) if is_timed or file.partitions else b""
             lower = _distinct(keys[counts])[:GROUP].astype("<u4").tobytes() if is_timed and groups else b""
-            if is_timed and dated is not None:
+            slot_cells = None
+            if dated is not None:
                 some = start + np.flatnonzero(batch.values[start : min(stop, start + FIRST_ROWS)])
                 if (np.diff(dated[some]) < 0).any():
                     groups += _groups(all_keys[some[dated[some].argsort(kind="stable")]])
+                    slot_cells = None if is_timed else cells
             if windows or groups:
                 home = file.path, file.fingerprint, file.partitions
                 folders = {name.lower() for name, _ in file.partitions if not is_timed}
                 telling = tuple(each for each in cells if dated is None or each[0] in folders)
                 wanted = tuple(sorted(windows)), groups
-                found.append(Landmark(*home, as_text, is_timed, *wanted, telling, lower))
+                found.append(Landmark(*home, as_text, is_timed, *wanted, telling, lower, slot_cells))
     return tuple(found)
 
 
@@ -138,7 +140,7 @@ def search(
         return files[int(ends.searchsorted(row, "right"))]
 
     def stands(mark: Landmark) -> bool:
-        return not (unfitted and unfitted.rules_out(mark))
+        return not (unfitted and unfitted.rules_out(mark.other_cells))
 
     sums = np.zeros(len(keys) + 1, np.uint64)
     np.cumsum(keys, out=sums[1:])
@@ -191,12 +193,16 @@ def _may_repeat(file: InputFile, mark: Landmark) -> bool:
 def _is_no_chance(
     places: list[list[int]], file: InputFile, mark: Landmark, unfitted: other_columns.Piece | None
 ) -> bool:
-    """Single events, each with its minute; or a partition's entries in a file above it, with its columns."""
+    """Dated entries that hardly repeat; or a partition's entries in a file above it, with its columns."""
     are_rare = sum(map(len, places)) <= GROUP + REPEATS_IN_A_GROUP
     has_columns = (
         mark.is_timed or not unfitted or all(unfitted.has_column(name) for name, _ in mark.partitions)
     )
-    return (mark.is_timed and are_rare) or (len(file.partitions) < len(mark.partitions) and has_columns)
+    if len(file.partitions) < len(mark.partitions) and has_columns:
+        return True
+    if are_rare and mark.slot_cells is not None:
+        return not (unfitted and unfitted.rules_out(mark.slot_cells))
+    return are_rare and mark.is_timed
 
 
 class _Wanted:

@@ -78,6 +78,9 @@ class Search:
         while len(named) > len(root) and named not in names and named not in listed:
             named = os.path.dirname(named)
         found = {url: size for url, size in listed.items() if is_within(url, named) and matches(pattern, url)}
+        for url in (url for url in found.keys() & names if found[url]):
+            if any(each.startswith(f"{url}/") for each in found):
+                raise _both(url)
         for folder in {os.path.dirname(url) for url in found}:
             while folder not in self._plain_folders and is_allowed(folder, self._allowed) and "/" in folder:
                 if folder in names:
@@ -224,11 +227,15 @@ def _under_or_at(url: str) -> dict[str, int]:
             if not has_data:
                 return {url: size}
             if size:
-                raise InputError(
-                    f"{url}: this is both an object and a prefix with objects of its own. "
-                    f"Delete the one that is out of date, or name the prefix as '{url}/*'"
-                )
+                raise _both(url)
     return below
+
+
+def _both(url: str) -> InputError:
+    return InputError(
+        f"{url}: this is both an object and a prefix with objects of its own. "
+        f"Delete the one that is out of date, or name the prefix as '{url}/*'"
+    )
 
 
 def _objects_in(prefix: str) -> list[str]:

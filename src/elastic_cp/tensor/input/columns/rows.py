@@ -163,6 +163,7 @@ class _Rows:
             with self._column(mode.source):
                 cells.refuse(labels, left_out.among(labels, listed, but_for_zeros=True) & ~found, cause)
         if options.reader_edition >= 5 and not options.exact_labels:
+            found |= left_out.among_as_uuids(labels, listed)
             cause = f"and one in the list of --leave-out differ only in case, and {TWO_SPELLINGS}"
             with self._column(mode.source):
                 cells.refuse(labels, left_out.among_but_for_case(labels, listed) & ~found, cause)

@@ -99,8 +99,13 @@ class DelimitedTable(Table):
         lines = self.heading.removeprefix(BOM).splitlines()
         full = [line.count(self._delimiter.encode()) >= len(self._names) - 1 for line in lines]
         records = self._records(io.StringIO(self.heading.decode("utf-8-sig"), newline=""), self._delimiter)
+        row = self._text.head[self._start :].lstrip(b"\r\n").splitlines()[:1]
         for record in records:
-            if sum(full[record.start : record.end]) > 1:
+            if (count := sum(full[record.start : record.end])) > 1 and (
+                count > 2
+                or not row
+                or quotes.has_line_like(lines[record.start + 1 : record.end], row[0], self._delimiter)
+            ):
                 raise self._text.error(0, record.start, _SWALLOWS)
 
     def _is_headed_by(self, names: Sequence[str], first: _Record) -> bool:

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import as_arrow, as_numpy
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.spellings import first_bytes
 
 _IDLE = r"[\s_.\-\x{feff}\"]*"
@@ -19,6 +19,7 @@ _IDLE = r"[\s_.\-\x{feff}\"]*"
 
 class HeaderFinder:
     def __init__(self, names: Sequence[str]) -> None:
+        self._numbered = text_array([name for name in names if name[:1].isdigit()])
         words = [re.findall(r"[^\s_.\-]", name) for name in names if not name[:1].isdigit()]
         spelled = (_IDLE.join(rf"\x{{{ord(letter):x}}}" for letter in word) for word in words if word)
         self._pattern = f"(?i)^{_IDLE}(?:{'|'.join(spelled)}){_IDLE}$"
@@ -29,12 +30,12 @@ class HeaderFinder:
     def may_be_in(self, columns: Iterable[pa.Array]) -> bool:
         """Quick, and from only some of the columns."""
         columns = list(columns)
-        wordy = _wordy(columns)
+        wordy = self._wordy(columns)
         return bool(wordy.any()) and any(self._names_in(column, wordy).any() for column in columns)
 
     def find(self, columns: Sequence[pa.Array]) -> int | None:
         """The first row that is a header, from all the columns."""
-        wordy = _wordy(columns)
+        wordy = self._wordy(columns)
         named = [self._names_in(column, wordy) for column in columns]
         suspect = np.sum(named, axis=0) >= max(2, len(columns) / 2)
         rows, others = np.flatnonzero(suspect), as_arrow(~suspect)
@@ -50,11 +51,13 @@ class HeaderFinder:
             found[found] = as_numpy(pc.match_substring_regex(column.filter(as_arrow(found)), self._pattern))
         return found
 
-
-def _wordy(columns: Sequence[pa.Array]) -> np.ndarray:
-    """The rows in which no cell begins with a digit."""
-    wordy = np.ones(len(columns[0]), np.bool_)
-    for column in columns:
-        if wordy.any():
-            wordy &= first_bytes(column) - np.uint8(ord("0")) > 9
-    return wordy
+    def _wordy(self, columns: Sequence[pa.Array]) -> np.ndarray:
+        """The rows in which no cell begins with a digit, unless it is a column's name."""
+        wordy = np.ones(len(columns[0]), np.bool_)
+        for column in columns:
+            if wordy.any():
+                is_word = first_bytes(column) - np.uint8(ord("0")) > 9
+                wordy &= (
+                    is_word | as_numpy(pc.is_in(column, self._numbered)) if len(self._numbered) else is_word
+                )
+        return wordy

@@ -7,7 +7,7 @@ A quoted cell within one line can lose no row, and is not judged.
 
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache
 from typing import NamedTuple
 
@@ -106,25 +106,43 @@ def _count_rows(before: bytes, rest: bytes, patterns: _Patterns, mark: bytes, wi
     """The later lines that are made like the first, if that and the last are wide enough for rows.
 
     A line with a doubled quote is no row. One in the first line also vouches for a few that follow.
+    A cell of two lines whose quote shields a delimiter is believed unless all the cells agree in kind.
     """
     cell, lines = patterns.lone_cell, (before + rest).splitlines()
     column = len(cell.findall(before))
     first, *later = (cell.findall(line + mark) for line in lines)
     if len(later[-1]) < width or len(first) < width:
         return 0
+    has_marks = len(first) > width
     del first[column : column + 1 + len(first) - width]
     plain = (row for row, line in zip(later, lines[1:], strict=True) if not patterns.doubled.search(line))
-    others = (row[:column] + row[column + 1 :] for row in plain if len(row) == width)
+    others = [row[:column] + row[column + 1 :] for row in plain if len(row) == width]
     rows = sum(all(map(_are_alike, first, row)) for row in others)
-    return 0 if rows <= _MOST_ROWS_BY_CHANCE and patterns.doubled.search(lines[0], len(before) + 1) else rows
+    if rows > _MOST_ROWS_BY_CHANCE:
+        return rows
+    if has_marks and len(lines) == 2 and others and list(map(_kind, first)) != list(map(_kind, others[0])):
+        return 0
+    return 0 if patterns.doubled.search(lines[0], len(before) + 1) else rows
+
+
+def has_line_like(lines: Iterable[bytes], row: bytes, delimiter: str) -> bool:
+    """Whether one of the lines, read by itself, is made like the row."""
+    cells, *others = (
+        _patterns(delimiter).lone_cell.findall(line + delimiter.encode()) for line in (row, *lines)
+    )
+    return any(len(own) >= len(cells) and all(map(_are_alike, cells[:-1], own)) for own in others)
+
+
+def _kind(cell: bytes) -> tuple[bool, bool]:
+    """Whether it has letters, and digits."""
+    return bool(re.search(rb"[A-Za-z\x80-\xff]", cell)), bool(re.search(rb"[0-9]", cell))
 
 
 def _are_alike(one: bytes, other: bytes) -> bool:
     """Prose has a space after its commas, and words where a row has numbers."""
     if not (one.strip() and other.strip()):
         return True
-    kinds = {(bool(re.search(rb"[A-Za-z\x80-\xff]", c)), bool(re.search(rb"[0-9]", c))) for c in (one, other)}
-    differ = kinds == {(True, False), (False, True)}
+    differ = {_kind(one), _kind(other)} == {(True, False), (False, True)}
     return one.startswith(b" ") == other.startswith(b" ") and not differ
 
 
