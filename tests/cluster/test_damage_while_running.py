@@ -66,7 +66,6 @@ def damaged(folder, form):
         yield cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one member's answer is believed")
 @pytest.mark.parametrize("form", FORMS)
 def test_a_member_whose_database_is_damaged_as_it_runs_gives_no_wrong_answer(tmp_path, form):
     with damaged(tmp_path, form) as cluster:
@@ -78,7 +77,6 @@ def test_a_member_whose_database_is_damaged_as_it_runs_gives_no_wrong_answer(tmp
             assert asking(cluster, first, lambda ledger: ledger.revisions("r")) == {"record": REVISION}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one member's answer is believed")
 def test_a_write_that_only_the_damaged_member_takes_is_not_confirmed(tmp_path):
     with damaged(tmp_path, "revision") as cluster:
         with contextlib.suppress(LedgerUnavailable):
@@ -87,10 +85,33 @@ def test_a_write_that_only_the_damaged_member_takes_is_not_confirmed(tmp_path):
             assert asking(cluster, first, lambda ledger: ledger.read("record")) == Entry(VALUE, REVISION)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one member's answer is believed")
 def test_a_write_that_only_the_damaged_member_refuses_is_not_denied_and_is_read(tmp_path):
     with damaged(tmp_path, "revision") as cluster:
         with contextlib.suppress(LedgerUnavailable):
             assert asking(cluster, 0, lambda ledger: ledger.swap("record", REVISION, b"new"))
         for first in range(3):
             assert asking(cluster, first, lambda ledger: ledger.read("record")) == Entry(b"new", REVISION + 2)
+
+
+def test_a_member_that_has_missed_a_write_is_not_believed_about_the_next(tmp_path):
+    with damaged(tmp_path, "revision") as cluster:
+        missed = asking(cluster, 1, lambda ledger: ledger.swap("record", REVISION, b"missed"))
+        created = asking(cluster, 1, lambda ledger: ledger.swap("other", 0, b"old"))
+        assert created == missed + 1
+        with contextlib.suppress(LedgerUnavailable):
+            assert asking(cluster, 0, lambda ledger: ledger.swap("other", created, b"new"))
+        for first in range(3):
+            assert asking(cluster, first, lambda ledger: ledger.read("other")) == Entry(b"new", created + 1)
+
+
+def test_two_members_that_disagree_give_no_answer_while_the_third_is_down(tmp_path):
+    with damaged(tmp_path, "key") as cluster:
+        cluster[2].kill()
+        for first in range(2):
+            with pytest.raises(LedgerUnavailable):
+                asking(cluster, first, lambda ledger: ledger.read("record"))
+
+
+def test_a_peek_does_not_take_a_damaged_key_for_a_missing_one(tmp_path):
+    with damaged(tmp_path, "key") as cluster:
+        assert asking(cluster, 0, lambda ledger: ledger.peek("record")) == Entry(VALUE, REVISION)

@@ -12,8 +12,9 @@ import pytest
 import uvloop
 
 from elastic_cp.cluster.config import connect
-from elastic_cp.cluster.ledger import etcd_ledger
-from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, Gateway
+from elastic_cp.cluster.ledger import gateway
+from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.ledger.gateway import Gateway
 from elastic_cp.cluster.machine import MachineOptions, run_machine
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable
@@ -183,7 +184,7 @@ def test_a_write_to_a_paused_member_goes_to_the_next_without_waiting_for_its_dea
 
     count_up(cluster)
     paused = next(n for n in range(3) if member_id(cluster, n) != cluster.status(n)["leader"])
-    monkeypatch.setattr(etcd_ledger, "ATTEMPT_S", 3600.0)
+    monkeypatch.setattr(gateway, "ATTEMPT_S", 3600.0)
     uvloop.run(main())
 
 

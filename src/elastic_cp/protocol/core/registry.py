@@ -33,6 +33,7 @@ REMEMBERED_KEYS = 16
 READS_AT_ONCE = 8
 RETRY_S = 0.2
 SLOWNESS_REMEMBERED_S = 120.0
+_UNREADABLE = (ElasticError, IndexError, ValueError, zlib.error, msgspec.DecodeError)
 
 
 def encode(value: object) -> bytes:
@@ -57,7 +58,7 @@ def decode(entry: Entry, kind: type[T]) -> T:
 def _record_or_complaint(entry: Entry) -> JobRecord | str:
     try:
         return decode(entry, JobRecord)
-    except (ElasticError, IndexError, ValueError, zlib.error, msgspec.DecodeError) as error:
+    except _UNREADABLE as error:
         return str(error)
 
 
@@ -187,8 +188,11 @@ class Registry:
         return self._lease(await self._retry(lambda: self._ledger.read("seat")))
 
     async def peek_lease(self) -> tuple[Lease | None, int]:
-        """The same in one cheap attempt."""
-        return self._lease(await self._ledger.peek("seat"))
+        """The same in one cheap attempt, unless that meets a damaged copy."""
+        entry = await self._ledger.peek("seat")
+        with contextlib.suppress(*_UNREADABLE):
+            return self._lease(entry)
+        return self._lease(await self._ledger.read("seat"))
 
     async def claim_lease(self, lease: Lease, revision: int) -> int | None:
         """One attempt. None if it lost or is undecided: read the lease to learn more."""

@@ -1,0 +1,135 @@
+"""Calls to etcd's members, through their JSON gateway.
+
+The gateway leaves out fields that have their default value, and writes 64-bit integers as text.
+"""
+
+import asyncio
+import random
+import ssl
+from collections.abc import Container, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from elastic_cp.cluster.ledger.https import NotSent, Poster
+from elastic_cp.protocol.core.ports import LedgerUnavailable
+from elastic_cp.protocol.core.tasks import abandon, now
+
+ATTEMPT_S = 10.0
+"""An attempt that is given up takes its connection with it, and the next costs the member a handshake."""
+ROUNDS = 3
+HEDGE_AFTER_S, LATEST_HEDGE_S = 0.4, 1.5
+"""Between them it is twice what the last answer took, so that a slow ledger is not given more work."""
+_FAILURES = (OSError, ValueError)
+
+
+class AnswerTooLarge(LedgerUnavailable):
+    """The gateway of older releases, such as 3.4.16, passes on 4 MiB at most."""
+
+
+@dataclass(frozen=True)
+class Answer:
+    member: int
+    body: Any
+    in_doubt: bool
+    """Whether another attempt may have had an effect, or may have one yet."""
+
+    @property
+    def revision(self) -> int:
+        """Of the member's whole database, when it answered."""
+        return int(self.body["header"]["revision"])
+
+
+class Gateway:
+    """Posts to one member after another until one answers, and keeps to that one."""
+
+    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext) -> None:
+        self._addresses = addresses
+        self._poster = Poster(tls)
+        self._preferred = random.randrange(len(addresses))
+        self._witness = self._preferred
+        self._took_s = 0.0
+
+    def __len__(self) -> int:
+        return len(self._addresses)
+
+    async def post(self, path: str, request: dict[str, Any]) -> tuple[Any, bool]:
+        """The first answer, and whether it is in doubt."""
+        answer = await self.ask(path, request)
+        return answer.body, answer.in_doubt
+
+    async def ask(self, path: str, request: dict[str, Any]) -> Answer:
+        answer, self._took_s = await self._first_answer(path, request, self._preferred, ())
+        self._preferred = answer.member
+        return answer
+
+    async def ask_another(self, path: str, request: dict[str, Any], without: Container[int]) -> Answer:
+        answer, _ = await self._first_answer(path, request, self._witness, without)
+        self._witness = answer.member
+        return answer
+
+    def pass_over(self, member: int) -> None:
+        self._preferred = (member + 1) % len(self)
+
+    async def _first_answer(
+        self, path: str, request: dict[str, Any], start: int, without: Container[int]
+    ) -> tuple[Answer, float]:
+        """And the seconds that it took.
+
+        While none comes, the next member is asked too. A paused member never answers, and until etcd has
+        replaced a paused leader, the others lose what they are asked and say nothing.
+        """
+        body, count = msgspec.json.encode(request), len(self._addresses)
+        turns = [(start + attempt) % count for attempt in range(ROUNDS * count)]
+        turns = [member for member in turns if member not in without]
+        attempts: dict[asyncio.Future[Any], tuple[int, float]] = {}
+        in_doubt, failures = False, {}
+        try:
+            while turns or attempts:
+                if turns:
+                    posting = self._post_once(self._addresses[member := turns.pop(0)], path, body)
+                    attempts[asyncio.ensure_future(posting)] = member, now()
+                wait_s = min(max(HEDGE_AFTER_S, 2 * self._took_s), LATEST_HEDGE_S) if turns else None
+                done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in [each for each in attempts if each in done]:
+                    member, began = attempts.pop(attempt)
+                    try:
+                        answer = attempt.result()
+                    except _FAILURES as error:
+                        in_doubt |= not isinstance(error, NotSent)
+                        failures[member] = f"{self._addresses[member]}: {_cause(error)}"
+                    else:
+                        return Answer(member, answer, in_doubt or bool(attempts)), now() - began
+        finally:
+            for attempt in attempts:
+                abandon(attempt)
+        raise LedgerUnavailable(f"the ledger is unavailable ({'; '.join(failures.values())})")
+
+    async def post_patiently(self, path: str, request: dict[str, Any]) -> Any:
+        """One attempt. After a failure, the next goes to another member."""
+        address = self._addresses[member := self._preferred]
+        try:
+            return await self._post_once(address, path, msgspec.json.encode(request))
+        except _FAILURES as error:
+            self.pass_over(member)
+            raise LedgerUnavailable(f"the ledger is unavailable ({address}: {_cause(error)})") from None
+
+    async def close(self) -> None:
+        self._poster.close()
+
+    async def _post_once(self, address: str, path: str, body: bytes) -> Any:
+        async with asyncio.timeout(ATTEMPT_S):
+            status, text = await self._poster.post(address, f"/v3/{path}", body)
+        if status != 200:
+            if b"received message larger than max" in text:
+                raise AnswerTooLarge(text[:200].decode(errors="replace"))
+            raise ValueError(text[:200].decode(errors="replace"))
+        return msgspec.json.decode(text)
+
+
+def _cause(error: Exception) -> str:
+    if isinstance(error.__cause__, ssl.SSLCertVerificationError):
+        detail = error.__cause__.verify_message
+        return f"its certificate fails against these keys, which may be another cluster's ({detail})"
+    return str(error) or "no answer in time"
