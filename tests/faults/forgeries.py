@@ -617,7 +617,7 @@ def a_commit_with_owners_that_never_woke(story):
     del story["fault"][0]["until"]
 
 
-@breaks("P4 a stall shows within 5 s", "P4 a stall stays shown")
+@breaks("P4 a stall shows within 5 s", "P4 a client is told within 5 s", "P4 a stall stays shown")
 def a_job_that_says_running_with_silent_owners(story):
     t, status = story.first["t"], story.answer("status")
     status["reply"].update(state="running", epoch=story.first["epoch"])

@@ -20,8 +20,12 @@ class TracedCluster(elastic_cp.Cluster):
     def __init__(self, path, recorder):
         super().__init__(path)
         self.now, self.switches, self.trace = recorder.now, Switches(recorder.folder / "switches"), None
+
+        def told(reason):
+            recorder.write("told", reason=reason)
+
         ledger = TracedLedger(self._control.registry._ledger, self)
-        self._control = Control(TracedNetwork(self._control.network, self), ledger)
+        self._control = Control(TracedNetwork(self._control.network, self), ledger, on_stall=told)
 
     @contextlib.contextmanager
     def tracing(self, trace):

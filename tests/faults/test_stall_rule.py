@@ -60,14 +60,35 @@ def test_a_ledger_without_a_majority_excuses_only_silence_while_it_lasts(
     write = paused_owner(tmp_path, until=30.0)
     for began, until in outages:
         write("no majority", t=began, until=until)
+        write("told", t=max(began, 0) + 2.5)
     write("status", began=last_running_at - 0.05, t=last_running_at, job="job", reply=RUNNING)
     write("status", began=last_running_at, t=shown_at, job="job", reply={"state": "stalled", "epoch": 1})
+    assert is_found_broken(tmp_path) == is_broken
+
+
+@pytest.mark.parametrize(("told_at", "is_broken"), [(4.9, False), (5.1, True), (-0.1, True)])
+def test_a_ledger_without_a_majority_does_not_excuse_telling_nothing(tmp_path, told_at, is_broken):
+    write = paused_owner(tmp_path, until=30.0)
+    write("no majority", t=0.0, until=10.0)
+    write("told", t=told_at)
+    write("status", began=0.1, t=10.2, job="job", reply={"state": "stalled", "epoch": 1})
+    assert is_found_broken(tmp_path) == is_broken
+
+
+@pytest.mark.parametrize(("shown_at", "is_broken"), [(4.9, False), (5.1, True)])
+def test_a_coordinator_that_owns_no_shard_is_held_to_the_limit(tmp_path, shown_at, is_broken):
+    write = Recorder(tmp_path, node="leader").write
+    fields = {"job": "job", "revision": 1, "run": 0, "latest": None, "kept": [], "holds": {}}
+    write("ledger", t=-1.0, coordinator="leader", **fields, **RUNNING)
+    write("fault", t=0.0, what="pause", silent=["leader"], until=30.0)
+    write("status", began=0.1, t=shown_at, job="job", reply={"state": "stalled", "epoch": 1})
     assert is_found_broken(tmp_path) == is_broken
 
 
 def test_a_call_that_waits_out_an_outage_must_not_then_say_running(tmp_path):
     write = paused_owner(tmp_path, until=30.0)
     write("no majority", t=0.0, until=10.0)
+    write("told", t=2.6)
     write("status", began=0.1, t=10.2, job="job", reply=RUNNING)
     write("status", began=10.2, t=10.5, job="job", reply={"state": "stalled", "epoch": 1})
     assert is_found_broken(tmp_path)

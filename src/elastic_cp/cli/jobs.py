@@ -1,5 +1,6 @@
 """Commands about the jobs of a standing cluster."""
 
+import functools
 from pathlib import Path
 from typing import Annotated
 
@@ -25,11 +26,19 @@ def status(
     as_json: p.Json = False,
 ) -> None:
     """Show one job, or else the nodes and the jobs that have not ended."""
-    with elastic_cp.Cluster(cluster) as connected:
+    with _showing_stalls(cluster) as connected:
         if job is not None:
             _show_job(connected.job(job).status(), as_json)
         else:
             _show_cluster(connected.nodes(), *connected.overview(), as_json)
+
+
+def _showing_stalls(cluster: Path) -> "elastic_cp.Cluster":
+    @functools.cache  # Each reason is said once.
+    def show(reason: str) -> None:
+        say(f"stalled, {reason}")
+
+    return elastic_cp.Cluster(cluster, on_stall=show)
 
 
 def _about(job: Status) -> list[str]:
@@ -70,7 +79,7 @@ def _show_cluster(nodes: list[Node], active: list[Status], notes: list[str], as_
 
 def jobs(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
     """List the jobs, oldest first."""
-    with elastic_cp.Cluster(cluster) as connected:
+    with _showing_stalls(cluster) as connected:
         found = connected.jobs()
     if as_json:
         answer_json(found)

@@ -33,18 +33,51 @@ def check(record, ledger, findings, clock_error_s, limit_s):
                 )
         for job in ledger.histories:
             then = ledger.at(job, fault["t"])
-            if then and then["state"] == "running" and silent & owners[job, then["epoch"]].keys():
+            if then and then["state"] == "running" and silent & _needed(then, owners):
                 # A call that was under way can show the stall too, unless it may be showing an earlier one.
                 since = ledger.running_since(job, fault["t"])
                 later = [each for each in statuses[job] if each["began"] > since and each["t"] > fault["t"]]
+                gone_at = deleted_at.get(job, math.inf)
+                _check_told(fault, then, later, record["told"], gone_at, findings, limit_s)
                 due_from = _majority_from(fault["t"], record["no majority"], limit_s or 0.0)
-                _check_shown(fault, due_from, then, later, deleted_at.get(job, math.inf), findings, limit_s)
+                _check_shown(fault, due_from, then, later, gone_at, findings, limit_s)
         if "lost" in fault:
             _check_total_loss(fault, statuses[fault["lost"]], record["export"], findings)
+    for call in record["status"] if limit_s else ():
+        _check_wait(call, record["told"], findings, limit_s)
+
+
+def _needed(revision, owners):
+    return {*owners[revision["job"], revision["epoch"]], revision.get("coordinator")}
+
+
+def _check_told(fault, then, later, told, deleted_at, findings, limit_s):
+    """From the fault itself, whatever the ledger does. A client whose call waits may be told that."""
+    if limit_s is not None and later:
+        shown = [event["t"] for event in later if not _misleads(event, then)]
+        shown += [event["t"] for event in told if event["t"] > fault["t"]]
+        end = min([*shown, fault.get("until", math.inf), deleted_at, later[-1]["t"]])
+        detail = f"job {then['job']}: {end - fault['t']:.1f} s after {fault['what']} at {fault['t']:.3f}"
+        findings.require(end - fault["t"] <= limit_s, f"P4 a client is told within {limit_s:g} s", detail)
+
+
+def _check_wait(call, told, findings, limit_s):
+    """Whatever the fault, no call for the status outlasts the limit without a word."""
+    if call["t"] > (began := call["began"]) + limit_s:
+        told_at = next((event["t"] for event in told if event["t"] > began), math.inf)
+        findings.measured["seconds until a stall shows (a silent ledger)"].append(
+            min(told_at, call["t"]) - began
+        )
+        rule = f"P4 a client is told within {limit_s:g} s"
+        findings.require(told_at <= began + limit_s, rule, f"job {call['job']}, asked at {began:.3f}")
+
+
+def _misleads(event, then):
+    return event["reply"]["state"] == "running" and event["reply"]["epoch"] <= then["epoch"]
 
 
 def _majority_from(t, outages, limit_s):
-    """When the ledger next has a majority for as long as the limit. No answer is promised without one."""
+    """When the ledger next has a majority for as long as the limit. The job's own state is due from then."""
     for outage in outages:
         if outage["t"] < t + limit_s:
             t = max(t, outage["until"])
@@ -55,7 +88,7 @@ def _check_shown(fault, due_from, then, later, deleted_at, findings, limit_s):
     """Measures until a client is told anything but that the broken epoch is running."""
 
     def misleads(event):
-        return event["reply"]["state"] == "running" and event["reply"]["epoch"] <= then["epoch"]
+        return _misleads(event, then)
 
     shown = next((event for event in later if not misleads(event)), None)
     # A pause that ends before it is noticed needs no stall.

@@ -30,6 +30,7 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
 from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.core.registry import OnStall
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.tensor.input.files import check_present, local_files
 from elastic_cp.tensor.margins import Clock, Margin
@@ -52,9 +53,12 @@ def _user() -> str:
 
 
 class Cluster:
-    """Opened from a local cluster's folder or a cluster file. Closing it leaves the jobs running."""
+    """Opened from a local cluster's folder or a cluster file. Closing it leaves the jobs running.
 
-    def __init__(self, path: Location) -> None:
+    While a call waits for a silent ledger, `on_stall` is told so every second, on another thread.
+    """
+
+    def __init__(self, path: Location, *, on_stall: OnStall | None = None) -> None:
         self.config = ClusterConfig.load(Path(path))
         with contextlib.ExitStack() as cleanup:
             bridge, connection = Bridge(), contextlib.AsyncExitStack()
@@ -63,7 +67,7 @@ class Cluster:
             self._close = scratch.finalize(self, cleanup.pop_all().close)
         self._bridge, self._run = bridge, bridge.run
         self._control = Control(
-            network, ledger, explain=functools.partial(_why_waiting, self.config, network)
+            network, ledger, explain=functools.partial(_why_waiting, self.config, network), on_stall=on_stall
         )
 
     @classmethod

@@ -25,7 +25,7 @@ from elastic_cp.protocol.core.records import (
     Roster,
     Spec,
 )
-from elastic_cp.protocol.core.registry import Explain, Registry, encode
+from elastic_cp.protocol.core.registry import Explain, OnStall, Registry, encode
 from elastic_cp.protocol.core.tasks import every, first, first_found, now
 from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
 from elastic_cp.protocol.nodes.heartbeats import Probe
@@ -56,9 +56,10 @@ class Control:
         ledger: Ledger,
         wall_clock: Callable[[], float] = time.time,
         explain: Explain | None = None,
+        on_stall: OnStall | None = None,
     ) -> None:
         self.network = network
-        self.registry = Registry(ledger, LEDGER_PATIENCE_S, explain)
+        self.registry = Registry(ledger, LEDGER_PATIENCE_S, explain, on_stall)
         self.wall_clock = wall_clock
         self._lease: tuple[Lease | None, float] = None, 0.0
 

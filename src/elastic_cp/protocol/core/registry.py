@@ -11,7 +11,7 @@ import functools
 import secrets
 import zlib
 from collections.abc import Awaitable, Callable
-from typing import Any, TypeAlias, TypeVar
+from typing import Any, Never, TypeAlias, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -20,18 +20,22 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core import bounds
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Roster
-from elastic_cp.protocol.core.tasks import every, now
+from elastic_cp.protocol.core.tasks import every, first, now
 from elastic_cp.tensor.source import Schema
 
 T = TypeVar("T")
 Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
 """Gives lines on why the ledger is unavailable."""
+OnStall: TypeAlias = Callable[[str], None]
+"""Is told the reason, every second for as long as the stall lasts."""
 
 FORMAT = 2
 REMEMBERED_WRITES = 64
 REMEMBERED_KEYS = 16
 READS_AT_ONCE = 8
 RETRY_S = 0.2
+STALLED_AFTER_S = 2.5
+"""A stall must show within 5 s, of which a command may have spent 2 s on a silent leader."""
 SLOWNESS_REMEMBERED_S = 120.0
 _UNREADABLE = (ElasticError, IndexError, ValueError, zlib.error, msgspec.DecodeError)
 
@@ -62,12 +66,24 @@ def _record_or_complaint(entry: Entry) -> JobRecord | str:
         return str(error)
 
 
+async def _tell_of_silence(on_stall: OnStall) -> Never:
+    await asyncio.sleep(STALLED_AFTER_S)
+    while True:
+        on_stall("no answer from the ledger")
+        await asyncio.sleep(1.0)
+
+
 class Registry:
     """Retries while the ledger is unavailable: for `patience_s`, or without end if that is None."""
 
     def __init__(
-        self, ledger: Ledger, patience_s: float | None = None, explain: Explain | None = None
+        self,
+        ledger: Ledger,
+        patience_s: float | None = None,
+        explain: Explain | None = None,
+        on_stall: OnStall | None = None,
     ) -> None:
+        self._on_stall = on_stall
         self._explain = explain
         self._ledger = ledger
         self._written: dict[str, tuple[int, Any]] = {}
@@ -177,11 +193,11 @@ class Registry:
         """Notes that this term's leader hears under half of the nodes. Returns for how many in a row."""
 
         def change(found: list[int] | None) -> list[int]:
-            first, last = found or (term, term)
-            return [first if term - last in (0, 1) else term, term]
+            since, last = found or (term, term)
+            return [since if term - last in (0, 1) else term, term]
 
-        first, _ = await self._swap("minority", list[int], change)
-        return term - first + 1
+        since, _ = await self._swap("minority", list[int], change)
+        return term - since + 1
 
     async def lease(self) -> tuple[Lease | None, int]:
         """The lease and its revision."""
@@ -241,6 +257,12 @@ class Registry:
         return written
 
     async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        """Nothing tells a slow ledger from one without a majority, so its silence shows, but ends nothing."""
+        if self._on_stall is None:
+            return await self._insist(attempt)
+        return await first(self._insist(attempt), _tell_of_silence(self._on_stall))
+
+    async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         failure = LedgerUnavailable("the ledger is unavailable (no answer in time); any write may yet land")
         try:
             async with asyncio.timeout(self._patience_s):
