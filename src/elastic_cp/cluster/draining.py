@@ -1,4 +1,4 @@
-"""Whether the ledger can do without its drained hosts. Only the hosts know which of them vote."""
+"""Whether the ledger can do without its drained hosts. Only the hosts know which of them serve."""
 
 import asyncio
 from collections.abc import Sequence
@@ -6,11 +6,13 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.ledger.etcd_process import ledger_hosts_of
-from elastic_cp.cluster.ledger.fellows import ask_reports
+from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
+from elastic_cp.cluster.ledger.fellows import ASK_S, ask_reports
 from elastic_cp.cluster.ledger.lines import current
 from elastic_cp.cluster.network import addresses, sockets
-from elastic_cp.protocol.core.ports import Network
+from elastic_cp.protocol.core.ports import LedgerUnavailable, Network
+from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.jobs.messages import NodeStatus
 
 
@@ -27,9 +29,10 @@ async def with_ledger(
     if not leaving:
         return list(nodes)
     hosts = ledger_hosts_of(config)
-    reports = await ask_reports(network, hosts)
+    reports, serving = await both(ask_reports(network, hosts), every(_serves(config, host) for host in hosts))
     holding = current(reports, len(hosts)).items()
     voters = {name for name, each in holding if each.votes and not each.flaw and not each.standing.is_learner}
+    voters &= {host.hostname for host, serves in zip(hosts, serving, strict=True) if serves}
     others = [host.hostname for host in hosts if host.hostname not in voters]
     idle = (await asyncio.to_thread(addresses.resolve_those_known, others)).values()
     left = max(0, len(voters) - sum(address not in idle for address in leaving.values()))
@@ -42,3 +45,16 @@ async def with_ledger(
         replace(node, in_the_way=(*node.in_the_way, reason)) if node.member.machine in leaving else node
         for node in nodes
     ]
+
+
+async def _serves(config: ClusterConfig, host: LedgerHost) -> bool:
+    """A host that may vote still says so while its etcd fails or hangs."""
+    assert config.caller_tls is not None
+    ledger = EtcdLedger([host.client_address], config.caller_tls)
+    try:
+        await asyncio.wait_for(ledger.read("probe"), ASK_S)
+    except (LedgerUnavailable, TimeoutError):
+        return False
+    finally:
+        await ledger.close()
+    return True

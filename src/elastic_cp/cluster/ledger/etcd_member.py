@@ -20,6 +20,7 @@ import msgspec
 
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger import comparing, etcd_log, founding, lines, resuming, succession
+from elastic_cp.cluster.ledger.etcd_ledger import PROBE_S
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
 from elastic_cp.cluster.ledger.fellows import AskReports, Fellows, Halt, Resume
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
@@ -30,7 +31,7 @@ from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.cluster.processes.backoff import STEADY_S, Backoff
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Request
-from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.core.tasks import every, first
 
 FAILURES_BEFORE_REPLACING = 3
 RETRY_S = 0.25
@@ -40,6 +41,8 @@ LONGEST_WAIT_S = 4.0
 COMPARE_EVERY_S = 20.0
 VALUES_EVERY = 30
 """The other comparisons are of keys and revisions. Values are large, and have checksums of their own."""
+LAG_S = 30.0
+"""For a member to learn of a new one. If it takes longer, the new one may have to join again."""
 UNFIT_S = 30.0
 """After a line could not begin here, so that the next heir gets its turn."""
 
@@ -193,13 +196,31 @@ class EtcdMember:
         return -signal.SIGTERM if running.cancelled() else running.result()
 
     async def _watch(self) -> None:
-        """Returns if the ledger has resumed without this member, which was only paused or cut off."""
+        """Returns if the ledger has resumed without this member, which was only paused or cut off.
+
+        Also if it has no seat, as when etcd has learned its id from a member that lagged.
+        """
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
             if await self._is_overruled(reports := await self._reports()):
                 return
+            if await self._lacks_seat(reports):
+                self._folder.flaw, self._votes = Flaw.UNSEATED, False
+                return
             self._folder.note_lives(self._me, self._voting_with_me(reports))
             await self._resume_if_due(reports)
+
+    async def _lacks_seat(self, reports: Reports) -> bool:
+        if not self._folder.standing.is_learner or not (others := self._voting_with_me(reports)):
+            return False
+        if (found := await asyncio.to_thread(etcd_log.read, self._etcd.folder)) is None:
+            return False
+        with contextlib.suppress(LedgerUnavailable, TimeoutError):
+            async with self._fellows.ledger(others) as ledger, asyncio.timeout(PROBE_S):
+                await ledger.read("probe")  # The member that answers next has then applied every change.
+                listing, _ = await ledger.gateway.post("cluster/member/list", {})
+                return all(int(member["ID"]) != found.member for member in listing["members"])
+        return False
 
     async def _compare(self) -> None:
         """Returns if this member's database is found to differ from the others'."""
@@ -346,8 +367,19 @@ class EtcdMember:
             listing, _ = await others.gateway.post(
                 "cluster/member/add", {"peerURLs": [mine], "isLearner": True}
             )
+        await every(self._until_listed(name, listing["member"]["ID"]) for name in serving)
         urls = {url for member in listing["members"] for url in member["peerURLs"]}
         return [host for host in hosts.values() if host.peer_url in urls]
+
+    async def _until_listed(self, name: str, member: str) -> None:
+        """etcd takes its id from whichever member it asks first, and one that lags has the former id."""
+        with contextlib.suppress(LedgerUnavailable, TimeoutError):
+            async with self._fellows.ledger([name]) as ledger, asyncio.timeout(LAG_S):
+                while True:
+                    listing = await ledger.gateway.post_patiently("cluster/member/list", {})
+                    if any(each["ID"] == member for each in listing["members"]):
+                        return
+                    await asyncio.sleep(RETRY_S)
 
     async def _report(self) -> Report:
         found = await asyncio.to_thread(self._folder.report)

@@ -90,7 +90,8 @@ def _read(path: Path) -> Standing:
 
 def _has_traces(folder: Path) -> bool:
     """Whether the data directory shows that there has been a ledger: a log set aside, or a job's files."""
-    return any(any(folder.parent.glob(each)) for each in (f"{folder.name}.old*", "nodes/*/files/*"))
+    traces = f"{folder.name}.old*", f"{folder.name}/old*", "nodes/*/files/*"
+    return any(any(folder.parent.glob(each)) for each in traces)
 
 
 def store(folder: Path, standing: Standing) -> None:

@@ -10,7 +10,8 @@ anything else      is a fork: each side may hold what the other lacks, and only 
 
 A restore of all hosts forks a line without a resumption. So a disk does not count if most hosts have seen its
 host vote in a *life*, a start, that the disk does not know of. Members that vote together tell each other of
-all lives and forget none, so an unknown life is never one from the disk's own past.
+all lives and forget none, so an unknown life is never one from the disk's own past. While hosts are silent,
+fewer witnesses leave the disk *disputed*: two disks from either side of a restore accuse each other alike.
 """
 
 import enum
@@ -30,6 +31,8 @@ class Flaw(enum.Enum):
     DAMAGED = "its database or its log is damaged"
     COPIED = "its data directory is another ledger host's, or a copy of one"
     SUPERSEDED = "its host has voted with another disk since"
+    DISPUTED = "another host has seen it vote with a different disk, so one of the two disks is out of date"
+    UNSEATED = "it has joined under an identity that has no seat"
     DIFFERS = "its database differs from those of the other members"
     FAILING = "etcd keeps failing on its data"
 
@@ -86,13 +89,25 @@ def current(reports: Reports, hosts: int) -> dict[str, Report]:
 
 def judged(name: str, reports: Reports, hosts: int) -> Report:
     """A host's report, with the flaw that only the others can see."""
+
+    def is_superseded(name: str) -> bool:
+        return not reports[name].votes and 2 * len(_accusers(name, reports)) > hosts
+
+    own = reports[name]
+    if is_superseded(name):
+        return msgspec.structs.replace(own, flaw=Flaw.SUPERSEDED)
+    is_open = len(reports) < hosts and own.flaw in (None, Flaw.AHEAD)
+    if is_open and not all(map(is_superseded, _accusers(name, reports))):
+        return msgspec.structs.replace(own, flaw=Flaw.DISPUTED)
+    return own
+
+
+def _accusers(name: str, reports: Reports) -> list[str]:
+    """The hosts that have seen this one vote in a life that its disk does not know of."""
     own = reports[name]
     known = set(own.standing.lives)
-    seen = [each.standing.lives_seen.get(name, ()) for each in reports.values() if each.ledger == own.ledger]
-    unknown = sum(not known.issuperset(lives) for lives in seen)
-    if known and not own.votes and 2 * unknown > hosts:
-        return msgspec.structs.replace(own, flaw=Flaw.SUPERSEDED)
-    return own
+    seen = {n: r.standing.lives_seen.get(name, ()) for n, r in reports.items() if r.ledger == own.ledger}
+    return [other for other, lives in seen.items() if known and not known.issuperset(lives)]
 
 
 def any_of(group: Reports) -> Report:

@@ -5,6 +5,7 @@ takes the original's place, whatever crashes. A log that is set aside never repl
 """
 
 import contextlib
+import errno
 import itertools
 import logging
 import os
@@ -23,6 +24,11 @@ ROOM_BYTES = 128 << 20
 """etcd takes 64 MB at once for a file of its log, keeps the next one ready, and ends if it cannot."""
 
 log = logging.getLogger(__name__)
+
+
+def _unused(path: Path) -> Path:
+    numbered = (path.with_name(f"{path.name}.{number}") for number in itertools.count(2))
+    return next(each for each in itertools.chain([path], numbered) if not os.path.lexists(each))
 
 
 class MemberFolder:
@@ -105,10 +111,7 @@ class MemberFolder:
         # On a full disk this raises, and the log, which is not at fault, stays.
         self.amend(mark=fresh.mark, founding=(), is_blank=False)
         if keeps_log and etcd_log.has_log(self.path):
-            names = (f"{self.path.name}.old{f'.{n}' if n > 1 else ''}" for n in itertools.count(1))
-            aside = next(path for path in map(self.path.with_name, names) if not os.path.lexists(path))
-            self.path.rename(aside)
-            log.warning("this member is replaced; its last log is kept in %s", aside)
+            log.warning("this member is replaced; its last log is kept in %s", self._move_log())
         else:
             log.warning("this member is replaced")
             for part in (self.path / "member", self.next):  # The folder itself may be a link.
@@ -117,6 +120,21 @@ class MemberFolder:
         self._life = secrets.token_hex(8)
         files.sync(self.path.parent)
         founding.store(self.path, fresh)
+
+    def _move_log(self) -> Path:
+        """Beside the folder; or into it, if it is a link or a mount point, which must stay where it is."""
+        if not self.path.is_symlink():
+            try:
+                return self.path.rename(_unused(self.path.with_name(f"{self.path.name}.old")))
+            except OSError as error:
+                if error.errno not in (errno.EBUSY, errno.EXDEV):
+                    raise
+        files.make_folder(aside := _unused(self.path / "old"))
+        founding.store(aside, self.standing)
+        (self.path / "member").rename(aside / "member")
+        files.sync(aside)
+        files.sync(self.path)
+        return aside
 
     def copy_to_next(self) -> int:
         """Commits all of the copy's log, and returns its last entry. Raises OSError or Damaged."""

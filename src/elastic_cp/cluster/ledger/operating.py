@@ -11,7 +11,7 @@ from elastic_cp.cluster.ledger import lines, resuming
 from elastic_cp.cluster.ledger.etcd_ledger import serves
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
 from elastic_cp.cluster.ledger.fellows import ASK_S, PATIENCE_S, AskReports, Resume, ask_reports
-from elastic_cp.cluster.ledger.lines import Report, Reports
+from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Network
@@ -42,9 +42,14 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
         ]
     if resuming.heir(reports, hosts) is None:
         names = [name for side in sides for name in side]
-        return [f"mend the data of {', '.join(names)}; or stop them to give it up, and ask again"] * bool(
-            names
-        )
+        disputed = [name for name in names if lines.judged(name, reports, hosts).flaw == Flaw.DISPUTED]
+        if disputed:
+            return [
+                f"the disks of {', '.join(disputed)} are not all the ones that they last voted with",
+                "start any host that is down; or stop the host whose disk is out of date, and ask again",
+            ]
+        mend = f"mend the data of {', '.join(names)}; or stop them to give it up, and ask again"
+        return [mend] if names else []
     if not resuming.loses_history(reports, hosts):
         return [f"start any host that is down; or go on without those, with: {command}"]
     return [

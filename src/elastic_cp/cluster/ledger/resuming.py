@@ -63,6 +63,8 @@ def loses_history(reports: Reports, hosts: int) -> bool:
         return True
     logs = [each for each in members.values() if each.log_end and each.flaw != Flaw.COPIED]
     witnesses = [each for each in logs if not each.flaw or _end(each) <= _end(chosen)]
+    if len(reports) < hosts:  # The disk that such a host voted with may have had more.
+        witnesses = [each for each in witnesses if each.flaw not in (Flaw.SUPERSEDED, Flaw.DISPUTED)]
     is_all_known = len(reports) == hosts and len(witnesses) == len(logs)
     voters = sum(not each.standing.is_learner for each in witnesses)
     return not is_all_known and 2 * voters < (chosen.seats or hosts)

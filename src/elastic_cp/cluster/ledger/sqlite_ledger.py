@@ -71,6 +71,7 @@ class SqliteLedger:
         self._path = path
         self._thread = ThreadPoolExecutor(1, "ledger")
         self._database: sqlite3.Connection | None = None
+        self._opened: os.stat_result | None = None
         self._durable: dict[str, int] = {}
         """Each key's latest revision that is known to be on the disk."""
 
@@ -144,7 +145,12 @@ class SqliteLedger:
             os.close(lock)
 
     def _connect(self) -> sqlite3.Connection:
+        if self._opened is not None:
+            with contextlib.suppress(FileNotFoundError):
+                if not os.path.samestat(self._opened, self._path.stat()):
+                    raise OSError("another has taken its place, as in a restore; connect again")
         if self._database is None:
+            self._opened = self._path.stat()
             # With mode=rw a missing ledger is an error, and not an empty ledger.
             uri = f"{self._path.absolute().as_uri()}?mode=rw"
             database = sqlite3.connect(uri, uri=True, timeout=BUSY_S, isolation_level=None)

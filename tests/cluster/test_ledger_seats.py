@@ -1,0 +1,126 @@
+"""Which hosts count for the ledger, and how they get their seats back."""
+
+import asyncio
+import errno
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from elastic_cp.cluster.config import connect
+from elastic_cp.cluster.draining import with_ledger
+from elastic_cp.cluster.ledger import etcd_log, founding, lines, resuming, sqlite_ledger
+from elastic_cp.cluster.ledger.etcd_log import Position
+from elastic_cp.cluster.ledger.founding import Standing
+from elastic_cp.cluster.ledger.member_folder import MemberFolder
+from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
+from elastic_cp.protocol.jobs.messages import NodeStatus
+from tests.cluster.machines import Machines
+from tests.cluster.test_machines import count_up, member_id
+from tests.cluster.waiting import eventually
+
+
+def report(lives, others_lives, end, *, votes=False):
+    """Of a host that has seen all hosts in the same lives."""
+    standing = Standing(2, "", lives=lives, lives_seen=dict.fromkeys(others_lives, lives))
+    return lines.Report(standing, end, votes, ledger=1, committed=end.entry, seats=3)
+
+
+@pytest.mark.parametrize("votes", [False, True])
+@pytest.mark.parametrize("undone_lives", [(), ("undone",)])
+@pytest.mark.parametrize("old_end", [Position(9, 900), Position(2, 5)])
+def test_a_disk_from_before_a_restore_is_neither_heir_nor_witness_while_a_host_is_down(
+    old_end, undone_lives, votes
+):
+    reports = {
+        "old": report(("first", *undone_lives), ["sound", "down"], old_end),
+        "sound": report(("first", "restored"), ["old", "down"], Position(3, 50), votes=votes),
+    }
+    assert (heir := resuming.heir(reports, 3)) != "old"
+    assert heir is None or resuming.loses_history(reports, 3)
+
+
+def test_hosts_that_know_their_own_lives_resume_without_one_that_is_down():
+    reports = {
+        "a": report(("first", "second"), ["b", "down"], Position(3, 50)),
+        "b": report(("first", "second"), ["a", "down"], Position(3, 49)),
+    }
+    assert resuming.heir(reports, 3) == "a" and not resuming.loses_history(reports, 3)
+
+
+@pytest.mark.parametrize("kind", ["link", "mount point"])
+def test_a_log_on_a_disk_of_its_own_is_set_aside_on_that_disk(tmp_path, monkeypatch, kind):
+    def busy(path, target):
+        if path == folder:
+            raise OSError(errno.EBUSY, os.strerror(errno.EBUSY))
+        os.rename(path, target)
+
+    folder, disk = tmp_path / "etcd", tmp_path / ("disk" if kind == "link" else "etcd")
+    disk.mkdir()
+    folder.symlink_to(disk) if kind == "link" else monkeypatch.setattr(Path, "rename", busy)
+    member = MemberFolder(folder, "https://host:1")
+    for name in ("old", "old.2"):
+        (disk / "member/wal").mkdir(parents=True)
+        (disk / "member/wal/0000000000000000-0000000000000000.wal").write_text(name)
+        assert etcd_log.has_log(folder)
+        member.set_aside(keeps_log=True)
+        assert folder.samefile(disk) and not etcd_log.has_log(folder)
+        assert [path.read_text() for path in disk.glob(f"{name}/member/wal/*")] == [name]
+        assert (disk / name / "standing.json").exists()
+
+
+def test_a_learner_whose_log_has_an_id_without_a_seat_joins_anew(tmp_path):
+    """As when etcd asked a member that lagged, and took the id of the host that it replaces."""
+    with Machines(tmp_path, nodes=0) as cluster:
+        count_up(cluster)
+        machine, old_id = cluster[0], member_id(cluster, 0)
+        machine.kill()
+        shutil.copytree(machine.data_dir, tmp_path / "removed")
+        machine.wipe()
+        machine.start()
+        assert member_id(cluster, 0) != old_id
+        machine.kill()
+        machine.wipe()
+        (tmp_path / "removed").rename(machine.data_dir)
+        MemberFolder(machine.data_dir / "etcd", "").amend(is_learner=True, lives=())
+        # A real one ends at once, and then runs for ever without a seat.
+        (program := tmp_path / "bin/etcd").parent.mkdir()
+        waits = f'[ "$1" = --version ] || [ -e {machine.data_dir}/etcd.old ] || exec sleep 600'
+        program.write_text(f'#!/bin/sh\n{waits}\nexec {shutil.which("etcd")} "$@"\n')
+        program.chmod(0o700)
+        machine.start(PATH=f"{program.parent}:{os.environ['PATH']}")
+        eventually(lambda: cluster.status(0))
+        eventually(lambda: not founding.load(machine.data_dir / "etcd").is_learner)
+
+
+def test_a_host_whose_etcd_hangs_does_not_make_another_safe_to_stop(tmp_path):
+    async def in_the_way():
+        names = dict.fromkeys(("id", "incarnation", "machine", "host", "data_dir"), "m0")
+        member = Member(
+            **names, pid=1, memory_bytes=1, address=f"{cluster[0].address}:1", on_ledger_host=True
+        )
+        async with connect(cluster.config) as (network, _):
+            (node,) = await with_ledger(cluster.config, network, [drained])
+        return node.in_the_way
+
+    with Machines(tmp_path, nodes=0) as cluster:
+        eventually(lambda: not uvloop.run(in_the_way()))
+        for process in cluster[1].processes():
+            process.send_signal(signal.SIGSTOP)
+        assert "it keeps the ledger" in "".join(uvloop.run(in_the_way()))
+
+
+def test_a_local_ledger_that_another_has_replaced_is_neither_read_nor_written(tmp_path):
+    (folder := tmp_path / "cluster").mkdir()
+    sqlite_ledger.create(folder / "ledger")
+    ledger = sqlite_ledger.SqliteLedger(folder / "ledger")
+    assert asyncio.run(ledger.swap("key", 0, b"old")) == 1
+    shutil.copytree(folder.rename(tmp_path / "aside"), folder)
+    for call in (lambda: ledger.read("key"), lambda: ledger.swap("key", 1, b"lost")):
+        with pytest.raises(LedgerUnavailable, match="connect again"):
+            asyncio.run(call())
+    asyncio.run(ledger.close())
+    assert asyncio.run(sqlite_ledger.SqliteLedger(folder / "ledger").read("key")).value == b"old"
