@@ -102,6 +102,7 @@ def test_a_host_whose_etcd_hangs_does_not_make_another_safe_to_stop(tmp_path):
         member = Member(
             **names, pid=1, memory_bytes=1, address=f"{cluster[0].address}:1", on_ledger_host=True
         )
+        drained = NodeStatus(member, True, drained=True, in_the_way=())
         async with connect(cluster.config) as (network, _):
             (node,) = await with_ledger(cluster.config, network, [drained])
         return node.in_the_way
