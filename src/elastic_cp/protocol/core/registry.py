@@ -66,6 +66,14 @@ def _record_or_complaint(entry: Entry) -> JobRecord | str:
         return str(error)
 
 
+def follows(record: JobRecord, known: JobRecord) -> bool:
+    """Whether it is the known one, or comes from it, as far as its tokens reach back."""
+    back = record.serial - known.serial
+    return back >= 0 and (
+        back >= len(record.writes) or not known.writes or record.writes[-1 - back] == known.writes[-1]
+    )
+
+
 async def _tell_of_silence(on_stall: OnStall) -> Never:
     await asyncio.sleep(STALLED_AFTER_S)
     while True:

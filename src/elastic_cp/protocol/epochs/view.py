@@ -20,7 +20,7 @@ from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Epoch, Host, Member, Request
 from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Phase, Spec, State, Stored
 from elastic_cp.protocol.core.refusals import encodable
-from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.registry import Registry, follows
 from elastic_cp.protocol.core.tasks import Signal, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs import messages as m
@@ -137,6 +137,8 @@ class JobWriter:
             def fenced(record: JobRecord) -> JobRecord:
                 nonlocal ends
                 if record.epoch != mine.epoch or record.ended or record.term > self._cluster.term:
+                    raise Superseded
+                if not follows(record, mine):  # The ledger has gone back, and the leader has yet to notice.
                     raise Superseded
                 record = functools.reduce(JobRecord.with_phase, phases, record)
                 record = change(self._with_time(record, seconds))
