@@ -125,3 +125,12 @@ def test_a_local_ledger_that_another_has_replaced_is_neither_read_nor_written(tm
             asyncio.run(call())
     asyncio.run(ledger.close())
     assert asyncio.run(sqlite_ledger.SqliteLedger(folder / "ledger").read("key")).value == b"old"
+
+
+def test_a_long_log_from_before_a_restore_does_not_keep_the_others_from_voting():
+    reports = {
+        "old": report(("first", "undone"), ["a", "b"], Position(9, 900)),
+        "a": report(("first", "restored"), ["old", "b"], Position(3, 50)),
+        "b": report(("first", "restored"), ["old", "a"], Position(3, 50)),
+    }
+    assert [name for name in reports if resuming.may_vote(name, reports)] == ["a", "b"]

@@ -19,6 +19,8 @@ from elastic_cp.cluster.network import sockets
 from elastic_cp.errors import InputError
 
 STOP_S = 3.0
+GARBAGE_PERCENT = 25
+"""Of what etcd holds, which is its last 5,000 writes of any size. Go's default of 100 doubles that."""
 _PR_SET_PDEATHSIG = 1
 
 
@@ -137,7 +139,7 @@ class EtcdProcess:
             self.program.path,
             *(f"--{name}={value}" for name, value in flags.items()),
             stdin=asyncio.subprocess.DEVNULL,
-            env=_without_etcd_settings(),
+            env={"GOGC": str(GARBAGE_PERCENT)} | _without_etcd_settings(),
             preexec_fn=_end_with_parent if sys.platform == "linux" else None,
         )
         try:

@@ -28,7 +28,7 @@ def may_vote(me: str, reports: Reports) -> bool:
     newest = max((each.log_end for each in members.values() if each.log_end and not each.flaw), default=None)
     if me not in members or newest is None or any(each.is_resuming for each in reports.values()):
         return False
-    if any(each.flaw and each.committed > newest.entry for each in everyone.values()):
+    if any(each.flaw and _knows_more(each, newest) for each in everyone.values()):
         return False
     behind = sorted(
         (each.votes, not each.standing.is_learner, each.log_end or _NO_LOG, name)
@@ -59,7 +59,7 @@ def loses_history(reports: Reports, hosts: int) -> bool:
     name, members = heir(reports, hosts), lines.current(reports, hosts)
     assert name is not None
     chosen = reports[name]
-    if 2 * len(reports) <= hosts or any(each.committed > _end(chosen).entry for each in members.values()):
+    if 2 * len(reports) <= hosts or any(_knows_more(each, _end(chosen)) for each in members.values()):
         return True
     logs = [each for each in members.values() if each.log_end and each.flaw != Flaw.COPIED]
     witnesses = [each for each in logs if not each.flaw or _end(each) <= _end(chosen)]
@@ -99,6 +99,11 @@ def rivals(me: str, reports: Reports, hosts: int) -> tuple[bool, list[dict[str, 
     if any(2 * len(group) > hosts for group in voting):
         return any(2 * len(group) > hosts for group in others), []
     return False, [group for group in others if not lines.descends(mine, lines.any_of(group))]
+
+
+def _knows_more(report: Report, end: Position) -> bool:
+    """What a superseded disk has committed, most hosts have since gone on without."""
+    return report.flaw != Flaw.SUPERSEDED and report.committed > end.entry
 
 
 def _end(report: Report) -> Position:
