@@ -1,8 +1,8 @@
 """P4's first half: a job does not go on saying `running` while one of its owners is down or paused."""
 
 LOOK_EVERY_S = 0.5
-SHOWN_WITHIN_S = 8.0
-"""5 s, on a clock that may be a fifth slow, after a call to the ledger that may first have to time out."""
+SHOWN_WITHIN_S = 5.0
+"""In the ledger. What a client is told, also with no leader or ledger, is in `test_stalls_in_time.py`."""
 
 
 class StallChecker:
