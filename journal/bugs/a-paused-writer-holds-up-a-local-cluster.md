@@ -12,6 +12,7 @@ Cases: none; the project's records had it from a review of assumptions
 | Option | Why not |
 |---|---|
 | Resume or kill the lock's holder | It may be a user's notebook, stopped in a debugger. |
+| Resume the holder for a moment, and stop it again | If its user resumes it in between, it stays stopped for good. No signal moves a process that a debugger or a frozen cgroup holds. |
 | Write through one process that users do not pause | That process is then the single point that can be paused, and a stopped cluster's ledger still needs direct writes. |
 | A file for each revision, claimed by `link` | It has no lock, and would be a real fix. It is a new store, with its own rules for durability, clean-up and full disks, and a migration of every local cluster. That risks losing jobs, to end a wait that loses none. |
 
