@@ -162,8 +162,21 @@ def _median(periods: Sequence[Period], are_whole: Array, now: Period) -> Array:
             for each, is_whole in zip(periods, votes, strict=True)
             if is_whole
         ]
-        days.append(np.median(own or [0 * now.cells[:, day]], axis=0))
+        days.append(_median_day(np.array(own or [0 * now.cells[:, day]])))
     return np.stack(days, axis=1)
+
+
+def _median_day(days: Array) -> Array:
+    """From (periods, labels, hours). The medians of quiet hours add up to less than that of their day."""
+    if len(days) < 3:
+        return np.asarray(days.mean(axis=0))
+
+    def scaled(hours: Array, totals: Array) -> Array:
+        return np.asarray(hours * totals / np.maximum(hours.sum(axis=1, keepdims=True), np.finfo(float).eps))
+
+    hours, totals = np.median(days, axis=0), np.median(days.sum(axis=2, keepdims=True), axis=0)
+    kept = np.minimum(totals, hours.sum(axis=1, keepdims=True))
+    return np.asarray(scaled(hours, kept) + scaled(days.mean(axis=0), totals - kept))
 
 
 def _times(asked: Question, result: ResultFolder, now: Period) -> Sequence[Any]:
