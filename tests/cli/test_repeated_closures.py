@@ -98,6 +98,6 @@ def test_an_hour_that_the_whole_network_lacks_is_no_stations_closure(tmp_path):
 @pytest.mark.parametrize("by", QUESTIONS)
 def test_the_median_of_quiet_weeks_loses_none_of_a_days_counts(tmp_path, by):
     """Each of three weeks has a station's taps in another third of the hours."""
-    weeks = [exact_model(tmp_path / str(n), np.tile(3.0 * (HOURS % 3 == n), (40, 1))) for n in range(3)]
+    weeks = [exact_model(tmp_path / str(n), np.tile(3.0 * (n == HOURS % 3), (40, 1))) for n in range(3)]
     with warnings.catch_warnings(action="ignore"):
         assert not anomalies(weeks[0], week(np.ones((40, 168)), 0), by, baselines=weeks[1:])

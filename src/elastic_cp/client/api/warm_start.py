@@ -39,6 +39,7 @@ def reading_as(earlier: ResultFolder, given: Mapping[str, Any]) -> InputOptions:
     before, own = earlier.summary.reading(), InputOptions.for_new_job(given)
     is_alike = own.modes is None or _plain(own.modes) in (_plain(before.modes or ()), _plain(earlier.modes))
     kept = [name for name in (*_SPELLING, *_COLUMNS * is_alike) if given.get(name) is None]
+    kept += ["found_date_order"] * ("date_order" in kept)
     if not (own.value or own.count_rows):
         kept += ["value"] + ["count_rows"] * ("count_rows" not in given)
     relisted = _plain(given.get("leave_out") or ())
