@@ -14,3 +14,5 @@ Cases: none yet; `s3_object_behind_a_prefix.py` and `s3_brackets_read_a_neighbou
 **Tests.** `tests/cli/test_object_names.py`.
 
 **Cost.** One more request for each pattern without a wildcard.
+
+**Through a parent or a glob.** Independent testing of the clients and connectors (model-run): an object and a prefix of one name were refused only where that name was the input, and were otherwise added up. The check is now on all that a pattern finds. Test: `tests/cli/test_object_names.py`.

@@ -26,3 +26,7 @@ so no rows that had one were alike, and ditto marks swallowed them. Both are in 
 
 **The rule for JSON was too wide.** A third independent test (model-run) put one `36""` between two ditto marks, and 1,500 of 4,000 rows were fitted: one doubled quote vouched for the whole cell.
 Now it vouches for its own line, and in the cell's first line for two more. Test: `tests/tensor/test_near_misses.py`. By reading, rows that have doubled quotes themselves can still be lost between ditto marks, if no other row is among them.
+
+**Three more false alarms.** Independent testing of the clients and connectors (model-run) had sound files refused that b34adea read: a title and a column's name with a line break and as many commas as a row, and a remark whose second line was a list of amounts.
+The heading was judged by its commas alone; a heading of two such lines is now refused only if the second is made like the first row. A cell of two lines whose quote shields a delimiter on the first is believed unless every cell of the second agrees in kind with the row's own.
+The price: a stray quote before a comma, closed by another in the very next row, loses that row if one of its labels has digits and the first row's has none. Tests for both directions: `tests/tensor/test_next_forms.py`.

@@ -12,3 +12,6 @@ Columns `peak` and `weekday` with the labels `peak` and `weekday` would have mat
 columns of text, cannot be told from a row.
 
 **Test.** `test_a_second_header_is_refused_however_it_is_spelled` in `tests/tensor/test_lost_rows.py`. **Cost.** A look at the first byte of each cell, which one column of numbers ends.
+
+**A name that begins with a digit.** Independent testing of the clients and connectors (model-run) joined two files with a column `24h_pass`, and half the rows had origin and destination swapped: a row with any cell that began with a digit was never a header.
+Such a cell now rules a row out only if it is no column's name. It still does not count as a name, since the columns of a pivoted table are numbers that its rows have too. Test: `tests/tensor/test_next_forms.py`.

@@ -61,3 +61,10 @@ The cost: days of a timetable whose first 256 entries are equal need `--allow-ov
 A test that demanded that they be read now demands the refusal, and that days with 250 equal entries be read. The new tests are in `tests/tensor/test_near_misses.py`.
 
 **Also open.** Without a fitted date, a later part that differs in a column such as `exported` is added up. It has an expected failure there. By reading, so are such copies among small files that are read together, or whose first rows are equal only after a filter.
+
+**Counts by hour or day, sorted by station or card.** Independent testing of the clients and connectors (model-run) had two such exports with two days in both: 32,149 taps for 28,146. Only timed events had the groups of the earliest and the latest entries.
+Dated slots that are not in order of time have them now. Unlike events, slots can be equal in different rows, as the taps in and the taps out of a day, so a column that is not fitted may rule such a group out. For independent counts the bound on chance holds,
+since an entry has its count in its key. Tests: `tests/tensor/test_next_forms.py`. The cost: two such files with 24 equal entries, which differ only in their names, need `--allow-overlap`.
+
+**Open: a false alarm.** The same test had one file for each bus, with a row a minute, fitted by route and hour. Two buses of a route have the same entries, and the files are refused, where b34adea read them. Letting `vehicle` rule a landmark out is the change that let
+re-exported copies count twice, above, and nothing but its name tells `vehicle` from `export`. The refusal names `--allow-overlap`, which works. `test_one_file_for_each_vehicle_is_read` is expected to fail.

@@ -18,3 +18,8 @@ Test: `test_a_dash_within_a_clock_begins_no_offset` in `tests/tensor/test_ordina
 
 **That rule lost western offsets.** A third independent test (model-run) got hour 8 for 13 under `%Y%m%dT%H%M-05`; `%H-0500` and `%H-05:00` lost theirs too. The rule looked only at what came before the dash.
 Now `-01` to `-12` begin an offset after any clock, except in `%H-05` and `%H-%M-05`. Those may be minutes or seconds, and are refused with both ways to say which. Tests: `tests/tensor/test_near_misses.py`.
+
+**The fix for points made a new fault.** Independent testing of the clients and connectors (model-run): a week with `3/17/2025` handed its found order to the next as if `--date-order mdy` had been said, so `07.04.2025` became 4 July, and `verify` agreed.
+The options now record that an order was only found (`found_date_order`), through any number of warm starts. An earlier release's order counts as found, since points meant the day first then. Test: `tests/cli/test_inherited_date_order.py`.
+
+**And it refused stored jobs.** Independent testing of the operator's tools (model-run): one of three calls judged `--time-format` by today's rules whatever the edition, so a job or result of b34adea with `%H-05` was refused. Test: `tests/tensor/test_next_forms.py`.

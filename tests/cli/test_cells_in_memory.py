@@ -66,8 +66,10 @@ def test_a_dicts_missing_cells_are_no_labels():
     assert inspect(data, missing=[], drop_incomplete=True).dropped == 2
 
 
-def test_a_unit_of_time_keeps_its_multiplier():
-    times = np.array(["2025-03-03T08:00", "2025-03-04T09:15"], "M8[900s]")
+@pytest.mark.parametrize("unit", ["900s", "15m", "h"])
+@pytest.mark.parametrize("holder", [np.array, list])
+def test_a_unit_of_time_keeps_its_multiplier(unit, holder):
+    times = holder(np.array(["2025-03-03T08:00", "2025-03-04T09:00"], f"M8[{unit}]"))
     seen = inspect({"t": times, "stop": [1, 2]}, modes=["t:hour", "stop"])
     assert list(seen.rows_by_day) == ["2025-03-03", "2025-03-04"]
 

@@ -2,6 +2,7 @@
 
 import uuid
 from collections import Counter
+from datetime import datetime, timedelta
 
 import pytest
 
@@ -111,3 +112,13 @@ def test_an_earlier_editions_time_format_that_ends_like_a_zone_is_still_read(tmp
     path = write(tmp_path / "a.csv", "card,time\na,2025-03-10 08-05\nb,2025-03-10 09-05\n")
     options = InputOptions(modes=("card", "time:hour"), time_format="%Y-%m-%d %H-05", reader_edition=4)
     assert inspect([str(path)], options).rows == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="a vehicle's number cannot be told from an export's"
+)
+def test_one_file_for_each_vehicle_is_read(tmp_path):
+    for bus in range(2):
+        times = [datetime(2025, 3, 3, 6) + timedelta(minutes=67 * bus + n) for n in range(600)]
+        save(tmp_path / f"{bus}.csv", {"vehicle": [bus] * 600, "route": ["R1"] * 600, "time": times})
+    assert look(tmp_path, modes=["route", "time:hour-of-week"]) == 1200

@@ -141,8 +141,12 @@ def _column(name: object, cells: Any) -> Any:
         raise InputError(f"the column {name!r} is a {type(cells).__name__}; give a list or an array of cells")
     if isinstance(cells, Iterator) or _is_a(getattr(cells, "dtype", None), "polars", "Object"):
         cells = list(cells)
-    if isinstance(cells, np.ndarray) and cells.dtype.kind in "mM":  # Arrow ignores the 900 in `M8[900s]`.
-        cells = cells.astype(f"{cells.dtype.kind}8[{np.datetime_data(cells.dtype)[0]}]")
+    if isinstance(cells, np.ndarray) and cells.dtype.kind in "mM":
+        cells = _in_plain_unit(cells)
+    elif isinstance(cells, list | tuple) and {np.datetime64, np.timedelta64} & set(map(type, cells)):
+        cells = [
+            _in_plain_unit(cell) if type(cell) in (np.datetime64, np.timedelta64) else cell for cell in cells
+        ]
     try:
         if _is_plain(column := pa.array(cells), cells):
             return column
@@ -150,6 +154,16 @@ def _column(name: object, cells: Any) -> Any:
         if isinstance(cells, np.ndarray) and cells.ndim != 1:
             raise
     return pa.array([None if _is_missing(cell) else _text(cell) for cell in cells], pa.string())
+
+
+def _in_plain_unit(times: Any) -> Any:
+    """Arrow ignores the 900 in `M8[900s]`, and has no hours or minutes."""
+    unit = np.datetime_data(times.dtype)[0]
+    return (
+        times
+        if unit == "generic"
+        else times.astype(f"{times.dtype.kind}8[{'s' if unit in ('h', 'm') else unit}]")
+    )
 
 
 def _text(cell: object) -> str | None:

@@ -65,10 +65,12 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     @staticmethod
     def for_new_job(values: Mapping[str, Any]) -> "InputOptions":
         """`leave_out` maps modes to the labels themselves."""
+        from elastic_cp.tensor.input.columns import listed_dates
+
         for mode, labels in () if values.get("exact_labels") else (values.get("leave_out") or {}).items():
             left_out.refuse_rounded(mode, labels)
         lists = [
-            (mode, left_out.packed(labels))
+            (mode, left_out.packed([*labels, *set(listed_dates.meanings(labels))]))
             for mode, labels in (values.get("leave_out") or {}).items()
             if labels
         ]
@@ -77,6 +79,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def first_edition(self) -> bool:
         return self.reader_edition == 1
+
+    @property
+    def date_order_is_stated(self) -> bool:
+        """Only then does it hold for dates with points."""
+        return self.date_order is not None and not self.found_date_order and self.reader_edition >= 5
 
     @property
     def labels_as_written(self) -> bool:

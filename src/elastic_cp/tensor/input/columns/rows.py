@@ -15,7 +15,7 @@ from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.calendar import DayHours
 from elastic_cp.tensor.input import other_columns, overlaps
-from elastic_cp.tensor.input.columns import cells
+from elastic_cp.tensor.input.columns import cells, listed_dates
 from elastic_cp.tensor.input.columns.timestamps import hours_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.numerals import signs_in
@@ -158,6 +158,12 @@ class _Rows:
         """As between two files, `007` and `7` are one id or two only once the user has said which."""
         options = self._options
         found = left_out.among(labels, listed, but_for_zeros=options.strip_zeros)
+        if self._wary and mode.time_part == "date":
+            ways = listed_dates.among(labels, listed, mode.date_order, is_stated=options.date_order_is_stated)
+            found |= np.all(ways, axis=0)
+            cause = "may be a date of --leave-out; write those like 2024-01-31, or say --date-order"
+            with self._column(mode.source):
+                cells.refuse(labels, np.any(ways, axis=0) & ~found, cause)
         if options.reader_edition >= 3 and not (options.strip_zeros or options.exact_labels):
             cause = f"and one in the list of --leave-out {TWO_SPELLINGS}. --strip-zeros joins them"
             with self._column(mode.source):

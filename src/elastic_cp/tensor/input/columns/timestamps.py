@@ -201,9 +201,7 @@ def _text_seconds(texts: pa.Array, part: str, order: DateOrder | None, options: 
         raise bad_cell(texts, 0, f"has no date; {_join(part)}")
     orders = [order] if order else _orders(options)
     needs_time = part in ("hour", "hour-of-week") and not spelling.hour_may_lack
-    is_stated = (
-        options.date_order is not None and not options.found_date_order and options.reader_edition >= 5
-    )
+    is_stated = options.date_order_is_stated
     seconds, zoned = _spelled_seconds(texts, spelling, orders, needs_time, complaint, is_stated=is_stated)
     return (seconds - (_zone_seconds(spelling.zone) or 0), True) if spelling.zone else (seconds, zoned)
 

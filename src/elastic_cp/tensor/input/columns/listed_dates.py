@@ -1,0 +1,42 @@
+"""Dates in a list to leave out, which may be spelled as input may spell them.
+
+Only hashes of a list are kept, and the order of day and month is known only once the input is. So a date that
+needs an order is listed once for each, under a tag.
+"""
+
+import re
+from collections.abc import Iterable, Iterator
+from datetime import timedelta
+from itertools import product
+
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.tensor import left_out
+from elastic_cp.tensor.arrays import as_numpy, text_array
+from elastic_cp.tensor.input.columns.time_spellings import EPOCH_DAY, ORDERS, day_number
+from elastic_cp.tensor.source import DateOrder
+
+_MAY_BE_A_DAY = re.compile(r"(?=.*[0-9])(.*[-/. ]){2}.*|(19|20)[0-9]{6}")
+_LONGEST_DAY = len("Wednesday, 10 September 2025")
+
+
+def meanings(labels: Iterable[str]) -> Iterator[str]:
+    """What to list beside the labels."""
+    for label in (each for each in labels if len(each) <= _LONGEST_DAY and _MAY_BE_A_DAY.fullmatch(each)):
+        days = {way: day_number(label, way[0], is_stated=way[1]) for way in product(ORDERS, (False, True))}
+        possible = list(dict.fromkeys(day for day in days.values() if day is not None))
+        for way, day in days.items() if possible else ():
+            tag = _tag(*way) if len(possible) > 1 else ""
+            yield f"{tag}{EPOCH_DAY + timedelta(possible[0] if day is None else day)}"
+
+
+def among(days: pa.Array, listed: str, order: DateOrder | None, *, is_stated: bool) -> list[np.ndarray]:
+    """Which of the dictionary-coded dates are listed, under each order that is possible."""
+    tags = (_tag(each, is_stated) for each in ([order] if order else ORDERS))
+    texts = (text_array([tag + day for day in days.dictionary.to_pylist()]) for tag in tags)
+    return [left_out.among(each, listed).take(as_numpy(days.indices)) for each in texts]
+
+
+def _tag(order: DateOrder, is_stated: bool) -> str:
+    return f"\0{order} {is_stated} "

@@ -1,0 +1,34 @@
+"""A date to leave out may be spelled as input may spell it."""
+
+from datetime import date
+
+import pytest
+
+from elastic_cp.errors import InputError
+
+from .reading_support import read, save
+
+DAYS = [date(2025, month, day) for month, day in [(3, 4), (4, 3), (4, 3), (3, 17), (3, 17), (3, 17)]]
+
+
+def dropped(folder, spelling, listed, **options):
+    path = save(folder / "a.csv", {"card": list("abcdef"), "day": [f"{day:{spelling}}" for day in DAYS]})
+    return read(path, leave_out={"day": [listed]}, **options).dropped
+
+
+@pytest.mark.parametrize("spelling", ["%Y-%m-%d", "%d.%m.%Y", "%d/%m/%Y", "%m/%d/%Y", "%d-%b-%Y", "%Y/%m/%d"])
+@pytest.mark.parametrize(("day", "rows"), [(0, 1), (1, 2), (3, 3)])
+def test_as_the_input_spells_it(tmp_path, spelling, day, rows):
+    assert dropped(tmp_path, spelling, f"{DAYS[day]:{spelling}}") == rows
+
+
+def test_points_follow_an_order_that_is_stated(tmp_path):
+    assert dropped(tmp_path, "%m.%d.%Y", "03.04.2025", date_order="mdy") == 1
+
+
+def test_beside_dates_that_need_no_order_it_must_be_clear(tmp_path):
+    assert dropped(tmp_path, "%Y-%m-%d", "3/17/2025") == 3
+    assert dropped(tmp_path, "%Y-%m-%d", "03.04.2025") == 2
+    assert dropped(tmp_path, "%Y-%m-%d", "03/04/2025", date_order="mdy") == 1
+    with pytest.raises(InputError, match="--date-order"):
+        dropped(tmp_path, "%Y-%m-%d", "03/04/2025")
