@@ -11,6 +11,9 @@ Cases: none; the project's records had it from the simulator
 
 Holding on for good would starve a majority that had merely lost four races. A count in each node's memory would need the lease to come back to the same node, which on 512 machines it hardly does.
 
+**Independent testing (model-run) counted 6 to 11 changes** where the manual said four. Under a job, the first leader sets itself aside for its cuts before it has given anybody up, and so was not counted. Now it is.
+The rest are leaders that could not use a turn, being one machine or lacking a file of every job. They rightly pass it on at once, and the manual now says so. They do count towards the doubling, so the first turn that is used can be longer than 30 s.
+
 **Test.** `tests/simulation/test_splits.py`. It was not tried on real processes.
 
 **Cost.** A majority that has lost four races waits for a minority's turn to end.

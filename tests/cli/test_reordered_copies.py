@@ -7,8 +7,6 @@ import pytest
 from elastic_cp import InputError, anomalies, fit
 from tests.tensor.test_counted_once import TIMED, TWICE, save, taps
 
-OPEN = pytest.mark.xfail(strict=True, reason="the nodes' sightings are not looked at")
-
 
 @pytest.fixture(scope="module")
 def twice(tmp_path_factory):
@@ -18,13 +16,12 @@ def twice(tmp_path_factory):
     return folder
 
 
-@OPEN
 def test_a_fit_refuses_it(cluster, twice):
     with pytest.raises(InputError, match=TWICE):
         fit(twice, 2, modes=TIMED, cluster=cluster)
 
 
-@pytest.mark.parametrize("on_nodes", [False, pytest.param(True, marks=OPEN)])
+@pytest.mark.parametrize("on_nodes", [False, True])
 def test_anomalies_refuses_it(cluster, twice, on_nodes):
     result = fit(twice / "0.csv", 2, modes=TIMED, cluster=cluster)
     with pytest.raises(InputError, match=TWICE):

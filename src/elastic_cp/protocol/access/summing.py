@@ -29,6 +29,7 @@ from elastic_cp.protocol.load.messages import Describe, HashInput, ListInputs
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.tensor import margins
+from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.input.reading import merge_schemas
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputOptions, Schema
@@ -108,7 +109,9 @@ async def sum_on_nodes(
         schema = margins.schema_for(
             clock.modes if clock else by, merge_schemas(found, options, modes), options
         )
-        return await control.network.call(shares[0].address, SumBy(shares, schema, options, len(by), clock))
+        total = await control.network.call(shares[0].address, SumBy(shares, schema, options, len(by), clock))
+        refuse_scattered(schema, total.sightings)
+        return total
 
     for _ in range(TRIES):
         nodes = await control.nodes()

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Epoch, Refused
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord
-from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.registry import Registry, follows
 from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.nodes.membership import Membership
@@ -136,7 +136,7 @@ class Catalog:
             began, before = now(), dict(self.records)
             found, self.unreadable = await self._registry.readable_jobs()
             for job, known in before.items():
-                if job not in self.unreadable and not (job in found and _follows(found[job], known)):
+                if job not in self.unreadable and not (job in found and follows(found[job], known)):
                     log.info("the ledger has gone back: it lacks a write to job %s", job)
                     if not self.went_back.done():  # The lease may have shown it first.
                         self.went_back.set_result(None)
@@ -171,11 +171,3 @@ class Catalog:
                 upload.id, lambda record: record.erased() if record.serial == upload.serial else record
             )
         )
-
-
-def _follows(record: JobRecord, known: JobRecord) -> bool:
-    """Whether it is the known one, or comes from it, as far as its tokens reach back."""
-    back = record.serial - known.serial
-    return back >= 0 and (
-        back >= len(record.writes) or not known.writes or record.writes[-1 - back] == known.writes[-1]
-    )

@@ -24,6 +24,7 @@ from elastic_cp.protocol.load.listing import check_readers, readers
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.calendar import partial_days, slight_days
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards, threads_for
+from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
 
@@ -74,6 +75,7 @@ async def load(view: View, inputs: Inputs) -> None:
         raise _no_entries(inputs)
     if not writer.record.warm_start:
         spec.options.require_lists_used(built[0].seen)
+    refuse_scattered(inputs.schema, built[0].seen.sightings)
     await refuse_two_spellings(view, inputs.schema, built[0].seen, dictionaries)
     problem = await admitted(view, problem, inputs.schema, dictionaries)
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
