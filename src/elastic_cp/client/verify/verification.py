@@ -24,6 +24,8 @@ ROUNDING = 2.0**-24
 """Of an exported factor's entries, which are scaled and then rounded to float32 once more."""
 REDRAWN = 0.1
 """Of the standard error. That rounding changes a few cells of a sample that follows the model."""
+MOST_DEVIATIONS, NEGLIGIBLE_FIT = 6, 1e-3
+"""A sampled loss is wrong if a sum without its sample is so many standard errors away, and the fit so far."""
 
 
 class Verification(msgspec.Struct, frozen=True, kw_only=True):
@@ -64,7 +66,16 @@ def verify(
         if not recomputation.nnz:
             raise InputError("the input has no entries")
         score, baseline = recomputation.result(pool.map)
-    return judge(result.summary, score, baseline.null, baseline.saturated, recomputation.nnz)
+        other = second_sum(result.summary, recomputation, score, pool)
+    return judge(result.summary, score, baseline.null, baseline.saturated, recomputation.nnz, other)
+
+
+def second_sum(
+    summary: Summary, recomputation: Recomputation, score: Score, pool: ThreadPoolExecutor
+) -> Score | None:
+    """The job's own sample cannot show its error. An earlier release's was never meant to be so close."""
+    is_sampled = score.variance > 0 and summary.sampling == "model"
+    return recomputation.without_the_sample(pool.map) if is_sampled else None
 
 
 def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomputation:
@@ -83,9 +94,17 @@ def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomput
 
 
 def judge(
-    summary: Summary, score: Score, null: float | None, saturated: float | None, nnz: int | None
+    summary: Summary,
+    score: Score,
+    null: float | None,
+    saturated: float | None,
+    nnz: int | None,
+    other: Score | None = None,
 ) -> Verification:
-    """Compares the reported figures with those that were recomputed, which are the ones that are not None."""
+    """Compares the reported figures with those that were recomputed, which are the ones that are not None.
+
+    `other` is the loss again, summed without the job's sample of absent cells.
+    """
     loss, error = score.loss, math.sqrt(score.variance)
     redrawn = REDRAWN * error if summary.sampling == "model" else 0.0
     null_size = abs(summary.null_loss if null is None else null)
@@ -111,12 +130,22 @@ def judge(
         fit,
         FIT_TOLERANCE * max(1.0, abs(fit)) + abs(baseline.fit(loss + redrawn) - fit),
     )
+    if summary.sampling == "model" or not 0 <= summary.standard_error < math.inf:
+        checks["standard error"] = (summary.standard_error, error, 2 * REDRAWN * error + 1e-12 * scale)
     checks["number of nonzeros"] = (summary.nnz, nnz, 0)
     disagreements = [
         f"the {name} is reported as {reported:.12g}, but recomputes to {found:.12g}"
         for name, (reported, found, allowed) in checks.items()
         if found is not None and not abs(reported - found) <= allowed < math.inf
     ]
+    if other is not None:
+        noise = MOST_DEVIATIONS * math.sqrt(score.variance + other.variance)
+        if not abs(other.loss - loss) <= max(noise, NEGLIGIBLE_FIT * (baseline.null - baseline.saturated)):
+            disagreements.append(
+                f"the loss is {loss:.12g} by the job's sample of the absent cells, with a standard error of "
+                f"{error:.3g}, but {other.loss:.12g} without that sample, for a fit of "
+                f"{baseline.fit(other.loss):.6g}"
+            )
     if max(fit, summary.fit) > 1 + FIT_TOLERANCE:
         cause = (
             "its sample of the absent cells is too noisy for this tensor; fit it again"

@@ -29,7 +29,7 @@ from elastic_cp.client.verify.entries import (
     unknown_label,
 )
 from elastic_cp.client.verify.part_files import Margin, Part, check_coverage, check_replaceable, digest_of
-from elastic_cp.client.verify.verification import Verification, judge, recomputation_of
+from elastic_cp.client.verify.verification import Verification, judge, recomputation_of, second_sum
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
@@ -97,6 +97,7 @@ def verify_parts(
         if split:
             recomputation.nnz = summary.nnz
         score, baseline = recomputation.result(pool.map)
+        other = second_sum(summary, recomputation, score, pool)
 
     null = baseline.null if recomputation.knows_null else None
     unchecked = []
@@ -107,7 +108,7 @@ def verify_parts(
     if split:
         unchecked.append("the fit and the number of nonzeros, since some cells have rows in several parts")
     saturated, nnz = (None, None) if split else (baseline.saturated, recomputation.nnz)
-    return msgspec.structs.replace(judge(summary, score, null, saturated, nnz), unchecked=unchecked)
+    return msgspec.structs.replace(judge(summary, score, null, saturated, nnz, other), unchecked=unchecked)
 
 
 def _cells_are_split(summary: Summary, nnz: int, nonzero_rows: int) -> bool:

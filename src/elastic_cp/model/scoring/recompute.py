@@ -18,9 +18,12 @@ from elastic_cp.model.losses import Loss, loss_named
 from elastic_cp.model.problem import EPSILON, Sampling, Settings
 from elastic_cp.model.scoring.anchors import Anchors
 from elastic_cp.model.scoring.baseline import null_needs_only_margins
-from elastic_cp.model.scoring.zeros import ZERO, AllCells, Cells, Guidance, beyond_absent
+from elastic_cp.model.scoring.zeros import LEAST_BLOCK_SAMPLE, ZERO, AllCells, Cells, Guidance, beyond_absent
 
 MOST_MODES = 8
+MOST_CELLS_SUMMED = 1 << 27
+"""One by one, as a check of the sample. That takes a few seconds."""
+_BlockCells = tuple[Callable[[], AllCells], tuple[slice, ...]]
 Map = Callable[..., Iterable[Any]]
 Terms = tuple[float, float, float]
 """For some cells: their own loss, what they cost beyond absent cells, and their term of the baseline."""
@@ -132,31 +135,47 @@ class Recomputation(EntrySums):
     def result(self, map_with: Map = map) -> tuple[Score, Baseline]:
         """Call it once, after the last `add`. `map_with` may be a thread pool's `map`."""
         loss = self._loss
-        own, beyond, reference = self.terms()
-        count = math.prod(len(rows) for rows in self._factors)
-        dense, fullness = self.nnz == count, self.nnz / count
+        own, _, reference = self.terms()
         total = float(self.margins[0].sum())
-
-        def of_all_cells(block: int, layers: tuple[slice, ...]) -> tuple[Score, float]:
-            """What the model and the null model would cost if every cell of a block were absent."""
-            margins = [margin[layer] for margin, layer in zip(self.margins, layers, strict=True)]
-            rows = [factor[layer] for factor, layer in zip(self._factors, layers, strict=True)]
-            guidance = Guidance(fullness, lambda: self.anchors.within(layers)) if self._guided else None
-            cells = AllCells(self._seed, block, self._blocks, margins, guidance=guidance)
-            model = functools.partial(_evaluate, rows, self._weights)
-            score = Score(0.0) if dense else cells.cost(loss, rows, self._weights, model)
-            return score, 0.0 if loss.signed or loss.positive else cells.null_cost(loss, total)
-
-        value, variance, null = own if dense else beyond, 0.0, 0.0
-        for score, null_cost in map_with(of_all_cells, range(self._blocks), itertools.product(*self._layers)):
-            value, variance, null = value + score.loss, variance + score.variance, null + null_cost
-
+        blocks = self._all_cells(self._seed, LEAST_BLOCK_SAMPLE)
+        is_dense = self.nnz == math.prod(map(len, self._factors))
+        score = Score(own) if is_dense else self._score(blocks, map_with)
         if loss.signed:
             baseline = Baseline(reference, 0.0)
         else:
+            null = sum(
+                map_with(lambda block: block[0]().null_cost(loss, total), [] if loss.positive else blocks)
+            )
             baseline = Baseline(null + self._null_at_nonzeros(total, map_with), reference)
-        score = Score(value, variance)
         return baseline.possible(score) if self._guided else score, baseline
+
+    def without_the_sample(self, map_with: Map = map) -> Score:
+        """The loss from every cell if that is affordable, and otherwise from another sample."""
+        cells = math.prod(map(len, self._factors))
+        draws = cells if cells <= MOST_CELLS_SUMMED else LEAST_BLOCK_SAMPLE
+        return self._score(self._all_cells(self._seed + 1, draws), map_with)
+
+    def _all_cells(self, seed: int, least_draws: int) -> list[_BlockCells]:
+        """Each block's are made when they are needed, since they keep their sample."""
+        fullness = self.nnz / math.prod(map(len, self._factors))
+
+        def make(block: int, layers: tuple[slice, ...]) -> AllCells:
+            margins = [margin[layer] for margin, layer in zip(self.margins, layers, strict=True)]
+            guidance = Guidance(fullness, lambda: self.anchors.within(layers)) if self._guided else None
+            return AllCells(seed, block, self._blocks, margins, least_draws, guidance=guidance)
+
+        every = enumerate(itertools.product(*self._layers))
+        return [(functools.partial(make, block, layers), layers) for block, layers in every]
+
+    def _score(self, blocks: list[_BlockCells], map_with: Map) -> Score:
+        def if_absent(block: _BlockCells) -> Score:
+            cells, layers = block
+            rows = [factor[layer] for factor, layer in zip(self._factors, layers, strict=True)]
+            model = functools.partial(_evaluate, rows, self._weights)
+            return cells().cost(self._loss, rows, self._weights, model)
+
+        scores = list(map_with(if_absent, blocks))
+        return Score(sum((each.loss for each in scores), self.terms()[1]), sum(e.variance for e in scores))
 
     def _null_at_nonzeros(self, total: float, map_with: Map) -> float:
         if (kept := self._kept) is None:
