@@ -87,3 +87,24 @@ def test_a_padded_label_has_one_row_in_any_company_but_starts_a_fit_apart():
 
     assert rows(["07"], True)[0] == rows(["07", "7"], True)[0] == rows(["07"], False)[0] == 1
     np.testing.assert_array_equal(rows(["07", "7"], False), [np.nan, 1])
+
+
+def alike_patterns(random, contrast, rank=3, distinct=0):
+    """Each mode's columns, of which so many are unlike the rest."""
+    for size in (30, 20):
+        spreads = np.where(np.arange(rank) < distinct, 1.0, contrast)
+        rows = random.gamma(2, 1, (size, 1)) * random.lognormal(0, spreads, (size, rank))
+        yield (rows / rows.sum(axis=0)).astype(np.float32)
+
+
+@pytest.mark.parametrize("unit", [1e-9, 1e9])
+@pytest.mark.parametrize(("contrast", "rank", "distinct"), [(0.05, 3, 0), (0.01, 12, 0), (0.03, 5, 2)])
+def test_a_dense_slice_is_divided_among_patterns_however_alike(contrast, rank, distinct, unit):
+    random = np.random.default_rng(0)
+    earlier, rows = list(alike_patterns(random, contrast, rank, distinct)), random.random((40, rank)) * unit
+    rows[::2, 0] = 0
+    table = np.einsum("ir,jr,kr->ijk", rows, *earlier)
+    coords, values = np.argwhere(table), table.ravel()
+    found = assigned(coords, values, earlier, blocks=2)
+    assert (np.abs(found - rows).sum(axis=1) < 0.005 * rows.sum(axis=1)).all()
+    np.testing.assert_allclose(assigned(coords[:600], values[:600], earlier), found[:1], atol=1e-5 * unit)

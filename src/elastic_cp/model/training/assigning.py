@@ -28,7 +28,11 @@ def fixed_rows(problem: Problem, margins: Array, earlier: Array | None) -> Array
         return np.zeros((len(margins), problem.settings.rank), np.float32)
     largest = earlier.max(axis=1, keepdims=True)
     rows = np.where(largest > 1e-30, np.maximum(earlier, largest * np.float32(FLOOR)), np.float32(UNKNOWN))
-    return rows * np.float32(2 ** (HEADROOM_BITS // (len(problem.shape) - 1)))
+    return rows * np.float32(_column_sum(problem))
+
+
+def _column_sum(problem: Problem) -> float:
+    return float(2 ** (HEADROOM_BITS // (len(problem.shape) - 1)))
 
 
 class AssigningReplica:
@@ -43,7 +47,7 @@ class AssigningReplica:
     ) -> tuple[list[Proposal | None], Report]:
         block = self._block
         shared = [rows for mode, rows in enumerate(factors) if mode != block.slice_mode]
-        counts = divided(block, shared, stopped)
+        counts = divided(block, shared, stopped, _column_sum(self._problem))
         # An export moves each column's sum into the weights.
         sums = np.prod([rows.sum(axis=0, dtype=np.float64) for rows in shared], axis=0)
         counts *= (1 / np.maximum(sums, 1e-35)).astype(np.float32)

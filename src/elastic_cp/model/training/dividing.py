@@ -12,17 +12,21 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner, Kernel
+from elastic_cp.model.training import alike_patterns
 from elastic_cp.model.training.slice_rows import CHUNK_ENTRIES, INNER, slice_of_entries, slice_totals
 
 LONG = 1 << 20
 """Entries. Sorting a longer slice would take too much memory, so it is fitted thoroughly instead."""
 THOROUGH = Inner(200, 1e-5)
+NEGLIGIBLE = 1e-4
 LARGEST_PRODUCT_BITS = 40
 _MIXER = np.uint64(0x9E3779B97F4A7C15)
 
 
-def divided(block: Block, shared: Sequence[Array], stopped: Callable[[], bool]) -> Array:
-    """By Poisson EM. `shared` has positive rows of columns that sum to 1 over all labels, here or not."""
+def divided(
+    block: Block, shared: Sequence[Array], stopped: Callable[[], bool], column_sum: float = 1.0
+) -> Array:
+    """By Poisson likelihood. `shared` has positive rows, and that sum over all labels, here or not."""
     rank, lengths = shared[0].shape[1], np.diff(block.starts)
     counts = np.zeros((len(lengths), rank), np.float32)
     # Only the ratios within a row matter, and at this scale no product underflows.
@@ -32,6 +36,7 @@ def divided(block: Block, shared: Sequence[Array], stopped: Callable[[], bool]) 
     lender = Kernel(run_of_slices(block, 0, 0), rank)
     lender.set_chances(chances)
     del chances
+    mean_patterns = [rows.mean(axis=1, dtype=np.float64) / column_sum for rows in shared]
     long = np.flatnonzero(lengths > LONG)
     evenly = np.searchsorted(block.starts, np.arange(0, len(block.values), CHUNK_ENTRIES))
     for first, end in itertools.pairwise(np.unique([*evenly, *long, *(long + 1), len(lengths)])):
@@ -45,6 +50,9 @@ def divided(block: Block, shared: Sequence[Array], stopped: Callable[[], bool]) 
         kernel.set_slices(own, np.ones(rank), own)
         kernel.set_inner(THOROUGH if is_long else INNER)
         kernel.refit(len(run.values), drop_negligible=True)
+        if not is_long or len(run.values) * rank <= alike_patterns.MOST_NUMBERS:
+            for slices, shares in alike_patterns.shares(run, shared, mean_patterns, stopped):
+                own[slices] = shares * (shares >= NEGLIGIBLE)
         counts[first:end] = own * (totals / np.maximum(own.sum(axis=1, dtype=np.float64), 1e-300))[:, None]
     return counts
 
