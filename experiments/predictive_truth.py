@@ -1,6 +1,7 @@
 """python -m experiments.predictive_truth SEED...: `predictive_fit` less the gain on new draws.
 
-A line has a loss, a shape and a rank, and that error for each seed. The planted rank is 4.
+A line has a loss, a shape and a rank, and that error for each seed, or nan where no figure is given.
+The planted rank is 4.
 """
 
 import itertools
@@ -28,14 +29,14 @@ def deviance(loss, seen, x):
 def error(cluster, loss, shape, mean, rank, seed):
     count = 2 + min(10, 2_000_000 // np.prod(shape))
     seen, *unseen = draws(np.random.default_rng(seed), loss, shape, mean, count)
-    result = fit((np.argwhere(seen), seen[seen != 0]), rank, loss=loss, cluster=cluster, time_limit=5)
+    result = fit((np.argwhere(seen), seen[seen != 0]), rank, loss=loss, cluster=cluster, time_limit=30)
     truth, own = (
         true_fit(result, loss, seen, *unseen),
         result.summary.null_loss - result.summary.saturated_loss,
     )
     if (shape, mean) in DENSE:  # A few cells decide the deviance of these, so each draw has its own.
         truth *= own / np.mean([deviance(loss, seen, each) for each in unseen])
-    return result.predictive_fit - max(truth, -1)
+    return np.nan if result.predictive_fit is None else result.predictive_fit - max(truth, -1)
 
 
 if __name__ == "__main__":

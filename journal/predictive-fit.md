@@ -197,3 +197,35 @@ Above 300,000 nonzeros it holds out only 15,000, which took 0.005 off its bias a
 | Now | 12.5% | 0.4% | 7.3% | 7.6% | 0.1% |
 
 Those are means of three seeds on an overloaded machine, so wall time was not compared. The second method still follows the save by one round, since it needs the columns' sums.
+
+## A figure only where it is known
+
+The documented error had been widened three times. On 2,400 cells no method can keep 0.02: the noise of the data alone is about that large. So each estimate now carries an error, and above 0.02 there is no figure.
+
+The measurements are of 218 fits in one process for each pair of seeds: eleven losses on dense tables of 2,400, 18,000 and 144,000 cells and on sparse ones of 4,000 and 30,000 nonzeros, at the planted rank and twice that;
+four faint tables; and six sparse weeks at rank 16. The truth is the smoothed model's gain on 5 to 20 fresh draws, over their own deviance (a week's, over its first draw's). The allowances were set on seeds 21 and 22.
+
+| | Figures given | Over 0.02 off | Worst |
+|---|---|---|---|
+| Before, seeds 21 and 22 | 218 | 89, and 28 by over 0.1 | 1.47 |
+| Now, the same seeds | 122 | 7 | 0.034 |
+| Now, seeds 23 and 24, which nothing was tuned on | 118 | 6 | 0.034 |
+
+Of the last row's 100 without a figure, 44 are all the tables of 2,400 cells. Those runs ended a node's folds after 8 s of processor time. That made the figure depend on the machine, so the limit is now 10 folds a node.
+
+| Change | Its own effect |
+|---|---|
+| Newton steps refit a faint table's slices | Errors of -0.2 to -1.5 became at most 0.014. The multiplicative steps had hardly left their neutral start. The smoothing, our first guess, was harmless. |
+| A dense tensor's odds are smoothed as chances, and the prior is in the model's unit | True figures of -5.5, -1.2 and -3.0 became 0.22, 0.18 and 0.32. `predict_smoothed` had taken its prior and its margins from weights that near-certain cells had blown up. So the figure was roughly right, and the scored model was wrong. |
+| A missing cell gets back the divergence between the fits with and without it | For a linear fit that turns a left-out cell's error into a second draw's. `gaussian` on 2,400 cells at twice the rank: -0.19 to -0.06, with more folds. Taken at the model's expected value it added up to 0.03 too much under `huber` and 1.0 under `beta:0.2`, so it is taken at the observed one for signed losses, and never exceeds the cell's loss. |
+| Folds do not overlap, and go on until two standard errors are 0.011 | The standard error of a sparse week falls from 0.008 to 0.005 |
+| Half of the optimism, times the part held out, is added back | +0.006 on such a week |
+
+The error is two standard errors of the held entries' gains, plus allowances. Those are half of that divergence; on dense data 30% of the optimism for signed factors and 10% for others, since spare components are chosen for their noise;
+and for a fit afresh 2% of the optimism, and any gap above 0.015 between its `fit` and the version's.
+
+**Ranks.** A rank without a figure is compared by its estimate less its error. That bound was over 0.02 above the truth in 2 of the 100. Keeping the smallest rank whenever a figure is missing was rejected on paper: it would give rank 1 for a small table with four plain patterns.
+Showing the range was dropped, since under heavy tails the truth lay outside it too often.
+
+**Cost.** A tensor of a few thousand nonzeros takes up to 20 folds where it took 4: about 2 processor seconds for 0.4 at rank 4, and by its folds about 14 for 5 on a week at rank 16. They run beside the search on up to four nodes, but the result waits for them.
+Tensors that are too small for any figure take no more folds than before, and nor do large ones.

@@ -87,7 +87,36 @@ On that search, with eight new seeds and 672 components:
 | The closer half | +0.04 | 0.090 | 36 | 10 |
 | **The mean** | -0.02 | 0.092 | 13 | 35 |
 
+## More witnesses, and other losses
+
+Seven planted settings under four losses were fitted with 12 seeds each, on three searchers in one process. After each search, nine more trials ran from random starts at the winner's heat.
+
+| Rule | Mean error | 0.8 or more, of 420 truly below 0.7 | Below 0.8, of 391 truly 0.9 or more |
+|---|---|---|---|
+| **The mean of three lineages** | 0.098 | 24 | 40 |
+| Their least | 0.197 | 17 | 58 |
+| Their mean less its standard error | 0.147 | 18 | 58 |
+| The mean, times the likeness with the trained model | 0.100 | 23 | 41 |
+| The mean with five more trials | 0.099 | 17 | 43 |
+| With nine more | 0.102 | 16 | 45 |
+| The lower of that and the three's mean, times the likeness with the trained model | 0.121 | 12 | 62 |
+
+We expected twelve witnesses to end the false passes. But in several of them all twelve agreed, and a third to a half of the other seeds did not. Probably a fresh trial finds the usual optimum, and a whole search sometimes a better one.
+
+The mean's error by loss, with twelve more settings of 10 seeds each:
+
+| Loss | Sparse counts with weak patterns | Other planted tensors |
+|---|---|---|
+| `poisson` | 0.12 | 0.07, 0.13 |
+| `negative-binomial` | 0.10 | 0.08 |
+| `beta` | 0.10 | 0.07 |
+| `gaussian` | 0.14, 0.20 | 0.00 to 0.05 |
+| `huber` | 0.17 | 0.01, 0.09 |
+| `poisson-log` | 0.17 | 0.00, 0.06 |
+
+Over those twelve it was 0.086 off, and passed 14 of 206. The Bernoulli losses were not run.
+
 ## What is left
 
 - A component that half of all seeds find is in all three other lineages one time in eight. Only more lineages would lower that, and each takes trials from the others.
-- The figure is of the search's model, and does not see what training then changes. It was checked under the Poisson loss only.
+- The figure is of the search's model, and does not see what training then changes.

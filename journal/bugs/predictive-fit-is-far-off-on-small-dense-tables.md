@@ -1,22 +1,23 @@
-# `predictive_fit` is far off on small dense tables, most of all under the Bernoulli losses
+# `predictive_fit` was far off on small dense tables, most of all under the Bernoulli losses
 
-Status: open.
+Status: fixed.
 Cases: none
 
-From the project's own measurements (`experiments/predictive_truth.py`). The figure is promised within 0.02, and `--rank A,B` chooses by it.
+From the project's own measurements (`experiments/predictive_truth.py`). The figure is promised within 0.02, and `--rank A,B` chooses by it. It was up to 0.2 too low on 2,400 cells, up to 1.3 too high under `bernoulli-odds`, and -1 or anything else under `beta:0.2`.
 
-**Cause.** On 2,400 cells, the stand-in is not the job's model. At too high a rank the job sends some odds to infinity, and the stand-in does not. Under other losses few cells are scored.
+**Causes.**
 
-**Tried.** The stand-in was trained for up to 300 exchanges in place of 20, and 30 in place of 8 after each filling. These are the errors on 30 × 10 × 8 at twice the true rank, for seeds 21 to 23:
+- Nothing measured the figure's own error. On 2,400 cells the noise of the data is about 0.02, and of four folds up to 0.09. Under `beta:0.2` a few cells decide it, and the true figure itself is often below -1.
+- A missing cell is harder to predict than a second draw of it.
+- Under `bernoulli-odds`, `predict_smoothed` took its prior and its margins from the weights, which near-certain cells blow up. It predicted far worse than the model that the nodes scored.
 
-| Loss | As it is | Trained longer |
-|---|---|---|
-| `bernoulli-odds` | 0.95, 0.53, -0.20 | 0.80, 0.46, -0.25 |
-| `bernoulli-logit` | 0.13, 0.49, 0.25 | 0.00, 0.00, 0.11 |
-| `gaussian` | -0.09, -0.22, 0.00 | -0.06, -0.20, 0.00 |
-| `poisson` | 0.00, -0.02, -0.12 | The same |
+**Fix.** The last two are corrected. Each estimate has an error, and above 0.02 there is no figure, and the result says why. A rank without one wins only by a cautious bound.
+[The journal](../predictive-fit.md#a-figure-only-where-it-is-known) has the numbers for each change.
 
-So the length of the fit explains only `bernoulli-logit`, whose zeros may be both figures at their floor of -1. The change was not kept, since it would lengthen every stand-in up to fifteenfold.
-Giving no figure for such tables was not built, since the choice of a rank would need another rule.
+**What failed.** We first blamed the stand-in's short training. With 300 exchanges in place of 20, the errors under `bernoulli-odds` went from 0.95 and 0.53 to 0.80 and 0.46, and the change was not kept.
 
-**Test,** expected to fail: `test_the_predictive_fit_of_a_small_dense_table_at_twice_its_rank`, in `tests/cli/test_figures_against_truth.py`.
+**Tests.** `tests/cli/test_figures_against_truth.py` and `tests/model/test_figure.py`.
+
+**Cost.** Small tensors take more folds, and the smallest have no figure. Some that were within 0.02 lose theirs too.
+
+**Left.** [About one figure in twenty](predictive-fit-can-still-miss-its-error.md) is still a little further off.

@@ -14,5 +14,5 @@ The mean is now 0.081 against 0.096.
 
 **Cost.** Up to 40 short trials for each of up to four folds, beside the job's own search.
 
-**Left.** The mean is within 0.02, but four of the eight single weeks are still 0.021 to 0.028 low. The stand-in lacks a twentieth of the taps, and few entries are scored.
-The figures for the bike trips in the manual were not measured again. See also [the other errors](predictive-fit-is-far-off-on-small-dense-tables.md).
+**Later.** Four of the eight single weeks were still 0.021 to 0.028 low. The stand-in lacks a twentieth of the taps, which is now allowed for, and few entries were scored, so there are now more folds.
+[A few weeks](predictive-fit-can-still-miss-its-error.md) are still a little over 0.02 off.

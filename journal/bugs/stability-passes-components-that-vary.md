@@ -5,8 +5,10 @@ Cases: none
 
 From [the project's own measurements](../stability.md): 13 of 168. On 24 planted groups of one size at rank 16, over 24 seeds, it passed 5 of the 207 that vary.
 
-**Cause.** The figure is a mean over three other lineages, which can all agree by chance. It describes the search's model, and was checked only under `poisson`.
+**Cause.** The figure is a mean over three other lineages, which can all agree by chance. It also seems that where a search misses the best optimum, all of its trials have the usual one, which other seeds' searches leave.
 
-No new fix was tried. That entry compares five other rules, of which none was much better. More lineages would take trials from the fit.
+**Tried.** Nine more trials from random starts, as further witnesses, and several other rules. The best passed 12 of 420 where the mean passes 24, and marked 62 good components of 391 for 40. None was kept.
+[The journal](../stability.md#more-witnesses-and-other-losses) has them, and the first check under other losses. Several whole searches would do better, at that many times the cost.
+Giving no figure would lose it for the components that it judges rightly, and none of those rules tells the two apart.
 
-**Test,** expected to fail: `test_no_component_that_varies_between_seeds_is_called_stable`, in `tests/cli/test_figures_against_truth.py`.
+**Test,** expected to fail: `test_no_component_that_varies_between_seeds_is_called_stable`, in `tests/model/test_stability.py`.

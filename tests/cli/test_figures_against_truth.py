@@ -1,32 +1,55 @@
-"""`predictive_fit` against fresh draws, and `stability` against fits from other seeds."""
+"""`predictive_fit` is within 0.02 of the gain on fresh draws, or is not given."""
 
 import numpy as np
 import pytest
 
-from elastic_cp.model.prediction import held_out
-from elastic_cp.model.problem import Settings
-from elastic_cp.model.scoring.baseline import baseline
-from elastic_cp.model.search.stability import matched, stability
-from elastic_cp.model.search.tournament import KEPT
-from tests.model.planted import partitioned
-from tests.model.second_draw import draws
+from elastic_cp import Result, fit
+from tests.cli.running import run
+from tests.cli.travellers import text_of
+from tests.model.second_draw import draws, true_fit
+from tests.model.test_magnitudes import faint_table
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a figure is given whatever its error")
-def test_a_table_too_small_to_tell_has_no_predictive_fit():
-    """The noise of 240 cells alone is several times 0.02."""
-    seen, _ = draws(np.random.default_rng(21), "gaussian", (10, 6, 4), 1.0)
-    tensor = partitioned(seen, (1, 1, 1))
-    problem, (block,) = tensor.problem(Settings(rank=2, loss="gaussian")), tensor.blocks
-    bounds = baseline(problem, 0, block, tensor.block_margins(0))
-    terms = [held_out.gain_afresh(problem, 0, block, bounds, False, bool)]
-    assert held_out.predictive_fit(bounds, bounds.null / 2, terms) is None
+def fitted(cluster, seen, rank, **options):
+    return fit((np.argwhere(seen), seen[seen != 0]), rank, cluster=cluster, **options)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three other lineages may all agree by chance")
-def test_no_component_that_varies_between_seeds_is_called_stable():
-    """Each model has 16 of 32 patterns, so another has any one of them half of the time."""
+@pytest.mark.parametrize("loss", ["bernoulli-odds", "gaussian"])
+def test_a_small_dense_table_at_twice_its_rank_has_no_figure_and_says_why(cluster, loss):
+    """The noise of its 2,400 cells alone is over 0.02."""
+    seen, _ = draws(np.random.default_rng(22), loss, (30, 10, 8), 1.0)
+    result = fitted(cluster, seen, 8, loss=loss)
+    assert result.predictive_fit is None and "within 0.02" in result.summary.no_predictive_fit
+    assert result.summary.no_predictive_fit in text_of(result)
+
+
+def test_without_figures_the_safest_rank_is_kept_and_the_command_says_so(cluster, tmp_path):
+    seen, _ = draws(np.random.default_rng(22), "gaussian", (30, 10, 8), 1.0)
+    path, out = tmp_path / "table.tns", tmp_path / "out"
+    np.savetxt(path, np.column_stack([np.argwhere(seen) + 1, seen.ravel()]), "%d %d %d %.6f")
+    options = ("--loss", "gaussian", "--rank", "3,24", "--cluster", cluster.config.path)
+    said = run("fit", path, "--out", out, *options).stdout
+    assert "no predictive fit: " in said and "the safest was kept" in said
+    assert "Rank 3, shown here" in text_of(Result(out))
+
+
+def test_odds_that_run_away_spoil_neither_the_prediction_nor_its_figure(cluster):
+    """Some cells are always 1, so a spare component can raise their odds without bound."""
+    loss = "bernoulli-odds"
+    seen, *unseen = draws(np.random.default_rng(22), loss, (300, 24, 20), 1.0, 4)
+    seen[:40, :3, :3] = 1
+    for each in unseen:
+        each[:40, :3, :3] = 1
+    result = fitted(cluster, seen, 8, loss=loss)
+    truth = true_fit(result, loss, seen, *unseen)
+    assert truth > result.fit - 0.08 and result.predictive_fit == pytest.approx(truth, abs=0.02)
+
+
+@pytest.mark.parametrize(("mean", "contrast"), [(1e7, 0.05), (3e4, 0.1)])
+def test_a_faint_table_has_its_figure_and_its_rank(cluster, mean, contrast):
     random = np.random.default_rng(0)
-    for _ in range(20):
-        model, *others = ([np.eye(32)[:, random.permutation(32)[:16]]] for _ in range(KEPT))
-        assert max(stability([matched(model, other)[1] for other in others])) < 0.8
+    means = faint_table(random, mean, contrast, (60, 30, 20))
+    seen, *unseen = (random.poisson(means).astype(float) for _ in range(4))
+    result = fitted(cluster, seen, [1, 3])
+    assert result.rank == 3
+    assert result.predictive_fit == pytest.approx(true_fit(result, "poisson", seen, *unseen), abs=0.02)

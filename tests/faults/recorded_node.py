@@ -200,8 +200,9 @@ def summary_of(job):
     latest = None
     for manifest in job.manifests[-1:]:
         fields = ("version", "epoch", "step", "sequences", "repeats", "objective")
-        fields += ("rank", "outcome", "predictive_fit")
+        fields += ("rank", "outcome")
         latest = {field: getattr(manifest, field) for field in fields}
+        latest["predictive_fit"] = manifest.predicts_at_least
         latest |= {"loss": manifest.score.loss, "files": files(manifest.shards)}
     labels = files(job.layout.dictionaries) if job.layout else {}
     return retention_of(job) | {

@@ -5,6 +5,7 @@ import pytest
 
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction import afresh, held_out
+from elastic_cp.model.prediction.figure import figure
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.training.replica import make_replica
@@ -44,7 +45,7 @@ def test_a_second_long_mode_is_not_left_with_what_it_learned_of_a_count(grid):
     terms = [held_out.held_out(job.problem, *each, job.read(n), whole) for n, each in enumerate(blocks)]
     loss = sum(replica.score(job.read(index)).loss for index, replica in enumerate(job.replicas))
     truth = true_gain(job.factors(), seen, unseen) / (bounds.null - bounds.saturated)
-    assert held_out.predictive_fit(bounds, loss, terms) == pytest.approx(truth, abs=0.02)
+    assert figure(bounds, loss, terms).value == pytest.approx(truth, abs=0.02)
 
 
 def test_a_fit_afresh_that_is_out_of_time_ends_with_one_short_fold(monkeypatch):
@@ -60,5 +61,5 @@ def test_a_fit_afresh_that_is_out_of_time_ends_with_one_short_fold(monkeypatch):
     monkeypatch.setattr(afresh, "make_replica", recording)
     problem, bounds = tensor.problem(Settings(rank=4)), Baseline(1.0, 0.0)
     term = held_out.gain_afresh(problem, 0, tensor.blocks[0], bounds, True, lambda: True)
-    assert np.isfinite(term.explained) and term.deviance == 1 and len(plans) <= 3
-    assert held_out.gain_afresh(problem, 0, tensor.blocks[0], bounds, True, bool).deviance == 4
+    assert np.isfinite(term.estimates).all() and len(term.estimates) == 1 and len(plans) <= 3
+    assert len(held_out.gain_afresh(problem, 0, tensor.blocks[0], bounds, True, bool).estimates) == 4

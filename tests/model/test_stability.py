@@ -3,7 +3,7 @@ import pytest
 
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search.stability import matched, stability
-from elastic_cp.model.search.tournament import Kept, Standings, Trial, choose_trials, judge
+from elastic_cp.model.search.tournament import KEPT, Kept, Standings, Trial, choose_trials, judge
 
 TOTALS = Totals(9, 9.0, 9.0, 9.0, 1.0)
 
@@ -46,3 +46,12 @@ def test_few_searchers_go_on_for_longer_at_a_low_rank_and_many_do_not(rank, sear
         }
         standings, _ = judge(rank, standings, trials, None)
     assert standings.generations == generations
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three other lineages may all agree by chance")
+def test_no_component_that_varies_between_seeds_is_called_stable():
+    """Each model has 16 of 32 patterns, so another has any one of them half of the time."""
+    random = np.random.default_rng(0)
+    for _ in range(20):
+        model, *others = ([np.eye(32)[:, random.permutation(32)[:16]]] for _ in range(KEPT))
+        assert max(stability([matched(model, other)[1] for other in others])) < 0.8

@@ -17,7 +17,8 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.exchange import Baseline, Decision, Plan, Proposal, Report, Rule, Score, Verdict
-from elastic_cp.model.prediction.held_out import HeldOut
+from elastic_cp.model.prediction.estimate import Estimate
+from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.numerics import Numerics
 
@@ -58,7 +59,7 @@ def numerics(witness, spend):
 
 
 def held_out(problem, *_):
-    return HeldOut(predictive_fit(problem.settings.seed, problem.settings.rank), 1.0)
+    return HeldOut((Estimate(predictive_fit(problem.settings.seed, problem.settings.rank), 0.0),))
 
 
 def predictive_fit(seed, rank):

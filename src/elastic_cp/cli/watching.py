@@ -99,6 +99,8 @@ def announce(summary: "Summary", folder: str, as_json: bool) -> None:
         answer(f"{outcome}: fit {summary.fit:.4f}, loss {summary.loss:.10g}, version {summary.version}")
         if summary.predictive_fit is not None:
             answer(f"predictive fit: {summary.predictive_fit:.3f} (about 0 or less means no pattern)")
+        elif summary.no_predictive_fit:
+            answer(f"no predictive fit: {summary.no_predictive_fit}")
         if len(summary.ranks) > 1:
             _show_ranks(summary)
         answer(f"time: {phases}")
@@ -119,3 +121,5 @@ def _show_ranks(summary: "Summary") -> None:
         for each in summary.ranks
     ]
     answer_table(("RANK", "FIT", "PREDICTIVE", "STABILITY", ""), rows)
+    if any(each.predictive_fit is None for each in summary.ranks):
+        answer("note: not every rank has a predictive fit, so the safest was kept, which may not be the best")

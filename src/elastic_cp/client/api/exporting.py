@@ -32,6 +32,7 @@ from elastic_cp.client.results.summary import (
 from elastic_cp.errors import InputError, Stalled
 from elastic_cp.model.control.controller import barriers_in
 from elastic_cp.model.losses import loss_named
+from elastic_cp.model.prediction.figure import MOST_ERROR
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
@@ -128,7 +129,16 @@ def events_of(record: JobRecord) -> list[Event]:
 
 def _has_stability(manifest: Manifest) -> bool:
     """On noise every component is close to the margins, and so to any other."""
-    return bool(manifest.stability) and (manifest.predictive_fit or 0.0) >= LEAST_PREDICTIVE_FIT
+    return bool(manifest.stability) and manifest.predicts_at_least >= LEAST_PREDICTIVE_FIT
+
+
+def _why_no_predictive_fit(manifest: Manifest) -> str | None:
+    if manifest.least_predictive_fit is None:
+        return None
+    why = f"the entries that can be held out do not tell it to within {MOST_ERROR}"
+    if manifest.least_predictive_fit < LEAST_PREDICTIVE_FIT:
+        return f"{why}, nor that the patterns are more than noise"
+    return why
 
 
 def _ranks(exported: Exported) -> list[FittedRank]:
@@ -164,6 +174,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         saturated_loss=layout.baseline.saturated,
         fit=layout.baseline.fit(manifest.score.loss),
         predictive_fit=manifest.predictive_fit,
+        no_predictive_fit=_why_no_predictive_fit(manifest),
         rank=manifest.rank,
         ranks=_ranks(exported),
         weights=exported.weights.tolist(),
@@ -205,6 +216,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         dated_by=dated.name if (dated := layout.schema.dated_mode) else None,
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
         has_partial_days=bool(layout.partial_days),
+        weekday_hours=layout.weekday_hours,
         spread={
             mode: Spread.of(
                 [norms.sums[c] for c in exported.order], [norms.squares[c] for c in exported.order]

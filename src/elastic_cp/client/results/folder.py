@@ -1,6 +1,7 @@
 """A result folder, read lazily."""
 
 import contextlib
+import math
 import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -21,6 +22,7 @@ from elastic_cp.client.scratch import finalize, working_folder
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
+from elastic_cp.model.prediction.smoothing import is_sparse, smoothed_odds
 from elastic_cp.resources import work_folder
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.factor_files import mode_folder
@@ -140,7 +142,11 @@ class ResultFolder:
         """
         if not self.nonnegative:
             return self.predict(cells)
-        mean_nonzero = float(self.weights.sum()) / self.summary.nnz
+        loss, nnz = loss_named(self.summary.loss_name), self.summary.nnz
+        if loss.binary and not is_sparse(nnz, self.shape):
+            return smoothed_odds(self.predict(cells), nnz / math.prod(self.shape))
+        total = nnz if loss.binary else self.summary.total
+        mean_nonzero = float(self.weights.sum() if total is None else loss.model_for(np.array(total))) / nnz
         return predict_smoothed(*self._asked(cells), self.weights, self.summary.slice_mode, mean_nonzero)
 
     def _asked(self, cells: Any) -> tuple[pa.Table, list[RowsByLabel]]:

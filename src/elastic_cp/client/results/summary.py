@@ -141,6 +141,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     saturated_loss: float
     fit: float
     predictive_fit: float | None = None
+    no_predictive_fit: str | None = None
     rank: int
     ranks: list[FittedRank] = []
     weights: list[float]
@@ -208,7 +209,12 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         options = msgspec.convert(self.options, InputOptions)
         options = replace(options, value=self.value, since=None, until=None)
         orders = set(self.date_orders.values())
-        return replace(options, date_order=orders.pop()) if len(orders) == 1 else options
+        if len(orders) != 1:
+            return options
+        is_stated = (
+            options.date_order is not None and not options.found_date_order and options.reader_edition >= 5
+        )
+        return replace(options, date_order=orders.pop(), found_date_order=not is_stated)
 
     def events_without_paths(self) -> list[Event]:
         return [replace(event, text=without_paths(event.text)) for event in self.events]

@@ -12,6 +12,7 @@ from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.prediction.splitting import margins_of
 from elastic_cp.model.problem import Problem, Settings, Totals
+from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.search import samples, tournament
 from elastic_cp.model.search.searcher import Searcher, make_searcher
 from elastic_cp.model.training.center import initial_rows, merge
@@ -29,11 +30,7 @@ def fitted(
     """The factors, from random ones unless there is a `start`."""
     if start and stopped():
         return start
-    x, given = block.values.astype(np.float64), job.settings
-    settings = Settings(rank=given.rank, loss=given.loss, ridge=given.ridge, seed=given.seed + seed + 1)
-    totals = Totals(len(x), float(x.sum()), float(np.abs(x).sum()), float(x @ x), float(np.abs(x).max()))
-    grid, margins = (1,) * len(block.sizes), margins_of(block)
-    problem = replace(job, settings=settings, shape=block.sizes, grid=grid, totals=totals, warm=False)
+    problem, margins = _alone(job, seed, block), margins_of(block)
     factors = start or _first_rows(problem, block, margins, stopped)
     replica, controller = make_replica(problem, 0, block, margins), Controller(problem, None, 0)
     plan, tally = controller.plan, Tallier()
@@ -52,6 +49,20 @@ def fitted(
             break
         plan = decision.plan
     return factors
+
+
+def fit_of(job: Problem, block: Block, factors: list[Array]) -> float:
+    """As a job would report it."""
+    problem, margins = _alone(job, 0, block), margins_of(block)
+    loss = make_replica(problem, 0, block, margins).score(factors).loss
+    return baseline(problem, 0, block, margins).fit(loss)
+
+
+def _alone(job: Problem, seed: int, block: Block) -> Problem:
+    x, given, grid = block.values.astype(np.float64), job.settings, (1,) * len(block.sizes)
+    settings = Settings(rank=given.rank, loss=given.loss, ridge=given.ridge, seed=given.seed + seed + 1)
+    totals = Totals(len(x), float(x.sum()), float(np.abs(x).sum()), float(x @ x), float(np.abs(x).max()))
+    return replace(job, settings=settings, shape=block.sizes, grid=grid, totals=totals, warm=False)
 
 
 def _first_rows(

@@ -9,41 +9,61 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.linalg import norm
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.losses import Loss, loss_of
-from elastic_cp.model.prediction.smoothing import MARGINS_SHARE, smoothed_mix
-from elastic_cp.model.prediction.splitting import Fit, Held, cells_of, is_full, margins_of, with_values
+from elastic_cp.model.losses import Loss, NonnegativeLoss, loss_of
+from elastic_cp.model.prediction.estimate import Estimate, scatter
+from elastic_cp.model.prediction.smoothing import MARGINS_SHARE, is_sparse, smoothed_mix, smoothed_odds
+from elastic_cp.model.prediction.splitting import (
+    Fit,
+    Held,
+    cells_of,
+    is_full,
+    margins_of,
+    with_values,
+)
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import TENSOR_SAMPLE, ZERO, AllCells
+from elastic_cp.model.solvers import faint
 from elastic_cp.model.training.general import GeneralReplica
 from elastic_cp.model.training.poisson import TINY
 from elastic_cp.model.training.replica import refit_private
 
-MOST_FILLINGS, SETTLED = 12, 0.002
-"""A filling has settled when it moves by less than this part of the held values."""
-REFITS = 2
+MOST_FILLINGS, SETTLED = 12, 0.02
+"""A filling has settled when it moves by less than this part of its distance from the held values."""
+REFITS, NEWTON_STEPS = 2, 4
+CHOSEN_NOISE = (0.3, 0.1)
+"""Of the optimism, for signed factors and others. A spare component is chosen for the noise that it fits, and
+so gains more than a refit of the slices shows."""
+FAINT = 0.02
+"""The mean square of the values' relative distance from the null model."""
 DRAWS = 1 << 13
 """Of cells, for what the absent ones cost."""
 
 
-def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> float:
+def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> Estimate:
     """Of a new fit to the rest, scaled to the whole tensor."""
     loss, x, whole = loss_of(problem), tensor.values.astype(np.float64), margins_of(tensor)
     null = _null(loss, whole, cells_of(tensor))
     rest = _rest(loss, tensor, held, null[held.entries])
     margins, factors = _margins(tensor, rest), _fitted(loss, tensor, held, rest, fit)
-    sums = np.array([rows.sum(axis=0, dtype=np.float64) for rows in factors])
-    model = _smoothed(problem, factors, sums)
-    gains = _gains(loss, tensor, held, model, margins)
+    m = _predicted(problem, factors, _sums(factors), held)
+    gains = _gains(loss, tensor, held, m, margins) * held.part
 
     # Measured against the held entries' own deviance, it depends less on which those are.
-    deviances = loss.value(x, null) - (0 if loss.signed else np.where(x > 0, loss.saturated(x), 0))
-    gain = float(gains @ held.part * deviances.sum() / (deviances[held.entries] @ held.part + TINY))
+    deviances = _deviances(loss, x, null)
+    sizes = deviances[held.entries] * held.part
+    scale = float(deviances.sum() / (sizes.sum() + TINY))
     if is_full(tensor):
-        return gain
+        seen = fit(with_values(tensor, held, held.whole), factors)
+        pulls = _pulls(loss, held, _predicted(problem, seen, _sums(seen), held), m)
+        variance = float(scatter(gains + pulls, sizes).sum()) * scale**2
+        return Estimate(float((gains + pulls).sum()) * scale, variance, doubt=float(pulls.sum()) * scale / 2)
     null_cost = 0 if loss.signed else _sample(margins).null_cost(loss, margins[0].sum())
-    return gain + null_cost - _absent(loss, margins, model)
+    absent = _absent(loss, margins, _smoothed(problem, factors, _sums(factors)))
+    variance = float(scatter(gains, sizes).sum()) * scale**2
+    return Estimate(float(gains.sum()) * scale + null_cost - absent, variance)
 
 
 def optimism(
@@ -53,8 +73,64 @@ def optimism(
     margins: Sequence[Array],
     factors: Sequence[Array],
     sums: Array,
-) -> float:
+) -> Estimate:
     """How much more the block's entries gain for having been fitted."""
+    loss, own, weights = loss_of(problem), block.slice_mode, held.stands_for * held.part
+    null = _null(loss, margins, held.cells, problem)
+    is_faint = _is_faint(loss, block, held, null)
+    refit = _by_newton(loss, own, factors) if is_faint else _by_steps(problem, block, margins, factors)
+
+    def gains(m: Array, of_slices: Array) -> Array:
+        return np.asarray(_gains(loss, block, held, m, _with(margins, own, of_slices), problem) * weights)
+
+    smoothed = gains(_predicted(problem, factors, sums, held), margins[own])
+    lost, absent = gains(_at(factors, held.cells), margins[own]) - smoothed, 0.0
+    if loss.nonnegative and not is_full(block):
+        absent = _absent(loss, margins, _smoothed(problem, factors, sums)) - _absent(loss, margins, factors)
+
+    # Where blocks share slices, the saved rows have seen more than this one can fit them to.
+    is_own = problem.has_private_slices and not is_faint
+    seen = factors if is_own else refit(with_values(block, held, held.whole), None)
+    rest = _rest(loss, block, held, null)
+    with_it = _predicted(problem, seen, sums, held)
+    without = _predicted(problem, _fitted(loss, block, held, rest, refit), sums, held)
+    of_rest = margins[own] * _margins(block, rest)[own] / (margins_of(block)[own] + TINY)
+    pulls = _pulls(loss, held, with_it, without) * weights if is_full(block) else np.zeros(len(weights))
+    fitting = gains(with_it, margins[own]) - gains(without, of_rest) - pulls
+    # A shared row cannot be fitted on one block. It is taken to gain as much from noise as a slice's row.
+    all_rows = sum(problem.shape) / problem.shape[own] * problem.grid[own] / problem.blocks
+    lost, sizes = lost + fitting * all_rows, _deviances(loss, held.whole, null) * weights
+    if is_full(block):  # That some cells have more to explain than others is no noise.
+        share = (smoothed - fitting).sum() / (sizes.sum() + TINY)
+        signal = _divergences(loss, held.whole, with_it, null) * weights
+        noise = scatter(smoothed - fitting - share * sizes - (1 - share) * signal, weights)
+        doubt = (pulls.sum() / 2 + CHOSEN_NOISE[loss.nonnegative] * abs(fitting.sum())) * all_rows
+    else:
+        noise, doubt = scatter(smoothed - fitting, sizes), 0.0
+    variance = float(scatter(lost, weights).sum())
+    return Estimate(float(lost.sum()) + absent, variance, float(noise @ (1 / held.stands_for)), float(doubt))
+
+
+def _is_faint(loss: Loss, block: Block, held: Held, null: Array) -> bool:
+    if not loss.nonnegative or loss.binary or not is_full(block):
+        return False
+    means = null / loss.model_for(np.ones(()))
+    return bool(((held.whole - means) ** 2 / (means + TINY)).sum() < FAINT * held.whole.sum())
+
+
+def _by_newton(loss: Loss, own: int, factors: Sequence[Array]) -> Fit:
+    """Fits the slices' rows where multiplicative steps hardly move. Any loss is nearly Poisson's there."""
+    shared, unit = [*factors[:own], *factors[own + 1 :]], 1 / float(loss.model_for(np.ones(())))
+
+    def refit(values: Block, start: list[Array] | None) -> list[Array]:
+        rows, _ = faint.refitted(values, unit, (start or factors)[own], shared, NEWTON_STEPS)
+        return _with(factors, own, rows)
+
+    return refit
+
+
+def _by_steps(problem: Problem, block: Block, margins: Sequence[Array], factors: Sequence[Array]) -> Fit:
+    """Fits the slices' rows as the job does."""
     loss, own, alone = loss_of(problem), block.slice_mode, replace(problem, grid=(1,) * len(factors))
     sizes = margins[own] / (margins[own].mean() + TINY) if loss.nonnegative else np.ones(block.sizes[own])
     rows = np.outer(sizes, factors[own].mean(axis=0) * (not loss.signed)).astype(np.float32)
@@ -67,41 +143,37 @@ def optimism(
             start = _with(factors, own, refit_private(alone, replica, start or first, bool))
         return start or first
 
-    def gain(model: Sequence[Array], of_slices: Array) -> float:
-        gains = _gains(loss, block, held, model, _with(margins, own, of_slices), problem)
-        return float(gains @ (held.stands_for * held.part))
-
-    rest = _rest(loss, block, held, _null(loss, margins, held.cells, problem))
-    smoothed = _smoothed(problem, factors, sums)
-    lost = gain(factors, margins[own]) - gain(smoothed, margins[own])
-    if loss.nonnegative and not is_full(block):
-        lost += _absent(loss, margins, smoothed) - _absent(loss, margins, factors)
-
-    # Where blocks share slices, the saved rows have seen more than this one can fit them to.
-    seen = factors if problem.has_private_slices else refit(with_values(block, held, held.whole), None)
-    fitting = gain(_smoothed(problem, seen, sums), margins[own]) - gain(
-        _smoothed(problem, _fitted(loss, block, held, rest, refit), sums),
-        margins[own] * _margins(block, rest)[own] / (margins_of(block)[own] + TINY),
-    )
-    # A shared row cannot be fitted on one block. It is taken to gain as much from noise as a slice's row.
-    return lost + fitting * sum(problem.shape) / problem.shape[own] * problem.grid[own] / problem.blocks
+    return refit
 
 
 def _gains(
-    loss: Loss,
-    block: Block,
-    held: Held,
-    model: Sequence[Array],
-    margins: Sequence[Array],
-    problem: Problem | None = None,
+    loss: Loss, block: Block, held: Held, m: Array, margins: Sequence[Array], problem: Problem | None = None
 ) -> Array:
     """At the held entries, beyond what they would gain if absent. None where a label is nowhere else."""
 
-    def costs(m: Array) -> Array:
-        return loss.value(held.whole, m) - (0 if is_full(block) else loss.value(ZERO, m))
+    def costs(model: Array) -> Array:
+        return loss.value(held.whole, model) - (0 if is_full(block) else loss.value(ZERO, model))
 
-    gains = costs(_null(loss, margins, held.cells, problem)) - costs(_at(model, held.cells))
+    gains = costs(_null(loss, margins, held.cells, problem)) - costs(m)
     return np.where(loss.signed | (_product(margins, held.cells) > 0), gains, 0)
+
+
+def _pulls(loss: Loss, held: Held, seen: Array, unseen: Array) -> Array:
+    """What a cell loses by being missing, beyond what a second draw of it would. It is never all its loss."""
+    x = held.whole
+    pulls = _divergences(loss, x, seen, unseen)
+    return np.asarray(np.maximum(np.fmin(pulls, loss.value(x, unseen) - loss.value(x, seen)), 0))
+
+
+def _divergences(loss: Loss, x: Array, m: Array, other: Array) -> Array:
+    """What `other` is expected to lose where `m` is right."""
+    if loss.signed:
+        return np.asarray(loss.value(x, other) - loss.value(x, m) - loss.derivative(x, m) * (other - m))
+    return np.asarray(loss.value(x := _expected(loss, m), other) - loss.value(x, m))
+
+
+def _deviances(loss: Loss, x: Array, null: Array) -> Array:
+    return np.asarray(loss.value(x, null) - (0 if loss.signed else np.where(x > 0, loss.saturated(x), 0)))
 
 
 def _null(loss: Loss, margins: Sequence[Array], cells: Sequence[Array], of: Problem | None = None) -> Array:
@@ -133,7 +205,7 @@ def _fitted(loss: Loss, block: Block, held: Held, rest: Block, fit: Fit) -> list
     factors, earlier = fit(rest, None), None
     for _ in range(MOST_FILLINGS - 1 if is_full(block) else 0):
         filling = _expected(loss, m := _at(factors, held.cells))
-        if earlier is not None and not np.abs(filling - earlier) @ np.abs(held.x) > SETTLED * held.x @ held.x:
+        if earlier is not None and not norm(filling - earlier) > SETTLED * norm(filling - held.x):
             break
         factors, earlier = fit(_rest(loss, block, held, m), factors), filling
     return factors
@@ -141,21 +213,36 @@ def _fitted(loss: Loss, block: Block, held: Held, rest: Block, fit: Fit) -> list
 
 def _expected(loss: Loss, m: Array) -> Array:
     """The value for which `m` is the best model. Under most losses the derivative is linear in the value."""
-    if loss.signed or loss.positive:
+    if loss.signed:
         return m
+    if isinstance(loss, NonnegativeLoss) and loss.positive:
+        return np.asarray(m * (loss.rise(m) / loss.fall(m, m)) ** loss.damping)
     at_zero = loss.derivative(ZERO, m)
     return np.asarray(np.nan_to_num(at_zero / (at_zero - loss.derivative(ZERO + 1, m)), posinf=0))
 
 
+def _sums(factors: Sequence[Array]) -> Array:
+    return np.array([rows.sum(axis=0, dtype=np.float64) for rows in factors])
+
+
+def _predicted(problem: Problem, factors: Sequence[Array], sums: Array, held: Held) -> Array:
+    """What `predict_smoothed` gives at the held entries."""
+    loss, nnz = loss_of(problem), problem.totals.nnz
+    are_odds = loss.binary and loss.nonnegative
+    if are_odds and not is_sparse(nnz, problem.shape):
+        return smoothed_odds(_at(factors, held.cells), nnz / math.prod(problem.shape))
+    return _at(_smoothed(problem, factors, sums), held.cells)
+
+
 def _smoothed(problem: Problem, factors: Sequence[Array], sums: Array) -> list[Array]:
     """The model of `predict_smoothed`, with the product of its own margins as a last component."""
-    own, totals = problem.slice_mode, problem.totals
-    if not loss_of(problem).nonnegative:
+    loss, own, totals = loss_of(problem), problem.slice_mode, problem.totals
+    if not loss.nonnegative:
         return list(factors)
     columns = [rows / (each + 1e-30) for rows, each in zip(factors, sums, strict=True)]
     weights = (sums + 1e-30).prod(axis=0)
     counts, shares = columns[own] * weights, weights / weights.sum()
-    mix = smoothed_mix(counts, shares, totals.absolute / totals.nnz)
+    mix = smoothed_mix(counts, shares, float(loss.model_for(np.array(totals.absolute / totals.nnz))))
     mix = np.column_stack([(1 - MARGINS_SHARE) * mix, np.full(len(mix), MARGINS_SHARE)])
     others = [np.column_stack([each, each @ shares]) for each in columns]
     return _with(others, own, mix * counts.sum(axis=1, keepdims=True))

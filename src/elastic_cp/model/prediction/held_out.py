@@ -17,7 +17,10 @@ import numpy as np
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction import general, poisson, splitting
-from elastic_cp.model.prediction.afresh import fitted
+from elastic_cp.model.prediction.afresh import fit_of, fitted
+from elastic_cp.model.prediction.estimate import Estimate, mean_of
+from elastic_cp.model.prediction.figure import MOST_ERROR, HeldOut
+from elastic_cp.model.prediction.smoothing import is_sparse
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.slice_rows import selected
 
@@ -26,6 +29,8 @@ MOST_AFRESH = {"dense": (40, 50_000), "poisson": (40, 2_000_000), "other": (100,
 and nonzeros in all, above which one node's fit would outlast the job."""
 MOST_FOLDS, FOLDED_ENTRIES = 4, 2000
 """A small tensor is held out of up to so many times, until about so many entries have been scored."""
+AIMED_ERROR, MOST_FOLDS_A_NODE = 0.011, 10
+"""Further folds follow until the error is so small, or each node has made so many."""
 MOST_BLOCKS = 16
 """The cost is mostly a block's, whatever its sample, and a save waits for the slowest."""
 SAMPLED_ENTRIES = (240_000, 60_000)
@@ -44,19 +49,10 @@ class HoldingOut(msgspec.Struct, frozen=True, eq=False):
     """Whether a value is a number of input rows. Whole numbers with a mean below 2 also count events."""
 
 
-class HeldOut(msgspec.Struct, frozen=True):
-    """One node's terms."""
-
-    explained: float = 0.0
-    deviance: float = 0.0
-    beyond_fit: bool = False
-    """Whether `explained` is to be added to what `fit` says."""
-
-
 def is_fitted_afresh(problem: Problem) -> bool:
     numbers = (sum(problem.shape) - problem.shape[problem.slice_mode]) * problem.settings.rank
     nnz, kind = problem.totals.nnz, "poisson" if problem.settings.is_poisson else "other"
-    few, most = MOST_AFRESH[kind if splitting.is_sparse(nnz, problem.shape) else "dense"]
+    few, most = MOST_AFRESH[kind if is_sparse(nnz, problem.shape) else "dense"]
     return splitting.FOLDS <= nnz <= min(few * numbers, most) and not problem.assigning
 
 
@@ -75,15 +71,31 @@ def gain_afresh(
 ) -> HeldOut:
     """Of the folds that fall to this block's node. Once `stopped()`, their fits end as a job's would."""
     nodes, method = validated_blocks(problem), _method(problem, tensor, counts_rows)
-    tensor, gains = method.listed(tensor), list[float]()
+    tensor, found, fits = method.listed(tensor), list[Estimate](), list[float]()
     gain = (poisson if method.has_kernel else general).gain_afresh
-    for number in range(nodes.index(index), _folds(problem), len(nodes)):
-        if gains and stopped():
+    most = min(splitting.FOLDS, MOST_FOLDS_A_NODE * len(nodes))
+    latest: tuple[Block, list[Array]]
+
+    def fit(number: int, block: Block, start: list[Array] | None) -> list[Array]:
+        nonlocal latest
+        latest = block, fitted(problem, number, stopped, block, start)
+        return latest[1]
+
+    def needs_more() -> bool:
+        """Only where more can make the difference between a figure and none, or a close one."""
+        so_far, at_best = (mean_of(found, count).error for count in (len(found) * len(nodes), most))
+        return so_far > AIMED_ERROR and at_best < MOST_ERROR
+
+    for number in range(nodes.index(index), most, len(nodes)):
+        if found and (stopped() or (number >= _folds(problem) and not needs_more())):
             break
         held = splitting.fold(tensor, number, method.are_events)
+        if not held.x.size:
+            continue
         with np.errstate(all="ignore"):
-            gains.append(gain(problem, tensor, held, partial(fitted, problem, number, stopped)))
-    return HeldOut(sum(gains), (baseline.null - baseline.saturated) * len(gains))
+            found.append(_as_share(gain(problem, tensor, held, partial(fit, number)), baseline))
+            fits = fits or [fit_of(problem, *latest)]
+    return HeldOut(tuple(found), lacked=1 / splitting.folds_of(tensor), fit=fits[0] if fits else None)
 
 
 def held_out(
@@ -96,28 +108,26 @@ def held_out(
     slices = min(math.ceil(part * block.sizes[own]), block.sizes[own])
     margins, factors = ([*each[:own], each[own][:slices], *each[own + 1 :]] for each in (margins, factors))
     giants = margins[own] > totals.absolute * max(GIANT, 10 / problem.shape[own])
-    sample, deviance = run_of_slices(block, 0, slices), whole.baseline.null - whole.baseline.saturated
+    sample = run_of_slices(block, 0, slices)
     if giants.any() and not method.holds_zeros:
         sample = selected(sample, np.repeat(~giants, np.diff(sample.starts)))
     if not len(sample.values):
-        return HeldOut(0.0, deviance, beyond_fit=True)
+        return HeldOut((Estimate(0.0, 0.0),), beyond_fit=True)
     sample, optimism = method.listed(sample), (poisson if method.has_kernel else general).optimism
     draws = range(min(round(part), MOST_FOLDS) or 1)
     helds = (splitting.one_of_each_slice(sample, draw, method.are_events) for draw in draws)
     with np.errstate(all="ignore"):
-        mean = np.mean([optimism(problem, sample, held, margins, factors, whole.sums) for held in helds])
-    return HeldOut(-float(mean) * problem.blocks * block.sizes[own] / slices, deviance, beyond_fit=True)
+        mean = mean_of([optimism(problem, sample, held, margins, factors, whole.sums) for held in helds])
+        lost = _as_share(mean, whole.baseline, -problem.blocks * block.sizes[own] / slices)
+    return HeldOut((lost,), beyond_fit=True)
 
 
-def predictive_fit(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> float | None:
-    """Of a version with this loss. It lies between -1 and `fit`, and is 0 with nothing to explain."""
-    if not terms:
-        return None
-    explained, deviance = np.sum([(term.explained, term.deviance) for term in terms], axis=0).tolist()
-    if not deviance > 0 or not baseline.fit(baseline.saturated):
-        return 0.0
-    share = explained / deviance + baseline.fit(loss) * terms[0].beyond_fit
-    return float(np.clip(np.nan_to_num(min(share, baseline.fit(loss)), nan=-1), -1, 1))
+def _as_share(estimate: Estimate, baseline: Baseline, times: float = 1.0) -> Estimate:
+    """Of an estimate that stands for so many like it, each with noise of its own."""
+    gain, variance, noise, doubt = estimate
+    unit = np.float64(times) / (baseline.null - baseline.saturated)
+    terms = gain * unit, variance * unit * unit, noise * unit * unit / abs(times), doubt * abs(unit)
+    return Estimate(*map(float, terms))
 
 
 def _folds(problem: Problem) -> int:
@@ -136,7 +146,7 @@ class _Method(NamedTuple):
 
 def _method(problem: Problem, block: Block, counts_rows: bool) -> _Method:
     totals = problem.totals
-    is_sparse = splitting.is_sparse(totals.nnz, problem.shape)
+    sparse = is_sparse(totals.nnz, problem.shape)
     are_events = counts_rows or (block.values.dtype.kind == "u" and totals.total < 2 * totals.nnz)
-    has_kernel = problem.settings.is_poisson and (are_events or is_sparse)
-    return _Method(has_kernel, are_events and (has_kernel or is_sparse), not (has_kernel or is_sparse))
+    has_kernel = problem.settings.is_poisson and (are_events or sparse)
+    return _Method(has_kernel, are_events and (has_kernel or sparse), not (has_kernel or sparse))

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.prediction.estimate import Estimate, scatter
 from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
 from elastic_cp.model.prediction.splitting import Fit, Held, margins_of, without
 from elastic_cp.model.problem import Problem
@@ -17,13 +18,14 @@ INFLUENCE = (2, 1.5)
 shared row, and a slice's, loses this many times a count's part without it. See journal/predictive-fit.md."""
 
 
-def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> float:
+def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> Estimate:
     """Of a new fit to the rest, scaled to the whole tensor."""
     factors = fit(rest := without(tensor, held), None)
     sums = np.array([rows.sum(axis=0, dtype=np.float64) for rows in factors])
     rows, margins = _at(held, factors, sums), _at(held, margins_of(rest))
     gains = _gains(problem, rows, sums.prod(axis=0), margins, rest.values.sum(dtype=np.float64))
-    return float(gains @ held.x * problem.totals.total / held.x.sum())
+    scale = problem.totals.total / held.x.sum()
+    return Estimate(float(gains @ held.x * scale), float(scatter(gains * held.x, held.x).sum() * scale**2))
 
 
 def optimism(
@@ -33,7 +35,7 @@ def optimism(
     margins: Sequence[Array],
     factors: Sequence[Array],
     sums: Array,
-) -> float:
+) -> Estimate:
     """How much more the block's counts gain for having been fitted. `sums` are the factors' column sums."""
     own, total, weights = problem.slice_mode, problem.totals.total, sums.prod(axis=0)
     rows, margins = _at(held, factors, sums), _at(held, margins)
@@ -51,7 +53,9 @@ def optimism(
         counts = expected_counts(without(block, held), shared, weights / weights.sum())
         rows[own] = counts[held.cells[own]] / (weights + TINY)
     rest = [np.where(each > (1 + 1e-9) * held.x, each - held.x, 0) for each in margins]
-    return float((fitted - _gains(problem, rows, weights, rest, total - held.x)) @ (held.x * held.stands_for))
+    gains, sizes = _gains(problem, rows, weights, rest, total - held.x), held.x * held.stands_for
+    lost, noise = (fitted - gains) * sizes, scatter(gains * sizes, sizes) @ (1 / held.stands_for)
+    return Estimate(float(lost.sum()), float(scatter(lost, sizes).sum()), float(noise))
 
 
 def _gains(

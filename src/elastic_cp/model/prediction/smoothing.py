@@ -4,6 +4,9 @@ A slice's row is drawn toward the tensor's own mix of components, and the model 
 margins. Both amounts are fixed: journal/predictive-fit.md says why.
 """
 
+import math
+from collections.abc import Sequence
+
 import numpy as np
 
 from elastic_cp.model.block import Array
@@ -11,6 +14,12 @@ from elastic_cp.model.block import Array
 PRIOR_ENTRIES = 0.25
 """The weight of the tensor's mix in a slice's row, in mean nonzeros."""
 MARGINS_SHARE = 0.03
+SPARSE = 0.05
+
+
+def is_sparse(entries: int, shape: Sequence[int]) -> bool:
+    """Whether a cell that is missing is much the same as a zero."""
+    return entries < SPARSE * math.prod(shape)
 
 
 def smoothed_mix(counts: Array, shares: Array, mean_nonzero: float) -> Array:
@@ -21,3 +30,9 @@ def smoothed_mix(counts: Array, shares: Array, mean_nonzero: float) -> Array:
 
 def blended(model: Array, null: Array | float) -> Array:
     return (1 - MARGINS_SHARE) * model + MARGINS_SHARE * null
+
+
+def smoothed_odds(odds: Array, fullness: float) -> Array:
+    """For a dense tensor, whose odds have no useful margins: near-certain cells would be all of them."""
+    chances = blended(odds / (1 + odds), min(fullness, 1 - MARGINS_SHARE))
+    return np.asarray(chances / (1 - chances))

@@ -1,7 +1,7 @@
 """Which entries are held out. Where values count events, single events are."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -16,7 +16,6 @@ ENOUGH_HELD = 15_000
 """For a standard error of about 0.003. To hold out more would only make the fit worse."""
 ENTRIES_FOR_EACH_HELD = 100
 """A sparse tensor's zeros are never held out, so a slice that lost more would have too small a row."""
-SPARSE = 0.05
 
 Fit: TypeAlias = Callable[[Block, list[Array] | None], list[Array]]
 """The factors for a block, from those for nearly the same values if there are any."""
@@ -38,11 +37,6 @@ class Held(NamedTuple):
         return self.x / self.whole if self.are_events else np.ones(len(self.x))
 
 
-def is_sparse(entries: int, shape: Sequence[int]) -> bool:
-    """Whether a cell that is missing is much the same as a zero."""
-    return entries < SPARSE * math.prod(shape)
-
-
 def is_full(block: Block) -> bool:
     return len(block.values) == math.prod(block.sizes)
 
@@ -57,11 +51,18 @@ def with_zeros(block: Block) -> Block:
     return Block(block.sizes, block.slice_mode, starts, np.tile(indices, (slices, 1)), values.ravel())
 
 
+def folds_of(block: Block) -> int:
+    return max(FOLDS, len(block.values) // ENOUGH_HELD)
+
+
 def fold(block: Block, number: int, are_events: bool) -> Held:
-    """A twentieth, or less of a block that is large. Folds of whole entries do not overlap."""
-    folds, x = max(FOLDS, len(block.values) // ENOUGH_HELD), block.values
+    """A twentieth, or less of a block that is large. Folds do not overlap."""
+    folds, x = folds_of(block), block.values
     if are_events:
-        entries = np.flatnonzero(x := np.random.default_rng(number).binomial(x.astype(np.int64), 1 / folds))
+        random, left = np.random.default_rng(0), x.astype(np.int64)
+        for taken in range(number + 1):
+            left -= (x := random.binomial(left, 1 / (folds - taken)))
+        entries = np.flatnonzero(x)
     else:
         entries = np.flatnonzero(np.random.default_rng(0).permutation(len(x)) % folds == number)
     return _held(block, entries, x[entries], np.full(len(entries), float(folds)), are_events)

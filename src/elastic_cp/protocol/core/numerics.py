@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.exchange import Baseline, Proposal, Rule
-from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut, gain_afresh, held_out
+from elastic_cp.model.prediction.figure import HeldOut
+from elastic_cp.model.prediction.held_out import HoldingOut, gain_afresh, held_out
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring import baseline, objective
 from elastic_cp.model.search import searcher

@@ -140,6 +140,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """Those of them that are no day of their own, as `calendar.slight_days` decides."""
     partial_days: tuple[int, ...] = ()
     """Those of them in which the input is cut."""
+    weekday_hours: tuple[tuple[int, int], ...] = ()
+    """As `calendar.weekday_hours` gives them."""
     layer_sizes: tuple[tuple[int, ...], ...]
     """By mode, then layer."""
     dictionaries: Folder
@@ -197,6 +199,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     objective: float | None = None
     """The loss with the ridge penalty. None in a record from before it was kept."""
     predictive_fit: float | None = None
+    least_predictive_fit: float | None = None
+    """A cautious bound, where the held-out entries do not give a figure."""
     repeats: int | None = None
     """The earlier version whose rows this one has, if the fit has gone back to it."""
     undone_exchanges: float = 0.0
@@ -209,6 +213,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def rank(self) -> int:
         return len(self.norms[0].sums)
+
+    @property
+    def predicts_at_least(self) -> float:
+        """What ranks are compared by, so that one without a figure wins only where it is clearly better."""
+        return (self.least_predictive_fit if self.predictive_fit is None else self.predictive_fit) or 0.0
 
     @property
     def exchanges(self) -> float:
@@ -361,7 +370,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """The smallest whose fit has not ended, or else the smallest of those that predict best."""
         finals = self.finals
         waiting = [rank for rank in self.ranks if rank not in finals]
-        return waiting[0] if waiting else max(finals, key=lambda r: (finals[r].predictive_fit or 0.0, -r))
+        return waiting[0] if waiting else max(finals, key=lambda r: (finals[r].predicts_at_least, -r))
 
     @property
     def latest(self) -> Manifest | None:

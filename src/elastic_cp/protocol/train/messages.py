@@ -7,7 +7,8 @@ import numpy as np
 
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Baseline, Plan, Proposal, Rule, Score
-from elastic_cp.model.prediction.held_out import HeldOut, HoldingOut
+from elastic_cp.model.prediction.figure import HeldOut
+from elastic_cp.model.prediction.held_out import HoldingOut
 from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Epoch, Request

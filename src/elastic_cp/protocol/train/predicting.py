@@ -8,7 +8,7 @@ import asyncio
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.prediction import held_out
-from elastic_cp.model.prediction.held_out import HeldOut
+from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.search import samples
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import every, first

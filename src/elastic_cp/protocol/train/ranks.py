@@ -27,7 +27,9 @@ def with_final(writer: JobWriter, record: JobRecord, manifest: Manifest, outcome
     record = record.with_version(replace(manifest, outcome=outcome))
     record = replace(record, setbacks=0, rolled_back_in=record.epoch, waited_in=record.epoch)
     text = f"rank {manifest.rank} {outcome} at version {manifest.version}"
-    return writer.noted(record.pruned(), f"{text}, with a predictive fit of {manifest.predictive_fit:.4f}")
+    figure = manifest.predictive_fit
+    said = "no predictive fit" if figure is None else f"a predictive fit of {figure:.4f}"
+    return writer.noted(record.pruned(), f"{text}, with {said}")
 
 
 def has_something_to_show(record: JobRecord) -> bool:
@@ -77,7 +79,9 @@ async def conclude(writer: JobWriter) -> None:
         best = record.finals[record.rank]
         again = replace(best, version=(record.version or 0) + 1, epoch=record.epoch, repeats=best.version)
         has_converged = all(each.outcome == "converged" for each in record.finals.values())
-        record = writer.noted(record, f"rank {best.rank} predicts best")
+        is_measured = all(each.predictive_fit is not None for each in record.finals.values())
+        why = "predicts best" if is_measured else "is kept as the safest: not every rank has a predictive fit"
+        record = writer.noted(record, f"rank {best.rank} {why}")
         return _ended(writer, record, again, "converged" if has_converged else "stopped")
 
     await writer.write(change)

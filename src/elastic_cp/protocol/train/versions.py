@@ -18,7 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.exchange import Score, Verdict
-from elastic_cp.model.prediction import held_out
+from elastic_cp.model.prediction.figure import figure
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
@@ -149,6 +149,7 @@ class Versions:
             score = layout.baseline.possible(score)
         await view.confirm()
         latest, found = view.writer.record.latest, view.writer.record.searches.get(len(sums[0]), Found())
+        predicted = figure(layout.baseline, score.loss, validated)
         return Manifest(
             version=(view.writer.record.version or 0) + 1,
             epoch=view.epoch.number,
@@ -160,7 +161,8 @@ class Versions:
             controller=pin.controller,
             bytes_exchanged=pin.bytes_exchanged,
             objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
-            predictive_fit=held_out.predictive_fit(layout.baseline, score.loss, validated),
+            predictive_fit=predicted.value,
+            least_predictive_fit=predicted.least,
             undone_exchanges=latest.undone_exchanges if latest else 0.0,
             stability=(latest or found).stability,
         )

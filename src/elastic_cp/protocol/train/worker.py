@@ -2,7 +2,8 @@
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
-from elastic_cp.model.prediction.held_out import HeldOut, validated_blocks
+from elastic_cp.model.prediction.figure import HeldOut
+from elastic_cp.model.prediction.held_out import validated_blocks
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.replica import Replica
 from elastic_cp.protocol.core.tasks import both

@@ -1,0 +1,15 @@
+# A `predictive_fit` that is given can still be 0.02 to 0.04 off
+
+Status: open.
+Cases: pages-9 (single weeks)
+
+From [the project's own measurements](../predictive-fit.md#a-figure-only-where-it-is-known): 6 of 118 figures on new seeds, and 2 of 12 sparse weeks at rank 16, the worst by 0.034.
+Earlier, shuffled tensors with several long modes and over 2 million nonzeros were up to 0.042 too high; that was not measured again.
+
+**Cause.** The stated error is two standard errors, so one figure in twenty lies beyond it. The folds' models share their data, so the standard error is also too small where a fit follows much noise.
+On the large tensors no fit afresh is affordable, and no local step undoes a choice of optimum.
+
+**Tried.** More folds left the worst week where it was: 0.027 low with 4, and 0.036 with 9 others. So the rest is probably the draw of the data.
+Three standard errors would leave such a week without a figure, though half of them are within 0.01.
+
+**Test,** expected to fail: `test_a_figure_is_given_only_if_it_cannot_be_off_by_chance`, in `tests/model/test_figure.py`.

@@ -1,0 +1,57 @@
+"""A version's predictive fit from the nodes' terms, or a mere bound where they cannot tell it closely."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.exchange import Baseline
+from elastic_cp.model.prediction.estimate import Estimate, mean_of
+
+MOST_ERROR = 0.02
+OTHER_OPTIMUM = 0.02
+"""Of the optimism: how far the job's own model may predict from another that fits as well."""
+SAME_FIT = 0.015
+"""A stand-in whose fit is further from the job's is another model, and may predict that much otherwise."""
+
+
+class HeldOut(msgspec.Struct, frozen=True):
+    """One node's terms."""
+
+    estimates: tuple[Estimate, ...]
+    """Of the whole tensor's gain, as shares of its deviance."""
+    beyond_fit: bool = False
+    """Whether they are to be added to what `fit` says."""
+    lacked: float = 0.0
+    """The part of the tensor that a stand-in was fitted without."""
+    fit: float | None = None
+    """A stand-in's, on what it was fitted to."""
+
+
+class Figure(NamedTuple):
+    value: float | None = None
+    """Between -1 and `fit`, and 0 with nothing to explain."""
+    least: float | None = None
+    """Where there is no value: the estimate less its error. It is too rough to be shown."""
+
+
+def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
+    """Of a version with this loss."""
+    if not terms:
+        return Figure()
+    if not baseline.fit(baseline.saturated):
+        return Figure(0.0)
+    fit, estimates = baseline.fit(loss), [each for term in terms for each in term.estimates]
+    most, mean = min(max(fit, -1.0), 1.0), mean_of(estimates) if estimates else Estimate(np.nan, np.nan)
+    share, error = mean.gain + fit * terms[0].beyond_fit, mean.error
+    if fits := [term.fit for term in terms if term.fit is not None]:
+        optimism, lacked = min(max(fit - share, 0.0), 1.0), terms[0].lacked
+        # Half of the optimism is what the model loses by noise, which falls as one over the entries.
+        share += lacked * optimism / 2
+        unlike = abs(np.mean(fits) - lacked * optimism / 2 - fit) - SAME_FIT
+        error += OTHER_OPTIMUM * optimism + max(unlike, 0.0)
+    if not np.isfinite(share + error):
+        return Figure(None, -1.0)
+    low, value, high = np.clip([min(share, most) - error, share, share + error], -1.0, most).tolist()
+    return Figure(value) if max(value - low, high - value) <= MOST_ERROR else Figure(None, low)

@@ -1,0 +1,54 @@
+"""When the nodes' terms make a predictive fit, and when they do not."""
+
+import math
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.exchange import Baseline
+from elastic_cp.model.prediction import splitting
+from elastic_cp.model.prediction.estimate import Estimate
+from elastic_cp.model.prediction.figure import HeldOut, figure
+from tests.model.planted import partitioned
+
+BOUNDS, LOSS = Baseline(100.0, 0.0), 60.0
+
+
+def of(*estimates, fit=0.4):
+    return figure(BOUNDS, LOSS, [HeldOut((each,), fit=fit) for each in estimates])
+
+
+def test_more_folds_give_a_figure_where_one_does_not():
+    fold = Estimate(0.3, 0.015**2)
+    assert of(fold) == (None, pytest.approx(0.268)) and of(*[fold] * 4) == (pytest.approx(0.3), None)
+
+
+@pytest.mark.parametrize("spoiled", [{"noise": 0.015**2}, {"doubt": 0.03}, {"gain": math.nan}])
+def test_no_number_of_folds_makes_up_for_noise_or_bias(spoiled):
+    assert of(*[Estimate(0.3, 0.0)._replace(**spoiled)] * 20).value is None
+
+
+@pytest.mark.parametrize("fit", [0.3, 0.5])
+def test_a_stand_in_that_fits_otherwise_does_not_speak_for_the_version(fit):
+    assert of(Estimate(0.25, 0.0), fit=fit).value is None
+
+
+def test_the_floor_is_given_only_where_it_is_sure():
+    assert of(Estimate(-3.0, 0.1**2)).value == -1 and of(Estimate(-3.0, 2.0**2)) == (None, -1)
+
+
+@pytest.mark.parametrize("are_events", [False, True])
+def test_the_folds_hold_every_count_once(are_events):
+    (block,) = partitioned(np.random.default_rng(0).poisson(1.0, (20, 9, 8)), (1, 1, 1)).blocks
+    held = np.zeros(len(block.values))
+    for number in range(splitting.FOLDS):
+        fold = splitting.fold(block, number, are_events)
+        held[fold.entries] += fold.x
+    np.testing.assert_array_equal(held, block.values)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one in twenty is beyond two standard errors")
+def test_a_figure_is_given_only_if_it_cannot_be_off_by_chance():
+    estimates = 0.3 + 0.008 * np.random.default_rng(0).standard_normal(1000)
+    given = [of(Estimate(each, 0.008**2)).value for each in estimates]
+    assert all(value is None or abs(value - 0.3) <= 0.02 for value in given)
