@@ -14,7 +14,7 @@ def week(path, first, spelling):
 
 @pytest.mark.parametrize(
     ("stated", "spelling"),
-    [pytest.param(None, "%d.%m.%Y %H:%M", marks=pytest.mark.xfail(strict=True)), ("mdy", "%m.%d.%Y %H:%M")],
+    [(None, "%d.%m.%Y %H:%M"), ("mdy", "%m.%d.%Y %H:%M")],
 )
 def test_dates_with_points_follow_only_an_order_that_was_stated(cluster, tmp_path, stated, spelling):
     first = week(tmp_path / "1.csv", "2025-03-17", "%m/%d/%Y %H:%M")

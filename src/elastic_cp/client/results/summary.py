@@ -211,10 +211,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         orders = set(self.date_orders.values())
         if len(orders) != 1:
             return options
-        is_stated = (
-            options.date_order is not None and not options.found_date_order and options.reader_edition >= 5
-        )
-        return replace(options, date_order=orders.pop(), found_date_order=not is_stated)
+        return replace(options, date_order=orders.pop(), found_date_order=not options.date_order_is_stated)
 
     def events_without_paths(self) -> list[Event]:
         return [replace(event, text=without_paths(event.text)) for event in self.events]
