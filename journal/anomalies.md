@@ -70,7 +70,7 @@ On a new generated week of 149 million nonzeros and 12,000 stations, station × 
 
 ## What it costs
 
-- A change that repeats on most working days, and keeps the station's weekly total, is taken for the model's error: a peak that moves by an hour, for one.
+- Against a model alone, a change that repeats on most working days and keeps the station's weekly total [cannot be judged](closures.md): a peak that moves by an hour, for one.
   The warm report shows that, as a fall in similarity.
 - With no hours or weekdays among the modes of `--by` there is no such control. Station × fare listed 0 to 4 of 300 cells in ordinary weeks.
 - A day must change by a factor of 1.5 to be listed, since seven totals cannot measure their own variation.

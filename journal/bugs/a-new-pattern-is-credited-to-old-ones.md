@@ -1,6 +1,6 @@
 # `changes` credits a new pattern's counts to the earlier components
 
-Status: open. Cases: none; from the project's records.
+Status: open in part. Cases: none; from the project's records.
 
 **Found by** the work on [changes between weeks](../changes-between-weeks.md). 6,000 night taps of new cards raise one earlier component's `after` from 13,163 to 17,396, though none of its cards has changed.
 
@@ -19,6 +19,13 @@ Status: open. Cases: none; from the project's records.
 A limit that finds the noon pattern takes up to a fifth of a real week from the components, and none finds a new habit of old cards. So it was not adopted.
 A fix probably has to fit a free component beside the fixed ones in both periods, and the earlier input is not at hand.
 
-The report calls these counts those of the earlier pattern, and the new pattern shows among the hours and the stations.
+**The report is fixed.** It was wrong to look for the new pattern among the cards. A Poisson fit matches every label's total, so the new pattern shows as labels with more than the earlier patterns explain,
+and the client has those. `pages/misfit.py` adds up that excess in each mode. The page says how many counts fit no earlier pattern, and gives no figure for a component whose change twice as many could have made.
 
-**Test.** `a_new_patterns_taps_are_not_credited...` in tests/cli/test_what_changed.py, expected to fail.
+For twelve planted patterns (1,500 and 6,000 taps; at night, in the peak and at noon; of new cards and of old) no component's rise was listed. Eleven had moved one, and their excess was 96 to 99% of the truth.
+Of 24 real weeks of bike trips, three had a component that could not be told, all in or after weeks with holidays or storms.
+
+**Still open.** `after` in result.json's `changes` includes those counts. Which component took them depends on each card's other taps, so only the nodes could take them out.
+A new pattern that adds under a quarter to every label is not noticed.
+
+**Tests.** tests/client/test_doubtful_changes.py; and `a_new_patterns_taps_are_not_credited...` in tests/cli/test_what_changed.py, expected to fail.

@@ -17,10 +17,20 @@ Cases: pages-5, analyst-3, analyst-8, analyst-19
 - A third tester (model-run) found all 300 dates of `subscriber_since:date` in a stripped result: the list of words lacked `subscriber`. It now has more words for people, words for joining such as `signup`, and any name that ends in `since`.
   `commuter` was left out, since it would hide `commuter_line`. It is still a list, of English words. Test: tests/client/test_words_for_people.py.
 
-**What it cannot see.** Ids under a harmless name, such as 50 cards in a column called `fare` or any number in one called `station`, and telephone numbers stored as integers.
+## A list of words for people can never be whole
+
+`Geburtsdatum:date` makes a mode called `date`, which was shown although a mode called `Geburtsdatum` is not: the part laundered the name. So dates now follow the rule that modes do, and are people's unless plainly not (`results/dates.py`).
+The name must speak of events, or the column must give hours over a few months at most. Under any name they must run as a calendar does: days of birth are scattered, or span a generation.
+
+Labels now speak too: hashes, UUIDs, long numbers, over 20 numbered kinds, a word for people with a number, and a mode with as many labels as the cards and the same totals.
+`inspect` hid only the longest mode's labels, and so printed cards where there were more stops; it now also hides those whose name speaks of people. Tests: tests/client/test_what_labels_give_away.py.
+
+The best sign, that each card has one label of the mode, was not built. A low-rank model does not show it, so the load would have to count it, and earlier results would lack it.
+
+**What it cannot see.** Short numbers or words under the name of a place, where no other mode is the same people; and people's dates that fill a calendar under a name such as `start_date`.
 
 **Tests.** tests/cli/test_private_dates.py, and tests/client/test_privacy.py. Its other half keeps dates, times and stops' codes such as `de:08111:6115:1:1` from being taken for contacts.
 
-**Cost.** More modes are hidden by default, such as stop codes of nine digits or more that begin with 0. `--show-mode` and `--omit-mode` overrule that.
+**Cost.** More modes are hidden by default, such as stop codes of nine digits or more that begin with 0, stops with UUIDs or codes of ten digits, over 20 numbered fares, and `Datum:date`. `--show-mode` and `--omit-mode` overrule that.
 
-What it cannot see is `test_ids_under_a_harmless_name`, which is expected to fail.
+What it cannot see is `test_cards_that_are_numbered_and_named_as_stations_are`, which is expected to fail.

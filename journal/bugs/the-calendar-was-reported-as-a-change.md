@@ -34,5 +34,26 @@ Counting a cut day as a fraction was rejected: a morning has all of one pattern 
 
 **Cost.** A format 1 result of, say, 30 whole days from mid-month gets no comparison of days.
 
-**Still open.** A cut in a weekday's only date is not recognised, since it looks like a day of short service; that file has an expected failure for it. By reading, the report also takes a day with a hole in the middle of a period for a whole one.
-And `anomalies` still counts the last night of a format 1 fortnight as a day, where that result's input cannot be read. A test that was written to show false anomalies from that found none, and is kept.
+## A second test broke it again
+
+Independent testing of the clients (model-run) found the first five, again at equal rates. The last was known.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Thirty late taps of the Sunday before gave "A Sunday has -49%", and an anomaly. b34adea listed nothing. | A date was weighed by its hours alone. | The load counts each date's rows. One outside the period with under 5% of its weekday's is no day, and hides no cut. |
+| Months of night buses gave "A Saturday +15%". | Only hours after 05:00 could be lacking. | Any can, where the date has 20 to 80% of its weekday's rows. |
+| Ten days against ten gave a pattern -13%. | The nodes divide the input among patterns that have the earlier calendar. | A change that the share of a pattern which the calendar moves could have made "cannot be told". |
+| A week against 13 listed stations at two deviations. | A count that is scaled by k has k times the variance of a count of that size. | The noise is scaled too. |
+| "A Saturday is new, with" the sum of two. | A weekday that one period lacks has a count of 1. | It is called "Saturday". |
+| An input that ended on its only Friday at noon gave a fall on that Friday. | No other date showed that weekday's hours. | A result records them (`weekday_hours`), so the other period does. The like days alone would take every short Sunday for a cut. |
+
+The first entry's claim that totals by date cannot be gathered was wrong: a block enters each piece once. Only a run of small files repeats what it saw for each of its pieces, and that is now entered once.
+A first try without totals took a date with holes in its hours for a partial one. That mended 30 late taps, and not 200.
+
+**Tests.** tests/cli/test_uneven_days.py, and tests/client/test_doubtful_changes.py.
+
+**Cost.** The reader counts each batch's hours, where it only listed them; that was not timed. Between two months a component must change by a few points more than 5% to be listed.
+A service that really ends three hours earlier on a period's last day is taken for a cut. So is a short last day, once, after a result of an earlier release.
+
+**Still open.** `changes` in result.json has the calendar's bias, as it has [a new pattern's](a-new-pattern-is-credited-to-old-ones.md). By reading, the report takes a day with a hole in the middle of a period for a whole one,
+and `anomalies` counts the last night of a format 1 fortnight as a day where that result's input cannot be read. A test that was written to show false anomalies from that found none, and is kept.

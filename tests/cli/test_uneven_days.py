@@ -43,11 +43,70 @@ def test_an_earlier_releases_fortnight_from_dawn_gives_no_anomaly(cluster, tmp_p
     assert not list(anomalies(old, rows, ["station", "weekday"]))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no other date shows that weekday's usual hours"
-)
 def test_a_cut_in_the_only_date_of_a_weekday_is_known(cluster):
     assert NOT_COMPARED in what_changed(warm(cluster, period(MONDAY, 336), period(MONDAY + 2 * WEEK, 108, 1)))
+
+
+@pytest.mark.parametrize(("start", "hours"), [(0, 156), (12, 156)])
+@pytest.mark.parametrize("order", [1, -1])
+def test_so_is_one_at_either_end_of_either_week(cluster, start, hours, order):
+    periods = [period(MONDAY, 168), period(MONDAY + WEEK + start * HOUR, hours, 1)][::order]
+    assert NOT_COMPARED in what_changed(warm(cluster, *periods))
+
+
+def test_a_last_day_that_always_ends_early_is_no_cut(cluster):
+    assert NOT_COMPARED not in what_changed(warm(cluster, period(MONDAY, 160), period(MONDAY + WEEK, 160, 1)))
+
+
+def with_late_taps(count):
+    """A validator has sent these of the Sunday before, one for each hour in turn from 09:00."""
+    times = MONDAY + WEEK - 15 * HOUR + pd.to_timedelta([number % 15 for number in range(count)], "h")
+    return pd.concat([taps()[:count].assign(time=times), by_day(taps(MONDAY + WEEK, seed=1))])
+
+
+def by_day(rows):
+    return rows[rows["time"].dt.hour >= 9]
+
+
+@pytest.mark.parametrize("count", [10, 150])
+@pytest.mark.parametrize("order", [1, -1])
+def test_late_taps_are_not_a_day_of_the_period(cluster, count, order):
+    opening = what_changed(warm(cluster, *[by_day(taps()), with_late_taps(count)][::order]))
+    assert "calendars differ" not in opening and NOT_COMPARED not in opening and "None of these" in opening
+
+
+def test_late_taps_are_no_anomaly(cluster):
+    result = fit(by_day(taps()), 3, modes=BY_HOUR, cluster=cluster)
+    assert not anomalies(result, with_late_taps(30), ["station", "weekday"])
+
+
+def test_a_period_in_many_small_files_has_its_days_beside_a_large_file(cluster, tmp_path):
+    """The files of a run are read together, and their rows must not count once for each."""
+    rows = taps(days=14, scale=0.2)
+    is_late = rows["time"] >= MONDAY + WEEK
+    rows[~is_late].to_csv(tmp_path / "first.csv", index=False)
+    for number, own in rows[is_late].groupby(rows.index[is_late] % 150):
+        own.to_csv(tmp_path / f"second-{number}.csv", index=False)
+    assert fit(tmp_path, 3, modes=BY_HOUR, cluster=cluster).summary.weekdays == [2] * 7
+
+
+def test_a_stray_row_hides_no_cut(cluster):
+    rows = pd.concat([period(MONDAY, 182), taps()[:1].assign(time=MONDAY + 500 * WEEK)])
+    assert fit(rows, 3, modes=BY_HOUR, cluster=cluster).summary.has_partial_days
+
+
+def test_months_of_nights_are_cut_within_their_first_and_last_dates(cluster):
+    def nights(first, days):
+        rows = taps(first, days, scale=0.2)
+        return rows.assign(time=rows["time"].dt.normalize() + (21 + rows.index % 8) * HOUR)
+
+    opening = what_changed(warm(cluster, nights("2025-03-01", 31), nights("2025-04-01", 30)))
+    assert NOT_COMPARED in opening and "day has" not in opening
+
+
+def test_a_weekday_that_is_new_is_not_given_for_one_date(cluster):
+    opening = what_changed(warm(cluster, taps(days=5), taps(MONDAY + WEEK, 14, seed=1)))
+    assert "Saturday is new" in opening and "A Saturday" not in opening
 
 
 @pytest.mark.parametrize("hours", [(168, 177), (177, 168), (168, 182)])

@@ -13,7 +13,7 @@ import re
 import statistics
 from collections.abc import Iterable
 from datetime import date
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -29,6 +29,8 @@ EPOCH = date(1970, 1, 1)
 MOST_DATES = 100_000
 _DAYTIME = sum(1 << hour for hour in range(5, HOURS_A_DAY))
 _LEAST_HOURS_CUT = 3
+_STRAY, _PART = 0.05, (0.2, 0.8)
+"""Of the rows of a weekday's other dates."""
 _DATE = re.compile(r"(\d{4}-\d\d-\d\d|(19|20)\d{6})([ T]00:00:00(\.0+)?)?")
 _WEEKDAYS = {name[:end].lower(): number for number, name in enumerate(DAY_NAMES) for end in (3, None)}
 
@@ -37,8 +39,15 @@ TIMES: tuple[Time, ...] = ("hour-of-week", "hour", "weekday", "date")
 UNREAD_DATES = "date"
 """A mode of this name has dates even if they cannot be read."""
 
-DayHours = tuple[tuple[int, int], ...]
-"""Days in order, each with a bit for every hour that has rows."""
+
+class Day(NamedTuple):
+    hours: int
+    """A bit for every hour that has rows."""
+    rows: int
+
+
+DayHours = tuple[tuple[int, Day], ...]
+"""Days in order."""
 WeekdayHours = tuple[tuple[int, int], ...]
 """From Monday, as such bits: the hours that all its dates have, and those that a cut may have taken.
 
@@ -68,51 +77,57 @@ def weekdays_of(days: Array) -> Array:
     return np.asarray((days + EPOCH.weekday()) % DAYS_A_WEEK)
 
 
-def joined_hours(days: Iterable[tuple[int, int]]) -> DayHours:
-    joined: dict[int, int] = {}
-    for day, hours in days:
-        joined[day] = joined.get(day, 0) | hours
+def joined_hours(days: Iterable[tuple[int, Day]]) -> DayHours:
+    joined: dict[int, Day] = {}
+    for day, own in days:
+        known = joined.get(day, Day(0, 0))
+        joined[day] = Day(known.hours | own.hours, known.rows + own.rows)
     return tuple(sorted(joined.items()))
 
 
 def slight_days(days: DayHours) -> tuple[int, ...]:
     """Those that are no day of their own.
 
-    They have rows in at most a third of their weekday's usual number of hours, as with a night's last trips
-    or a stray row. Or it is the last, and only completes the first, whole weeks before it.
+    They are strays, or have rows in at most a third of their weekday's usual number of hours, as a night's
+    last trips do. Or it is the last, and only completes the first, whole weeks before it.
     """
     if not days:
         return ()
-    lengths: dict[int, list[int]] = {}
-    for day, hours in days:
-        lengths.setdefault(day % DAYS_A_WEEK, []).extend([hours.bit_count()] * hours.bit_count())
+    kept, lengths = _without_strays(days), dict[int, list[int]]()
+    for day, (hours, _) in kept:
+        lengths.setdefault(_weekday(day), []).extend([hours.bit_count()] * hours.bit_count())
     usual = {weekday: statistics.median_high(own or [0]) for weekday, own in lengths.items()}
-    slight = [day for day, hours in days if 3 * hours.bit_count() <= usual[day % DAYS_A_WEEK]]
-    first, last = days[0][0], days[-1][0]
-    return (*slight, last) if _ends_complete(days) and {first, last}.isdisjoint(slight) else tuple(slight)
+    whole = {day for day, own in kept if 3 * own.hours.bit_count() > usual[_weekday(day)]}
+    if _ends_complete(kept) and kept[0][0] in whole:
+        whole.discard(kept[-1][0])
+    return tuple(day for day, _ in days if day not in whole)
 
 
 def partial_days(days: DayHours) -> tuple[int, ...]:
     """The first and the last, if the input has only a part of them, so that they count as neither 0 nor 1.
 
-    Such a day has some daytime, and lacks hours that its weekday's other dates all have: beyond the cut, or
-    anywhere if the like days all have them too.
+    Beyond the cut, such a day lacks hours that its weekday's other dates all have. They are of the daytime,
+    and so are some of its own; or else it has a fair part of their rows, as with night service.
     """
     partial = []
-    for day, hours, beyond in _ends(days):
-        own, like = _others(days, day)
-        lacking = _in_all(own) & (beyond | (~hours & _in_all(like))) & _DAYTIME
-        if lacking.bit_count() >= _LEAST_HOURS_CUT:
+    for day, own, beyond in _ends(days):
+        others = _others(days, day)[0]
+        lacking, usual = _in_all(others) & beyond, min((each.rows for each in others), default=0)
+        is_part = _PART[0] * usual < own.rows < _PART[1] * usual
+        if (lacking if is_part else lacking & _DAYTIME * _has_daytime(own)).bit_count() >= _LEAST_HOURS_CUT:
             partial.append(day)
     return tuple(partial)
 
 
 def weekday_hours(days: DayHours) -> WeekdayHours:
     slight, found = set(slight_days(days)), []
-    lacking = {day: beyond & _in_all(_others(days, day)[1] or [_DAYTIME]) for day, _, beyond in _ends(days)}
+    lacking = {
+        day: beyond & _in_all(_others(days, day)[1] or [Day(_DAYTIME, 0)]) for day, _, beyond in _ends(days)
+    }
     for weekday in range(DAYS_A_WEEK if days else 0):
-        own = {day: hours for day, hours in days if _weekday(day) == weekday and day not in slight}
-        found.append((_in_all(list(own.values())), lacking.get(min(own), 0) if len(own) == 1 else 0))
+        own = {day: each for day, each in days if _weekday(day) == weekday and day not in slight}
+        is_open = len(own) == 1 and _has_daytime(own[min(own)])
+        found.append((_in_all(list(own.values())), lacking.get(min(own), 0) if is_open else 0))
     return tuple(found)
 
 
@@ -123,26 +138,45 @@ def is_cut(own: WeekdayHours, other: WeekdayHours) -> bool:
     return any((lacking & hours & _DAYTIME).bit_count() >= _LEAST_HOURS_CUT for (_, lacking), hours in pairs)
 
 
-def _ends(days: DayHours) -> list[tuple[int, int, int]]:
-    """The first day and the last, if they have some daytime, with their hours and those beyond them."""
-    if not days or _ends_complete(days):
+def _without_strays(days: DayHours) -> DayHours:
+    """Late rows and reset clocks make dates before and after the period. A holiday lies within it."""
+    most = [0] * DAYS_A_WEEK
+    for day, own in days:
+        most[_weekday(day)] = max(most[_weekday(day)], own.rows)
+    first, *_, last = [day for day, own in days if own.rows >= _STRAY * max(most)] * 2
+    return tuple(
+        (day, own) for day, own in days if first <= day <= last or own.rows >= _STRAY * most[_weekday(day)]
+    )
+
+
+def _ends(days: DayHours) -> list[tuple[int, Day, int]]:
+    """The first day and the last, with the hours beyond each. Neither if they make one day together."""
+    if not days:
         return []
-    (first, opening), (last, closing) = days[0], days[-1]
-    ends = (first, opening, (opening & -opening) - 1), (last, closing, -1 << closing.bit_length())
-    return [end for end in ends if (end[1] & _DAYTIME).bit_count() > 1]
+    kept = _without_strays(days)
+    (first, opening), (last, closing) = kept[0], kept[-1]
+    if _ends_complete(kept) or _ends_complete(tuple(each for each in days if first <= each[0] <= last + 1)):
+        return []
+    return [
+        (first, opening, (opening.hours & -opening.hours) - 1),
+        (last, closing, -1 << closing.hours.bit_length()),
+    ]
 
 
-def _others(days: DayHours, day: int) -> tuple[list[int], list[int]]:
-    """The hours of its weekday's other dates, and of all other working days or days of the weekend."""
-    apart = {day, *slight_days(days)}
-    others = [(_weekday(each), hours) for each, hours in days if each not in apart]
-    own = _weekday(day)
-    like = [hours for weekday, hours in others if (weekday < WORKDAYS) == (own < WORKDAYS)]
-    return [hours for weekday, hours in others if weekday == own], like
+def _has_daytime(day: Day) -> bool:
+    return (day.hours & _DAYTIME).bit_count() > 1
 
 
-def _in_all(hours: list[int]) -> int:
-    return functools.reduce(operator.and_, hours) if hours else 0
+def _others(days: DayHours, day: int) -> tuple[list[Day], list[Day]]:
+    """Its weekday's other dates, and all other working days or days of the weekend."""
+    apart, own = {day, *slight_days(days)}, _weekday(day)
+    others = [(_weekday(each), found) for each, found in days if each not in apart]
+    like = [found for weekday, found in others if (weekday < WORKDAYS) == (own < WORKDAYS)]
+    return [found for weekday, found in others if weekday == own], like
+
+
+def _in_all(days: list[Day]) -> int:
+    return functools.reduce(operator.and_, (day.hours for day in days)) if days else 0
 
 
 def _weekday(day: int) -> int:
@@ -150,7 +184,7 @@ def _weekday(day: int) -> int:
 
 
 def _ends_complete(days: DayHours) -> bool:
-    (first, opening), (last, closing) = days[0], days[-1]
+    (first, (opening, _)), (last, (closing, _)) = days[0], days[-1]
     return opening != closing and closing < 2 * (opening & -opening) and not (last - first) % DAYS_A_WEEK
 
 

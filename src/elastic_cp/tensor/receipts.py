@@ -52,12 +52,14 @@ class Receipts(msgspec.Struct):
             return False
         if not all(map(self._is_next, stretches)):
             raise ValueError("a chunk overlaps an earlier one, or leaves a gap after it")
+        last = NOTHING_SEEN
         for each in stretches:
             self.rows += each.stop - each.start
             self.begun[each.piece] = each.stop
             if each.dropped is not None:
                 self.dropped += each.dropped
-                self.seen |= each.seen
+                if each.seen != last:  # A run's rows by day count once.
+                    self.seen, last = self.seen | each.seen, each.seen
                 self.whole[each.piece // 8] |= 1 << each.piece % 8
                 del self.begun[each.piece]
         return True

@@ -9,7 +9,6 @@ Rules:
 
 import datetime
 import itertools
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,8 +21,6 @@ from elastic_cp.tensor.margins import Margin
 
 LEAST_GAP = 0.2
 NEGLIGIBLE = 1e-7
-STRAY = 0.05
-"""Of its weekday's busiest date."""
 MOST_DATES_NAMED = 14
 
 
@@ -62,22 +59,17 @@ class Timeline:
 
     def by_weekday(self) -> list[dict[int, Array]]:
         """A slight day is part of its weekday's first, as the night after a week that began at dawn is."""
-        masks = tuple((day, sum(1 << int(h) for h in np.flatnonzero(own))) for day, own in self.days.items())
-        slight = {*calendar.slight_days(masks), *self._strays()}
+        days = tuple(
+            (day, calendar.Day(sum(1 << int(hour) for hour in np.flatnonzero(own)), round(own.sum())))
+            for day, own in self.days.items()
+        )
+        slight = set(calendar.slight_days(days))
         weekdays: list[dict[int, Array]] = [{} for _ in DAY_NAMES]
         for day in sorted(self.days, key=lambda day: day in slight):
             own = weekdays[day % DAYS_A_WEEK]
             place = min(own) if own and day in slight else day
             own[place] = own.get(place, 0) + self.days[day]
         return weekdays
-
-    def _strays(self) -> Iterator[int]:
-        """The dates before and after the period that a few late rows make. A holiday lies within it."""
-        totals = {day: hours.sum() for day, hours in self.days.items()}
-        most = np.zeros(DAYS_A_WEEK)
-        np.maximum.at(most, [day % DAYS_A_WEEK for day in totals], list(totals.values()))
-        for days in (list(totals), list(totals)[::-1]):
-            yield from itertools.takewhile(lambda day: totals[day] < STRAY * most[day % DAYS_A_WEEK], days)
 
     def counts(self) -> Array:
         """How many of each weekday it has. All 0 if it has no dates."""

@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
-from elastic_cp.tensor.calendar import DayHours, joined_hours
+from elastic_cp.tensor.calendar import Day, DayHours, joined_hours
 from elastic_cp.tensor.input.columns import time_spellings as spellings
 from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse, values
 from elastic_cp.tensor.input.columns.time_spellings import STAMP, TIME_OF_DAY, Spelling, day_number, is_day
@@ -82,8 +82,9 @@ def local_seconds(column: pa.Array, part: str, order: DateOrder | None, options:
 
 
 def hours_in(seconds: np.ndarray) -> DayHours:
-    hours = pc.unique(as_arrow(seconds // _HOUR_S)).to_pylist()
-    return joined_hours((hour // 24, 1 << hour % 24) for hour in hours)
+    found = pc.value_counts(as_arrow(seconds // _HOUR_S))
+    pairs = zip(found.field("values").to_pylist(), found.field("counts").to_pylist(), strict=True)
+    return joined_hours((hour // 24, Day(1 << hour % 24, rows)) for hour, rows in pairs)
 
 
 def time_labels(seconds: np.ndarray, part: str) -> pa.Array:
