@@ -22,7 +22,7 @@ from elastic_cp.protocol.load import room, shuffling
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.listing import check_readers, readers
 from elastic_cp.tensor import needs
-from elastic_cp.tensor.calendar import partial_days, slight_days
+from elastic_cp.tensor.calendar import partial_days, slight_days, weekday_hours
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards, threads_for
 from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.source import Schema
@@ -96,6 +96,7 @@ async def load(view: View, inputs: Inputs) -> None:
         days=tuple(day for day, _ in built[0].seen.hours),
         slight_days=slight_days(built[0].seen.hours),
         partial_days=partial_days(built[0].seen.hours),
+        weekday_hours=weekday_hours(built[0].seen.hours),
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),
