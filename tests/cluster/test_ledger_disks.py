@@ -299,6 +299,7 @@ def test_hosts_that_lost_only_etcds_own_folder_found_no_second_ledger(cluster, t
     assert not any("founding" in machine.log() for machine in cluster[:2])
     if not together:
         start(cluster[2], until="starting")
+    eventually(lambda: "no answer" not in advice(cluster))
     resume(cluster)
     assert count_up(cluster) == 6
 

@@ -12,7 +12,7 @@ import uvloop
 
 from elastic_cp.cluster.config import connect
 from elastic_cp.cluster.draining import with_ledger
-from elastic_cp.cluster.ledger import etcd_log, founding, lines, resuming, sqlite_ledger
+from elastic_cp.cluster.ledger import etcd_log, founding, lines, operating, resuming, sqlite_ledger
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.founding import Standing
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
@@ -134,3 +134,19 @@ def test_a_long_log_from_before_a_restore_does_not_keep_the_others_from_voting()
         "b": report(("first", "restored"), ["old", "a"], Position(3, 50)),
     }
     assert [name for name in reports if resuming.may_vote(name, reports)] == ["a", "b"]
+
+
+def test_resume_does_not_refuse_for_a_host_that_is_just_starting(monkeypatch, tmp_path):
+    async def survey(_, hosts):
+        looks.append(None)
+        alone = {hosts[0].hostname: report(("first",), [], Position(2, 5))}
+        return alone, hosts[:1]
+
+    async def serves(_):
+        return len(looks) > 2
+
+    looks, cluster = [], Machines(tmp_path, nodes=0)
+    monkeypatch.setattr(operating, "_survey", survey)
+    monkeypatch.setattr(operating, "serves", serves)
+    monkeypatch.setattr(operating, "now", lambda: len(looks))
+    uvloop.run(operating.resume_ledger(cluster.config, lose_history=False))

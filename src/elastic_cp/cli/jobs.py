@@ -1,6 +1,5 @@
 """Commands about the jobs of a standing cluster."""
 
-import functools
 from pathlib import Path
 from typing import Annotated
 
@@ -10,7 +9,7 @@ from typer import Argument, Option
 import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table, say
-from elastic_cp.cli.watching import announce, status_line, tensor_lines, watching
+from elastic_cp.cli.watching import announce, showing_stalls, status_line, tensor_lines, watching
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.wording import duration, moment
 from elastic_cp.errors import STALL_TIMEOUT_S
@@ -26,19 +25,11 @@ def status(
     as_json: p.Json = False,
 ) -> None:
     """Show one job, or else the nodes and the jobs that have not ended."""
-    with _showing_stalls(cluster) as connected:
+    with showing_stalls(cluster) as connected:
         if job is not None:
             _show_job(connected.job(job).status(), as_json)
         else:
             _show_cluster(connected.nodes(), *connected.overview(), as_json)
-
-
-def _showing_stalls(cluster: Path) -> "elastic_cp.Cluster":
-    @functools.cache  # Each reason is said once.
-    def show(reason: str) -> None:
-        say(f"stalled, {reason}")
-
-    return elastic_cp.Cluster(cluster, on_stall=show)
 
 
 def _about(job: Status) -> list[str]:
@@ -79,7 +70,7 @@ def _show_cluster(nodes: list[Node], active: list[Status], notes: list[str], as_
 
 def jobs(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
     """List the jobs, oldest first."""
-    with _showing_stalls(cluster) as connected:
+    with showing_stalls(cluster) as connected:
         found = connected.jobs()
     if as_json:
         answer_json(found)
@@ -128,8 +119,8 @@ def wait(
     as_json: p.Json = False,
 ) -> None:
     """Follow a job until it ends. The exit status is that of `fit`."""
-    with elastic_cp.Cluster(cluster) as connected, watching(cluster) as on_status:
-        waited = connected.job(job)
+    with showing_stalls(cluster) as connected, watching(cluster) as on_status:
+        waited = connected.job(job, stall_timeout=stall_timeout)
         if out:
             result = waited.finish(out, overwrite=overwrite, stall_timeout=stall_timeout, on_status=on_status)
         else:

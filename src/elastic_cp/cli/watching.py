@@ -1,12 +1,14 @@
 """Shows a job as it runs, and how it ended."""
 
 import contextlib
+import functools
 import shlex
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import elastic_cp
 from elastic_cp import submissions
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
 from elastic_cp.client.status import OnStatus, Status
@@ -48,6 +50,16 @@ def tensor_lines(status: Status) -> list[str]:
 
 def value_line(column: str | None) -> str:
     return f"value: the column {column}" if column else "value: no column, so each row counts 1"
+
+
+def showing_stalls(cluster: Path) -> "elastic_cp.Cluster":
+    """Connects. A silent ledger then shows also before there is any status."""
+
+    @functools.cache  # Each reason is said once.
+    def show(reason: str) -> None:
+        say(f"stalled, {reason}")
+
+    return elastic_cp.Cluster(cluster, on_stall=show)
 
 
 @contextlib.contextmanager

@@ -28,6 +28,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access import forgetting
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
+from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.registry import OnStall
@@ -142,9 +143,10 @@ class Cluster:
             uploads = self._uploads(paths, True if paths_in(data) is None else upload)
             return self._job(self._run(self._control.submit(spec, uploads, rows)))
 
-    def job(self, id: str) -> Job:
-        """Raises InputError if there is no such job."""
-        self._run(self._control.job(id))
+    def job(self, id: str, *, stall_timeout: float | None = None) -> Job:
+        """Raises InputError if there is no such job. A ledger that is away gets `stall_timeout`, or 30 s."""
+        look = functools.partial(self._control.job, id)
+        self._run(look() if stall_timeout is None else Patience(stall_timeout).within(look))
         return self._job(id)
 
     def jobs(self) -> list[Status]:

@@ -18,7 +18,7 @@ from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.tasks import both, every, now
 
 UNAIDED_S = 10.0
-"""Hosts that all answer get this long to start by themselves."""
+"""For hosts that all answer to start by themselves, and for silent ones to answer before a refusal."""
 
 
 async def why_waiting(config: ClusterConfig, network: Network) -> list[str]:
@@ -73,7 +73,7 @@ async def resume_ledger(config: ClusterConfig, *, lose_history: bool) -> None:
                 heir = resuming.heir(reports, len(hosts))
                 may_start = len(reports) == len(hosts) and now() < began + UNAIDED_S
                 if heir is None or (not lose_history and resuming.loses_history(reports, len(hosts))):
-                    if not may_start:
+                    if now() >= began + UNAIDED_S:
                         break
                 elif not may_start:
                     host = next((host for host in reached if host.hostname == heir), reached[0])

@@ -6,6 +6,7 @@ from typing import Never, TypeVar
 
 from elastic_cp.errors import Stalled
 from elastic_cp.protocol.core.ports import LedgerUnavailable
+from elastic_cp.protocol.core.registry import STALLED_AFTER_S
 from elastic_cp.protocol.core.tasks import first, now
 
 T = TypeVar("T")
@@ -39,6 +40,16 @@ class Patience:
 
     async def during(self, work: Awaitable[T]) -> T:
         return await first(work, self.count())
+
+    async def within(self, call: Callable[[], Awaitable[T]]) -> T:
+        """As `with_ledger`, but it counts, and does not wait for an attempt's end once it has run out."""
+
+        async def run_out() -> Never:
+            while not (self.has_run_out and self.waited_s >= STALLED_AFTER_S):
+                await asyncio.sleep(_TICK_S)
+            raise Stalled("no answer from the ledger")
+
+        return await self.during(first(self.with_ledger(call), run_out()))
 
     async def with_ledger(self, call: Callable[[], Awaitable[T]]) -> T:
         """Repeats `call` while the ledger is away."""
