@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 import uvloop
 
+from elastic_cp import Cluster
 from elastic_cp.cluster.config import connect
 from elastic_cp.cluster.draining import with_ledger
 from elastic_cp.cluster.ledger import etcd_log, founding, lines, operating, resuming, sqlite_ledger
@@ -150,3 +151,16 @@ def test_resume_does_not_refuse_for_a_host_that_is_just_starting(monkeypatch, tm
     monkeypatch.setattr(operating, "serves", serves)
     monkeypatch.setattr(operating, "now", lambda: len(looks))
     uvloop.run(operating.resume_ledger(cluster.config, lose_history=False))
+
+
+def test_status_names_a_member_that_is_out_while_the_others_serve(tmp_path):
+    with Machines(tmp_path, nodes=0) as cluster, Cluster(cluster.path) as client:
+        eventually(lambda: client.overview() == ([], []))
+        cluster[1].kill()
+        eventually(lambda: len(notes := client.overview()[1]) == 1 and cluster[1].address in notes[0])
+
+
+def test_the_advice_says_what_empty_disks_may_cost():
+    empty = lines.Report(Standing(2, ""), None, False)
+    reports = {"a": empty, "b": empty, "lagging": report(("first",), [], Position(2, 5))}
+    assert "a, b have no log" in operating._advice(reports, 3, "resume")[0]

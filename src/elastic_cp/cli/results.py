@@ -10,7 +10,7 @@ from typer import Option
 import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
-from elastic_cp.cli.watching import announce, status_line
+from elastic_cp.cli.watching import announce, showing_stalls, status_line
 from elastic_cp.errors import ElasticError, InputError
 
 _MOST_ANOMALIES = 30
@@ -29,8 +29,8 @@ def export(
     as_json: p.Json = False,
 ) -> None:
     """Write a saved version of a job as a result folder."""
-    with elastic_cp.Cluster(cluster) as connected, progress_line() as show:
-        result = connected.job(job).export(
+    with showing_stalls(cluster) as connected, progress_line() as show:
+        result = connected.job(job, stall_timeout=stall_timeout).export(
             out,
             version=version,
             omit=omit_mode or (),

@@ -6,12 +6,12 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
-from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
-from elastic_cp.cluster.ledger.fellows import ASK_S, ask_reports
+from elastic_cp.cluster.ledger.etcd_process import ledger_hosts_of
+from elastic_cp.cluster.ledger.fellows import ask_reports
 from elastic_cp.cluster.ledger.lines import current
+from elastic_cp.cluster.ledger.operating import member_serves
 from elastic_cp.cluster.network import addresses, sockets
-from elastic_cp.protocol.core.ports import LedgerUnavailable, Network
+from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.jobs.messages import NodeStatus
 
@@ -29,7 +29,9 @@ async def with_ledger(
     if not leaving:
         return list(nodes)
     hosts = ledger_hosts_of(config)
-    reports, serving = await both(ask_reports(network, hosts), every(_serves(config, host) for host in hosts))
+    reports, serving = await both(
+        ask_reports(network, hosts), every(member_serves(config, host) for host in hosts)
+    )
     holding = current(reports, len(hosts)).items()
     voters = {name for name, each in holding if each.votes and not each.flaw and not each.standing.is_learner}
     voters &= {host.hostname for host, serves in zip(hosts, serving, strict=True) if serves}
@@ -45,16 +47,3 @@ async def with_ledger(
         replace(node, in_the_way=(*node.in_the_way, reason)) if node.member.machine in leaving else node
         for node in nodes
     ]
-
-
-async def _serves(config: ClusterConfig, host: LedgerHost) -> bool:
-    """A host that may vote still says so while its etcd fails or hangs."""
-    assert config.caller_tls is not None
-    ledger = EtcdLedger([host.client_address], config.caller_tls)
-    try:
-        await asyncio.wait_for(ledger.read("probe"), ASK_S)
-    except (LedgerUnavailable, TimeoutError):
-        return False
-    finally:
-        await ledger.close()
-    return True

@@ -32,7 +32,7 @@ from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.registry import OnStall
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.tensor.input.files import check_present, local_files
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
@@ -44,6 +44,12 @@ async def _why_waiting(config: ClusterConfig, network: Network) -> list[str]:
     from elastic_cp.cluster.ledger.operating import why_waiting  # Only a ledger that waits needs it.
 
     return await why_waiting(config, network)
+
+
+async def _members_out(config: ClusterConfig, network: Network) -> list[str]:
+    from elastic_cp.cluster.ledger.operating import members_out
+
+    return [] if config.is_local else await members_out(config, network)
 
 
 def _user() -> str:
@@ -156,8 +162,13 @@ class Cluster:
 
     def overview(self) -> tuple[list[Status], list[str]]:
         """The jobs that have not ended, oldest first, and notes on what needs the operator."""
-        records, notes = self._run(unended_jobs(self._control))
-        return self._run(every(status_of(self._control, record) for record in records)), notes
+
+        async def jobs() -> tuple[list[Status], list[str]]:
+            records, notes = await unended_jobs(self._control)
+            return await every(status_of(self._control, record) for record in records), notes
+
+        (found, notes), out = self._run(both(jobs(), _members_out(self.config, self._control.network)))
+        return found, [*notes, *out]
 
     def delete(self, id: str) -> None:
         """As `job(id).delete()`, and also for a job that the ledger has lost by going back."""

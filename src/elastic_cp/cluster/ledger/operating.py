@@ -8,13 +8,13 @@ from collections.abc import Sequence
 
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.ledger import lines, resuming
-from elastic_cp.cluster.ledger.etcd_ledger import serves
+from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, serves
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
 from elastic_cp.cluster.ledger.fellows import ASK_S, PATIENCE_S, AskReports, Resume, ask_reports
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.ports import Network
+from elastic_cp.protocol.core.ports import LedgerUnavailable, Network
 from elastic_cp.protocol.core.tasks import both, every, now
 
 UNAIDED_S = 10.0
@@ -30,6 +30,33 @@ async def why_waiting(config: ClusterConfig, network: Network) -> list[str]:
     said = {name: each.complaint or "ready" for name, each in reports.items()}
     states = [f"{host.hostname}: {said.get(host.hostname, 'no answer')}" for host in hosts]
     return states + _advice(reports, len(hosts), f"elastic-cp cluster resume --cluster {config.path}")
+
+
+async def members_out(config: ClusterConfig, network: Network) -> list[str]:
+    """A line for each ledger host that does not serve, which nothing else shows while the others do."""
+    hosts = ledger_hosts_of(config)
+    reports, serving = await both(
+        ask_reports(network, hosts), every(member_serves(config, each) for each in hosts)
+    )
+    said = {name: each.complaint or "its etcd does not answer" for name, each in reports.items()}
+    return [
+        f"ledger host {host.hostname} does not serve: {said.get(host.hostname, 'no answer')}"
+        for host, is_serving in zip(hosts, serving, strict=True)
+        if not is_serving
+    ]
+
+
+async def member_serves(config: ClusterConfig, host: LedgerHost) -> bool:
+    """A host that may vote still says so while its etcd fails or hangs."""
+    assert config.caller_tls is not None
+    ledger = EtcdLedger([host.client_address], config.caller_tls)
+    try:
+        await asyncio.wait_for(ledger.read("probe"), ASK_S)
+    except (LedgerUnavailable, TimeoutError):
+        return False
+    finally:
+        await ledger.close()
+    return True
 
 
 def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
@@ -51,7 +78,14 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
         mend = f"mend the data of {', '.join(names)}; or stop them to give it up, and ask again"
         return [mend] if names else []
     if not resuming.loses_history(reports, hosts):
-        return [f"start any host that is down; or go on without those, with: {command}"]
+        advice = [f"start any host that is down; or go on without those, with: {command}"]
+        if 2 * len(empty := [name for name, each in sorted(reports.items()) if not each.log_end]) > hosts:
+            return [
+                f"{', '.join(empty)} have no log, and may have had saved work that the others lack;"
+                " if their disks are only unmounted, mount them and restart those hosts",
+                *advice,
+            ]
+        return advice
     return [
         "start any host that is down, and mend any whose data is at fault, since they may hold saved work;"
         f" only if they are off for good, give up what only those know, with: {command} --lose-history"
