@@ -7,6 +7,7 @@ import pytest
 from tests.simulation import users
 from tests.simulation.scenarios import play, stalled, training
 from tests.simulation.test_full_disks import fill
+from tests.simulation.test_side_by_side import ENDLESS, LARGE, cancel_all, shared
 from tests.simulation.world import World
 
 
@@ -25,3 +26,18 @@ def test_a_sum_passes_a_stalled_job_and_those_that_wait_for_it(waiting):
         await world.control.cancel(job)
 
     play(story, World(0, 3))
+
+
+@shared(12)
+async def test_a_large_job_shows_the_stall_ahead_of_it_while_a_small_one_runs(world):
+    def is_its_save(flight):
+        return flight.kind == "Put" and flight.request.name.startswith(ahead) and 200
+
+    small, ahead = await training(world, exchanges=ENDLESS), await training(world, **LARGE)
+    behind = await users.submit(world, **LARGE)
+    world.wires.delays.append(is_its_save)
+    await stalled(world, ahead, "taking too long")
+    await stalled(world, behind, f"waiting for job {ahead}", within_s=5)
+    assert world.records[small].state == "running"
+    world.wires.delays.clear()
+    await cancel_all(world)

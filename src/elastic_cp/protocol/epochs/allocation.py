@@ -173,10 +173,13 @@ class Allocation:
         """Among the jobs that wait, from 1."""
         return 1 + sum(not other.share and other.order < claim.order for other in self._line.values())
 
-    def stalled_holder(self) -> str | None:
-        """A job that has a share, if all that have one are stalled. Then the line does not move."""
-        holders = [claim.record for claim in self._line.values() if claim.share]
-        return holders[0].id if holders and all(each.state == "stalled" for each in holders) else None
+    def stalled_holder(self, claim: Claim) -> str | None:
+        """A job that this one waits for, if all that it may wait for are stalled. Sums end by themselves."""
+        holders = [each for each in self._line.values() if each.share and not each.loan]
+        most = sum(node.works for node in self._members.usable())
+        if _is_large(claim, most):
+            holders = [each for each in holders if _is_large(each, most)] or holders
+        return holders[0].record.id if holders and all(each.is_stalled for each in holders) else None
 
     def hungriest_on(self, node: Member) -> str | None:
         """Of the jobs that have used the node, the one with the most memory on its host."""

@@ -273,7 +273,7 @@ class Coordinator:
         allocation, moved_at = self._cluster.allocation, now()
         while not (share := await self._take_share()):
             await allocation.until_changed()
-            if (holder := allocation.stalled_holder()) is None:
+            if (holder := allocation.stalled_holder(self._claim)) is None:
                 await writer.set_state("queued")
                 moved_at = now()
             elif now() - moved_at >= QUEUE_STALLS_AFTER_S:
