@@ -11,6 +11,8 @@ Cases: none; `slow_warm_export`, of the last test of running jobs
 
 **Fix.** It has none either. The leader notices a paused holder, the network a dead path, and the holder its own hung disk.
 
-**Test.** `tests/simulation/test_slow_exports.py`.
+**The same in uploads** (`slow_upload_never_ends`): a file had 600 s, so 158 MB at 4 Mbit/s were thrown away at 90%, twice. That limit is gone too.
+
+**Tests.** `tests/simulation/test_slow_exports.py`, which has both.
 
 **Cost.** A holder with a hung disk is left after its 60 s, and not after 30.

@@ -20,7 +20,6 @@ from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile
 
-PUT_TIMEOUT_S = 600.0
 ABSENCE_S = 300.0
 """How long a file waits for two machines that can keep it."""
 BYTES_A_TURN = 4 << 20
@@ -83,7 +82,8 @@ class Uploader:
         machines = {member.id: member.machine for member in chosen}
 
         async def give_up_on(keeper: Keeper) -> None:
-            await first(roll_call.until_lost(keeper.incarnation), asyncio.sleep(PUT_TIMEOUT_S))
+            """A slow link may take any time. A dead path and a hung disk each end the call themselves."""
+            await roll_call.until_lost(keeper.incarnation)
             raise Unreachable("no answer")
 
         async def put(keeper: Keeper) -> None:

@@ -253,6 +253,9 @@ class Coordinator:
         before it makes the view, which judges later changes by the nodes that are usable then.
         """
         allocation, writer = self._cluster.allocation, self._writer
+        usable = self._cluster.members.usable()
+        if len({node.machine for node in usable}) < 2 and not (self._claim.share or self._reads_on_drained):
+            return Share.of_all(usable)  # It stalls on these, and takes no turn from a job that just has.
         while share := allocation.take(self._claim):
             workers = tuple(node.id for node in share.workers)
             machines = tuple(sorted({node.machine for node in share.members}))

@@ -205,7 +205,8 @@ async def _ask_each_machine(view: View) -> dict[str, m.Listing]:
     async def listing(node: Member) -> m.Listing | None:
         if node.id not in view.by_id:
             # Its loss does not end the epoch, so it cannot be waited for without end.
-            return await ask(view.cluster.peers, node.address, m.ListInputs(patterns), OUTSIDER_TIMEOUT_S)
+            asking = ask(view.cluster.peers, node.address, m.ListInputs(patterns), OUTSIDER_TIMEOUT_S)
+            return await view.cluster.members.while_alive(node, asking)
         try:
             return await hung_reads.list_on(view, node, patterns)
         except Refused as refusal:
