@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import sqlite3
 
 import pytest
@@ -16,7 +17,9 @@ def test_a_missing_sqlite_file_is_not_an_empty_ledger(tmp_path):
         asyncio.run(sqlite_ledger.SqliteLedger(tmp_path / "gone").read("key"))
 
 
-def test_a_stuck_sqlite_writer_blocks_writes_but_not_reads(tmp_path, monkeypatch):
+def test_on_a_full_disk_a_stuck_sqlite_writer_blocks_writes_but_not_reads(tmp_path, monkeypatch):
+    usage = shutil.disk_usage(tmp_path)._replace(free=0)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
     monkeypatch.setattr(sqlite_ledger, "BUSY_S", 0.1)
     sqlite_ledger.create(tmp_path / "ledger")
     ledger = sqlite_ledger.SqliteLedger(tmp_path / "ledger")

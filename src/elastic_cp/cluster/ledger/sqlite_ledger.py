@@ -2,7 +2,8 @@
 
 A process that is paused while it holds SQLite's write lock blocks every other writer, and a commit spends
 nearly all its time in fsync. So commits are not synced under that lock. Instead, nobody is told of a
-revision, as its writer or as a reader, before syncing the write-ahead log that holds it.
+revision, as its writer or as a reader, before syncing the write-ahead log that holds it. If the lock is held
+all the same and nothing is written for BUSY_S, the ledger goes on in another file (`sqlite_files.py`).
 
 Only a write can delete a job, and so make room on a full disk. A file keeps room for the log until then.
 """
@@ -17,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from elastic_cp.cluster.ledger import sqlite_files
 from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
@@ -68,7 +70,8 @@ class SqliteLedger:
     """A Ledger. Each operation is one statement, so SQLite holds no lock while Python code runs."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self._path = self._file = path
+        """The first generation, and the one that is open."""
         self._thread = ThreadPoolExecutor(1, "ledger")
         self._database: sqlite3.Connection | None = None
         self._opened: os.stat_result | None = None
@@ -105,30 +108,57 @@ class SqliteLedger:
 
     def _select(self, value: str, condition: str, *values: str) -> dict[str, Entry]:
         statement = f"SELECT key, {value}, revision FROM entries WHERE {condition} ORDER BY key"
-        rows = self._connect().execute(statement, values).fetchall()
-        self._make_durable({key: revision for key, _, revision in rows})
-        return {key: Entry(value, revision) for key, value, revision in rows}
+        while True:
+            database = self._connect()
+            with self._unless_sealed():
+                rows = database.execute(statement, values).fetchall()
+                self._make_durable({key: revision for key, _, revision in rows})
+                if not sqlite_files.is_sealed(self._file):
+                    return {key: Entry(value, revision) for key, value, revision in rows}
 
     def _swap(self, key: str, revision: int, value: bytes) -> int | None:
-        database = self._connect()
-        with self._sole_checkpointer(database):
-            if revision == 0:
-                cursor = database.execute("INSERT OR IGNORE INTO entries VALUES (?, 1, ?)", (key, value))
-            else:
-                cursor = database.execute(
-                    "UPDATE entries SET revision = revision + 1, value = ? WHERE key = ? AND revision = ?",
-                    (value, key, revision),
-                )
-        if not cursor.rowcount:
-            return None
-        self._make_durable({key: revision + 1})
-        return revision + 1
+        while True:
+            database, is_written = self._connect(), False
+            with self._unless_sealed():
+                if is_written := self._write(database, key, revision, value):
+                    self._make_durable({key: revision + 1})
+                if not sqlite_files.is_sealed(self._file):
+                    return revision + 1 if is_written else None
+            if is_written:
+                raise LedgerUnavailable(f"the ledger moved on during a write of {key}; it may have landed")
+
+    def _write(self, database: sqlite3.Connection, key: str, revision: int, value: bytes) -> bool:
+        before = database.execute("PRAGMA data_version").fetchone()
+        try:
+            with self._sole_checkpointer(database):
+                if revision == 0:
+                    cursor = database.execute("INSERT OR IGNORE INTO entries VALUES (?, 1, ?)", (key, value))
+                else:
+                    cursor = database.execute(
+                        "UPDATE entries SET revision = ?, value = ? WHERE key = ? AND revision = ?",
+                        (revision + 1, value, key, revision),
+                    )
+        except sqlite3.OperationalError as error:
+            is_busy = error.sqlite_errorcode == sqlite3.SQLITE_BUSY
+            if is_busy and database.execute("PRAGMA data_version").fetchone() == before:
+                sqlite_files.seal(self._file)
+            raise
+        return bool(cursor.rowcount)
+
+    @contextlib.contextmanager
+    def _unless_sealed(self) -> Iterator[None]:
+        """An error of a sealed file means nothing, since it may have been emptied or removed."""
+        try:
+            yield
+        except (sqlite3.DatabaseError, OSError):
+            if not sqlite_files.is_sealed(self._file):
+                raise
 
     def _make_durable(self, revisions: Mapping[str, int]) -> None:
         """A commit is either in the log still, or a checkpoint has moved it and has synced it."""
         if not revisions.items() <= self._durable.items():
             # Closing a file drops the process's locks on it, but SQLite has none on the log.
-            files.sync(Path(f"{self._path.resolve()}-wal"))
+            files.sync(Path(f"{self._file.resolve()}-wal"))
             self._durable.update(revisions)
 
     @contextlib.contextmanager
@@ -137,7 +167,7 @@ class SqliteLedger:
 
         SQLite before 3.51.3 can lose commits if a checkpoint starts on a log that another has just emptied.
         """
-        lock = files.open_lock(Path(f"{self._path}-checkpoint"))
+        lock = files.open_lock(Path(f"{self._file}-checkpoint"))
         try:
             database.execute(f"PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES if files.try_lock(lock) else 0}")
             yield
@@ -149,11 +179,12 @@ class SqliteLedger:
             with contextlib.suppress(FileNotFoundError):
                 if not os.path.samestat(self._opened, self._path.stat()):
                     raise OSError("another has taken its place, as in a restore; connect again")
+        if sqlite_files.is_sealed(self._file):
+            self._disconnect()
         if self._database is None:
             self._opened = self._path.stat()
-            # With mode=rw a missing ledger is an error, and not an empty ledger.
-            uri = f"{self._path.absolute().as_uri()}?mode=rw"
-            database = sqlite3.connect(uri, uri=True, timeout=BUSY_S, isolation_level=None)
+            self._file, self._durable = sqlite_files.present(self._path, BUSY_S), {}
+            database = sqlite_files.connect(self._file, BUSY_S)
             database.execute("PRAGMA synchronous = NORMAL")  # Syncs checkpoints, but not commits.
             database.execute("PRAGMA cache_size = -256")  # In KiB. There may be 1,000 such caches.
             database.execute(f"PRAGMA journal_size_limit = {KEPT_LOG_BYTES}")
