@@ -24,5 +24,5 @@ and the command took 1.9 s against 1.5 s in single runs on that week. Where the 
 
 ## A fault that the fix brought out
 
-With the hours summed, four baselines listed 16 ordinary days of July to October as unusual. The median was taken for each hour, and quiet hours' medians add up to less than their day's.
+With the hours summed, four baselines listed 19 ordinary days of July to October as unusual. The median was taken for each hour, and quiet hours' medians add up to less than their day's.
 `--by station,hour-of-week` had always had that fault. A day now has the median of its totals. Test: `the_median_of_quiet_weeks...`.

@@ -41,7 +41,7 @@ Independent testing of the clients (model-run) found the first five, again at eq
 | How it showed | Cause | Fix |
 |---|---|---|
 | Thirty late taps of the Sunday before gave "A Sunday has -49%", and an anomaly. b34adea listed nothing. | A date was weighed by its hours alone. | The load counts each date's rows. One outside the period with under 5% of its weekday's is no day, and hides no cut. |
-| Months of night buses gave "A Saturday +15%". | Only hours after 05:00 could be lacking. | Any can, where the date has 20 to 80% of its weekday's rows. |
+| Months of night buses gave "A Saturday +15%". | Only hours after 05:00 could be lacking. | Any can, where the date has 20 to 80% of its weekday's rows. That left the plain fall of five weekends to four, so beside a cut a change is listed only if a rough count of the days does not explain it. |
 | Ten days against ten gave a pattern -13%. | The nodes divide the input among patterns that have the earlier calendar. | A change that the share of a pattern which the calendar moves could have made "cannot be told". |
 | A week against 13 listed stations at two deviations. | A count that is scaled by k has k times the variance of a count of that size. | The noise is scaled too. |
 | "A Saturday is new, with" the sum of two. | A weekday that one period lacks has a count of 1. | It is called "Saturday". |

@@ -97,11 +97,17 @@ def test_a_stray_row_hides_no_cut(cluster):
 
 def test_months_of_nights_are_cut_within_their_first_and_last_dates(cluster):
     def nights(first, days):
-        rows = taps(first, days, scale=0.2)
+        rows = taps(first, days)
         return rows.assign(time=rows["time"].dt.normalize() + (21 + rows.index % 8) * HOUR)
 
     opening = what_changed(warm(cluster, nights("2025-03-01", 31), nights("2025-04-01", 30)))
-    assert NOT_COMPARED in opening and "day has" not in opening
+    assert NOT_COMPARED in opening and not re.search(r"(?<!input) has [\d,]+ (more|fewer)|fit none", opening)
+
+
+def test_a_change_that_the_lengths_do_not_explain_is_listed_beside_a_cut(cluster):
+    rows = period(MONDAY + WEEK, 182, 1)
+    opening = what_changed(warm(cluster, period(MONDAY, 168), rows[rows["station"] != "Stop 03"]))
+    assert NOT_COMPARED in opening and "Stop 03 has no" in opening
 
 
 def test_a_weekday_that_is_new_is_not_given_for_one_date(cluster):

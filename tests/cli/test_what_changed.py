@@ -152,8 +152,8 @@ def test_a_new_patterns_taps_are_not_credited_to_an_earlier_one(cluster):
     rows = later(taps())
     nights = rows["time"].min().normalize() + pd.to_timedelta(np.arange(6000) % 7 * 24 + 2, "h")
     new = rows[:6000].assign(card=1000 + np.arange(6000) % 100, station="Stop 00", time=nights)
-    for each in warm(cluster, taps(), pd.concat([rows, new])).summary.changes:
-        assert each.after == pytest.approx(each.before, rel=0.05)
+    changes = warm(cluster, taps(), pd.concat([rows, new])).summary.changes
+    assert changes and all(each.after == pytest.approx(each.before, rel=0.05) for each in changes)
 
 
 def test_the_calendar_is_allowed_for_where_the_dates_are_kept_back(cluster):

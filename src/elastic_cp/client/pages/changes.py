@@ -15,7 +15,7 @@ from elastic_cp.client.pages.periods import Periods, periods
 from elastic_cp.client.results.comparison import Comparison, compare
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import mode_of_days, named, plural
-from elastic_cp.client.results.summary import Summary
+from elastic_cp.client.results.summary import Origin, Summary
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
 
@@ -87,7 +87,35 @@ class Changes:
 def changes(result: ResultFolder, shown: Summary, compared: Sequence[Comparison]) -> Changes | None:
     if (origin := shown.warm_start) is None:
         return None
-    summary, days, of_days = result.summary, periods(result, shown), mode_of_days(result)
+    found = _changes(result, origin, compared, periods(result, shown))
+    if found.periods.are_countable:
+        return found
+    return _borne_out(found, _changes(result, origin, compared, periods(result, shown, roughly=True)))
+
+
+def _borne_out(plain: Changes, rough: Changes) -> Changes:
+    """The plain changes that a rough count of the days does not explain. The others get no all-clear."""
+
+    def key(group: Group, change: Change) -> tuple[str | bool, str, bool]:
+        return group.of_components or group.heading, change.name, change.by > 0
+
+    real = {key(group, each) for group in rough.groups for each in group.changes}
+    groups = [replace(g, changes=[each for each in g.changes if key(g, each) in real]) for g in plain.groups]
+    lost = [
+        each.name for g in plain.groups if g.of_components for each in g.changes if key(g, each) not in real
+    ]
+    return replace(
+        plain,
+        by_component={name: by for name, by in plain.by_component.items() if name not in lost},
+        doubtful=sorted([*plain.doubtful, *lost]),
+        unexplained=min(plain.unexplained, rough.unexplained),
+        groups=[each for each in groups if each.changes],
+        compared=plain.compared if groups == plain.groups else [],
+    )
+
+
+def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison], days: Periods) -> Changes:
+    summary, of_days = result.summary, mode_of_days(result)
     nouns = {mode: plural(result, mode) for mode in result.modes}
     now, before = result.weights, np.array(origin.weights)
     growth = days.growth if days.is_scaled and days.growth is not None else np.ones(result.rank)

@@ -34,6 +34,8 @@ def unexplained(
             continue
         amounts = [mode.now @ weights, rows @ after, rows @ before]
         views = [np.arange(len(rows)) if hours is None else hours % (DAYS_A_WEEK * HOURS_A_DAY)]
+        if hours is not None and not days.are_countable:
+            views = []
         if hours is not None and mode.time == "hour-of-week":
             views.append(hours % HOURS_A_DAY)
         for places in views:

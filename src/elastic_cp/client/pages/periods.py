@@ -33,14 +33,17 @@ class Periods:
         return bool(self.unequal) and self.growth is not None
 
 
-def periods(result: ResultFolder, shown: Summary) -> Periods:
-    """`shown` lacks the dates that are kept back. They still count if they are those of the mode of days."""
+def periods(result: ResultFolder, shown: Summary, *, roughly: bool = False) -> Periods:
+    """`shown` lacks the dates that are kept back. They still count if they are those of the mode of days.
+
+    With `roughly`, a part of a day counts as a whole one or as none.
+    """
     mode = mode_of_days(result)
     is_own = bool(mode and has_the_dates(result, mode))
     summary = result.summary if is_own else shown
     origin = summary.warm_start
     assert origin is not None
-    if (
+    if not roughly and (
         summary.may_be_cut
         or origin.may_be_cut
         or calendar.is_cut(summary.weekday_hours, origin.weekday_hours)
