@@ -21,6 +21,10 @@ Cases: fits-14, fits-15, fits-16, fits-17a, fits-17b
 
 So longer training mends the second cause, and no amount of it meets the documented ratio. It was not kept: a least length can be afforded only on small tensors, which is a special case, and it would have changed every small job's number of exchanges without a run of the fault tests. The softer ratio is a weaker promise, so it was not put in the place of the documented one.
 
-**What might work.** Lift the center's small entries, as the audit does, when the fit first rests, and accept rest only if it returns. And a measure that does not divide by a signed gain, such as a group's further gain over the sum of its slices' absolute gains and its own noise.
+After the later changes to the solvers, all five cases still fail on the real programs: by 25 to 302%, and against a tenth of the mean group's gain by at most 21%, but for the saddle's 139%. The whole gained at most 0.18%.
+
+Dividing by the sum of the slices' absolute gains would not help, since a group is often one slice. Under `gaussian` a fitted slice's gain is the sum of its model's squares, so it is never negative, and is small only where no component reaches the slice. So any measure that passes those groups asks less of them than the documented one, and none was put in its place.
+
+**What might work.** Lift the center's small entries, as the audit does, when the fit first rests, and accept rest only if it returns.
 
 **Test.** `test_no_512th_of_a_few_riders_gains_a_quarter_more` and `test_no_512th_gains_a_quarter_more_under_huber` in tests/model/test_open_optima.py, expected to fail. The bike trips and `gaussian` with `tied` have no test of their own: the trips are not in the repository, and no small tensor showed the other.

@@ -65,7 +65,7 @@ def small_group():
     ],
 )
 def test_every_pattern_is_found_from_samples(case, loss, sampled, seed, monkeypatch):
-    for name in ("TRAINING", "SIGNED_TRAINING", "VALIDATION"):
+    for name in ("TRAINING", "SIGNED_TRAINING", "VALIDATION", "SIGNED_VALIDATION"):
         monkeypatch.setattr(samples, name, (0, sampled, sampled))
     tensor, columns = case()
     job = Job(tensor, Settings(rank=columns[0].shape[1], loss=loss, seed=seed), entry_s=1e-6, searchers=8)

@@ -96,7 +96,7 @@ def _searching_bytes(extent: Extent, grid: Grid, settings: Settings, entry_bytes
     shared_rows, entries = sum(shape) - shape[grid.slice_mode], max(1, extent.entries * grid.blocks)
     training, validation = (
         min(entries, samples.wanted_entries(shared_rows, settings.rank, *sizes))
-        for sizes in (samples.TRAINING, samples.VALIDATION)
+        for sizes in (samples.TRAINING, samples.validation_sizes(settings))
     )
     row_bytes, work = 4 * settings.rank, SEARCH_WORK[0] * min(training + validation, SEARCH_WORK[1])
     if not loss_named(settings.loss).signed:

@@ -12,8 +12,8 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
-from elastic_cp.model.losses import loss_of
-from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.model.losses import loss_named, loss_of
+from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 
 TRAINING = (16, 2_000_000, 6_000_000)
@@ -21,6 +21,8 @@ SIGNED_TRAINING = (10, 1_000_000, 4_000_000)
 VALIDATION = (4, 400_000, 6_000_000)
 """A sample's nonzeros: for each entry of the shared rows, at least, and at most. A trial takes a step on the
 common one before it is scored there. With a third as many, the trial that learns them by heart would win."""
+SIGNED_VALIDATION = (4, 1_500_000, 6_000_000)
+"""Squares are far more uneven than counts, and it is on the common sample that a trial prunes."""
 SLICES_PER_COMPONENT = 16
 """The least that a step of a trial rests on."""
 COUNTED = 64_000_000
@@ -101,9 +103,13 @@ def training_cuts(problem: Problem, alike: bool, block: int) -> tuple[Cut, ...]:
     return _cuts(problem, chosen, part if part < 0.75 else 1.0, 1 + block * alike, for_all=not alike)
 
 
+def validation_sizes(settings: Settings) -> tuple[int, int, int]:
+    return SIGNED_VALIDATION if loss_named(settings.loss).signed else VALIDATION
+
+
 def validation_cuts(problem: Problem, alike: bool) -> tuple[Cut, ...]:
     """Spread over several layers, so that no node has much to send."""
-    layers, part = problem.grid[problem.slice_mode], _part(problem, *VALIDATION)
+    layers, part = problem.grid[problem.slice_mode], _part(problem, *validation_sizes(problem.settings))
     count = min(layers, max(MOST_SEARCHERS // 2, math.ceil(part * layers))) if alike else layers
     return _cuts(
         problem,
