@@ -6,6 +6,7 @@ import pytest
 from elastic_cp import Result, fit
 from tests.cli.running import run
 from tests.cli.travellers import text_of
+from tests.model.planted import full
 from tests.model.second_draw import draws, true_fit
 from tests.model.test_magnitudes import faint_table
 
@@ -53,3 +54,20 @@ def test_a_faint_table_has_its_figure_and_its_rank(cluster, mean, contrast):
     result = fitted(cluster, seen, [1, 3])
     assert result.rank == 3
     assert result.predictive_fit == pytest.approx(true_fit(result, "poisson", seen, *unseen), abs=0.02)
+
+
+@pytest.mark.parametrize("rank", [1, 2])
+def test_too_low_a_rank_is_not_blamed_for_the_patterns_that_it_lacks(cluster, rank):
+    """The last mode is as long as the mean gap between held cells. At rank 1 the model is the null model."""
+    seen, *unseen = draws(np.random.default_rng(25), "poisson", (300, 24, 20), 1.0, 4)
+    result = fitted(cluster, seen, rank)
+    assert result.predictive_fit == pytest.approx(true_fit(result, "poisson", seen, *unseen), abs=0.02)
+
+
+@pytest.mark.parametrize(("loss", "slices"), [("gaussian", 600), ("gaussian", 30), ("beta", 30)])
+def test_full_boxes_in_a_sparse_tensor_predict_as_well_as_they_should(cluster, loss, slices):
+    random = np.random.default_rng(0)
+    means = 300 * full([np.eye(8).repeat(side, axis=0) for side in (slices, 4, 4)])
+    seen, *unseen = (random.poisson(means).astype(float) for _ in range(3))
+    result = fitted(cluster, seen, 8, loss=loss)
+    assert result.predictive_fit == pytest.approx(true_fit(result, loss, seen, *unseen), abs=0.02)

@@ -52,3 +52,8 @@ def test_a_figure_is_given_only_if_it_cannot_be_off_by_chance():
     estimates = 0.3 + 0.008 * np.random.default_rng(0).standard_normal(1000)
     given = [of(Estimate(each, 0.008**2)).value for each in estimates]
     assert all(value is None or abs(value - 0.3) <= 0.02 for value in given)
+
+
+def test_the_cells_held_out_of_a_full_slice_have_many_labels():
+    (block,) = partitioned(np.ones((1, 24, splitting.FOLDS)), (1, 1, 1)).blocks
+    assert all(len(set(at)) > 8 for at in splitting.one_of_each_slice(block, 0, False).cells[1:])

@@ -1,7 +1,7 @@
 """What a model with any loss gains on the null model at held-out entries.
 
-A sparse tensor simply lacks what is held out. In a dense one that cell is missing, and not zero. So it is
-filled with what the model expects there, and the model is fitted again.
+A sparse tensor simply lacks what is held out. In a dense one, or one of full boxes, that cell is missing, and
+not zero. So it is filled with what the model expects there, and the model is fitted again.
 """
 
 import math
@@ -36,6 +36,8 @@ REFITS, NEWTON_STEPS = 2, 4
 CHOSEN_NOISE = (0.3, 0.1)
 """Of the optimism, for signed factors and others. A spare component is chosen for the noise that it fits, and
 so gains more than a refit of the slices shows."""
+EXPECTED = 0.5
+"""Of the typical held value. A sparse tensor whose model expects more is dense wherever it has entries."""
 FAINT = 0.02
 """The mean square of the values' relative distance from the null model."""
 DRAWS = 1 << 13
@@ -47,7 +49,10 @@ def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> Estima
     loss, x, whole = loss_of(problem), tensor.values.astype(np.float64), margins_of(tensor)
     null = _null(loss, whole, cells_of(tensor))
     rest = _rest(loss, tensor, held, null[held.entries])
-    margins, factors = _margins(tensor, rest), _fitted(loss, tensor, held, rest, fit)
+    factors = fit(rest, None)
+    if are_missing := _are_missing(loss, tensor, held, factors):
+        factors = _filled(loss, tensor, held, factors, fit)
+    margins = whole if are_missing else margins_of(rest)
     m = _predicted(problem, factors, _sums(factors), held)
     gains = _gains(loss, tensor, held, m, margins) * held.part
 
@@ -93,18 +98,29 @@ def optimism(
     seen = factors if is_own else refit(with_values(block, held, held.whole), None)
     rest = _rest(loss, block, held, null)
     with_it = _predicted(problem, seen, sums, held)
-    without = _predicted(problem, _fitted(loss, block, held, rest, refit), sums, held)
-    of_rest = margins[own] * _margins(block, rest)[own] / (margins_of(block)[own] + TINY)
+    unseen, of_rest = refit(rest, None), margins[own]
+    if _are_missing(loss, block, held, factors):
+        unseen = _filled(loss, block, held, unseen, refit)
+    else:
+        of_rest = of_rest * margins_of(rest)[own] / (margins_of(block)[own] + TINY)
+    without = _predicted(problem, unseen, sums, held)
     pulls = _pulls(loss, held, with_it, without) * weights if is_full(block) else np.zeros(len(weights))
     fitting = gains(with_it, margins[own]) - gains(without, of_rest) - pulls
+    sizes = _deviances(loss, held.whole, null) * weights
+    share = (smoothed - fitting).sum() / (sizes.sum() + TINY)
+    if is_full(block) and not loss.signed:
+        # The null model has been fitted to the cell too, so there is more to explain in one that it has not.
+        blind = _null_without(loss, problem, margins, held)
+        own_pulls = _pulls(loss, held, null, blind) * weights
+        own_loss = (loss.value(held.whole, blind) - loss.value(held.whole, null)) * weights - own_pulls
+        fitting, pulls = fitting - (1 - share) * own_loss, pulls - (1 - share) * own_pulls
     # A shared row cannot be fitted on one block. It is taken to gain as much from noise as a slice's row.
     all_rows = sum(problem.shape) / problem.shape[own] * problem.grid[own] / problem.blocks
-    lost, sizes = lost + fitting * all_rows, _deviances(loss, held.whole, null) * weights
+    lost = lost + fitting * all_rows
     if is_full(block):  # That some cells have more to explain than others is no noise.
-        share = (smoothed - fitting).sum() / (sizes.sum() + TINY)
         signal = _divergences(loss, held.whole, with_it, null) * weights
         noise = scatter(smoothed - fitting - share * sizes - (1 - share) * signal, weights)
-        doubt = (pulls.sum() / 2 + CHOSEN_NOISE[loss.nonnegative] * abs(fitting.sum())) * all_rows
+        doubt = (abs(pulls.sum()) / 2 + CHOSEN_NOISE[loss.nonnegative] * abs(fitting.sum())) * all_rows
     else:
         noise, doubt = scatter(smoothed - fitting, sizes), 0.0
     variance = float(scatter(lost, weights).sum())
@@ -182,9 +198,22 @@ def _null(loss: Loss, margins: Sequence[Array], cells: Sequence[Array], of: Prob
     return np.zeros_like(means) if loss.signed else loss.model_for(means)
 
 
-def _margins(block: Block, rest: Block) -> list[Array]:
-    """For the null model. A dense block keeps its own, since that model would fill a missing cell badly."""
-    return margins_of(block if is_full(block) else rest)
+def _null_without(loss: Loss, problem: Problem, margins: Sequence[Array], held: Held) -> Array:
+    """At each held cell, had its slice's total come from a filling in its place."""
+    total, own = problem.totals.absolute, problem.slice_mode
+    means = total * _product([margin / total for margin in margins], held.cells)
+    return loss.model_for(means * (1 + (means - held.whole) / (margins[own][held.cells[own]] + TINY)))
+
+
+def _are_missing(loss: Loss, block: Block, held: Held, factors: Sequence[Array]) -> bool:
+    """Whether a zero in their place would mislead the fit, as it does where the model expects the values.
+
+    The null model then keeps the margins of the whole, since it would fill a missing cell badly.
+    """
+    if is_full(block) or held.are_events:
+        return is_full(block)
+    expected = _expected(loss, _at(factors, held.cells)) / held.whole
+    return bool(np.median(expected) > EXPECTED)
 
 
 def _absent(loss: Loss, margins: Sequence[Array], model: Sequence[Array]) -> float:
@@ -200,14 +229,14 @@ def _rest(loss: Loss, block: Block, held: Held, m: Array) -> Block:
     return with_values(block, held, _expected(loss, m) if is_full(block) else held.whole - held.x)
 
 
-def _fitted(loss: Loss, block: Block, held: Held, rest: Block, fit: Fit) -> list[Array]:
-    """By turns, fits and fills the missing cells."""
-    factors, earlier = fit(rest, None), None
-    for _ in range(MOST_FILLINGS - 1 if is_full(block) else 0):
-        filling = _expected(loss, m := _at(factors, held.cells))
+def _filled(loss: Loss, block: Block, held: Held, factors: list[Array], fit: Fit) -> list[Array]:
+    """By turns, fills the missing cells and fits."""
+    earlier = None
+    for _ in range(MOST_FILLINGS - 1):
+        filling = _expected(loss, _at(factors, held.cells))
         if earlier is not None and not norm(filling - earlier) > SETTLED * norm(filling - held.x):
             break
-        factors, earlier = fit(_rest(loss, block, held, m), factors), filling
+        factors, earlier = fit(with_values(block, held, filling), factors), filling
     return factors
 
 

@@ -69,14 +69,14 @@ def fold(block: Block, number: int, are_events: bool) -> Held:
 
 
 def one_of_each_slice(block: Block, draw: int, are_events: bool) -> Held:
-    """Or several of a long one, evenly spaced."""
+    """Or one of each stretch of a long one. At even gaps, they could all have one label."""
     ends = np.concatenate([[0], np.cumsum(block.values if are_events else np.ones(len(block.values)))])
     spacing = FOLDS if is_full(block) else ENTRIES_FOR_EACH_HELD
     bounds, taken = ends[block.starts].astype(np.float64), -(-np.diff(block.starts) // spacing)
     slices = np.repeat(np.arange(len(taken)), taken)
     places = np.arange(len(slices)) - (np.cumsum(taken) - taken)[slices]
-    strides, phases = np.diff(bounds)[slices] / taken[slices], np.random.default_rng(draw).random(len(taken))
-    points = np.floor(bounds[slices] + strides * (places + 0.999999 * phases[slices]))
+    strides, phases = np.diff(bounds)[slices] / taken[slices], np.random.default_rng(draw).random(len(slices))
+    points = np.floor(bounds[slices] + strides * (places + 0.999999 * phases))
     entries, firsts, times = np.unique(
         np.searchsorted(ends, points, side="right") - 1, return_index=True, return_counts=True
     )
