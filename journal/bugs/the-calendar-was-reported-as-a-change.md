@@ -48,11 +48,12 @@ Independent testing of the clients (model-run) found the first five, again at eq
 | An input that ended on its only Friday at noon gave a fall on that Friday. | No other date showed that weekday's hours. | A result records them (`weekday_hours`), so the other period does. The like days alone would take every short Sunday for a cut. |
 
 The first entry's claim that totals by date cannot be gathered was wrong: a block enters each piece once. Only a run of small files repeats what it saw for each of its pieces, and that is now entered once.
-A first try without totals took a date with holes in its hours for a partial one. That mended 30 late taps, and not 200.
+A first try without totals took a date with holes in its hours for a partial one. That mended 30 late taps, but could not mend so many that they fill every hour.
+The rule for a weekday's only date first took the wet Sunday after Thanksgiving, whose last trip was before 21:00, for a cut. So the empty hours must be worth 50 rows at the day's own rate.
 
 **Tests.** tests/cli/test_uneven_days.py, and tests/client/test_doubtful_changes.py.
 
-**Cost.** The reader counts each batch's hours, where it only listed them; that was not timed. Between two months a component must change by a few points more than 5% to be listed.
+**Cost.** The reader counts each batch's hours, where it only listed them; that was not timed. Between two months a component must change by a few points more than 5% to be listed: in seven of nine pairs of real months, one or more could not be told.
 A service that really ends three hours earlier on a period's last day is taken for a cut. So is a short last day, once, after a result of an earlier release.
 
 **Still open.** `changes` in result.json has the calendar's bias, as it has [a new pattern's](a-new-pattern-is-credited-to-old-ones.md). By reading, the report takes a day with a hole in the middle of a period for a whole one,

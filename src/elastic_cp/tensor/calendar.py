@@ -28,7 +28,8 @@ EPOCH = date(1970, 1, 1)
 
 MOST_DATES = 100_000
 _DAYTIME = sum(1 << hour for hour in range(5, HOURS_A_DAY))
-_LEAST_HOURS_CUT = 3
+_LEAST_HOURS_CUT, _LEAST_ROWS_CUT = 3, 50
+"""The rows are those that the hours would have had, at the day's own rate."""
 _STRAY, _PART = 0.05, (0.2, 0.8)
 """Of the rows of a weekday's other dates."""
 _DATE = re.compile(r"(\d{4}-\d\d-\d\d|(19|20)\d{6})([ T]00:00:00(\.0+)?)?")
@@ -114,20 +115,20 @@ def partial_days(days: DayHours) -> tuple[int, ...]:
         others = _others(days, day)[0]
         lacking, usual = _in_all(others) & beyond, min((each.rows for each in others), default=0)
         is_part = _PART[0] * usual < own.rows < _PART[1] * usual
-        if (lacking if is_part else lacking & _DAYTIME * _has_daytime(own)).bit_count() >= _LEAST_HOURS_CUT:
+        if _is_a_cut(own, lacking if is_part else lacking & _DAYTIME * _has_daytime(own)):
             partial.append(day)
     return tuple(partial)
 
 
 def weekday_hours(days: DayHours) -> WeekdayHours:
     slight, found = set(slight_days(days)), []
-    lacking = {
-        day: beyond & _in_all(_others(days, day)[1] or [Day(_DAYTIME, 0)]) for day, _, beyond in _ends(days)
-    }
+    lacking = {}
+    for day, end, beyond in _ends(days):
+        hours = beyond & _DAYTIME & _in_all(_others(days, day)[1] or [Day(_DAYTIME, 0)])
+        lacking[day] = hours if _has_daytime(end) and _is_a_cut(end, hours) else 0
     for weekday in range(DAYS_A_WEEK if days else 0):
         own = {day: each for day, each in days if _weekday(day) == weekday and day not in slight}
-        is_open = len(own) == 1 and _has_daytime(own[min(own)])
-        found.append((_in_all(list(own.values())), lacking.get(min(own), 0) if is_open else 0))
+        found.append((_in_all(list(own.values())), lacking.get(min(own), 0) if len(own) == 1 else 0))
     return tuple(found)
 
 
@@ -135,7 +136,7 @@ def is_cut(own: WeekdayHours, other: WeekdayHours) -> bool:
     """Within its only date of a weekday. Short service looks the same, unless `other` period has none."""
     usual = [hours for hours, _ in other] or [_DAYTIME] * DAYS_A_WEEK
     pairs = zip(own, usual, strict=False)
-    return any((lacking & hours & _DAYTIME).bit_count() >= _LEAST_HOURS_CUT for (_, lacking), hours in pairs)
+    return any((lacking & hours).bit_count() >= _LEAST_HOURS_CUT for (_, lacking), hours in pairs)
 
 
 def _without_strays(days: DayHours) -> DayHours:
@@ -161,6 +162,12 @@ def _ends(days: DayHours) -> list[tuple[int, Day, int]]:
         (first, opening, (opening.hours & -opening.hours) - 1),
         (last, closing, -1 << closing.hours.bit_length()),
     ]
+
+
+def _is_a_cut(day: Day, lacking: int) -> bool:
+    """A quiet day's late hours are empty by chance."""
+    hours = lacking.bit_count()
+    return hours >= _LEAST_HOURS_CUT and hours * day.rows >= _LEAST_ROWS_CUT * day.hours.bit_count()
 
 
 def _has_daytime(day: Day) -> bool:
