@@ -19,7 +19,7 @@ Cases: fits-12 (other forms)
 - Only Poisson without a ridge had the solver. Near a fitted cell each of the non-negative losses is a square, weighed by a power of the model, and that power can be read off the loss (`faint.power_of`). So the alternating trial now serves them all, with the penalty in its equations, and `solvers/faint_steps.py` gives their slices' rows a Newton step. `gamma` and `rayleigh` get a searcher, which declines a tensor that is not faint.
 - Below 1e-9 for each count, the guess was that float32 values and rows were the limit. They were not: least squares on the search's own rows reached the planted fit. The Newton step took its gradient as a float32 sum of ratios less the exposure, and the error of that, over the Hessian's small eigenvalues, was larger than the step. It now sums the residuals. This also mended most of `predictive_fit` on faint tables, which had been as low as -0.2 for 0.98.
 - Where blocks share the slices, their rows had only EM, and at 1e11 rested at 0.10. They now start from the mean of the blocks' own optima.
-- A warm start counted the earlier patterns with the float32 kernel, whose error of 1e-7 for each count was more than their gain. It now uses the Newton steps too.
+- A warm start counted the earlier patterns with the float32 kernel, whose error of 1e-7 for each count was more than their gain. It now uses the Newton steps too. With another BLAS kernel its test still failed: a column whose sum was rounded to below 1 passed for one that had lost a label.
 - A giant slice reaches the search in pieces of single events. The guess was that it diluted the heat. In fact the pieces' noise, at the giant's weight, was more than all the other slices had to explain. Where heavy slices outweigh the rest twelvefold, the search now scales them down to twice the rest.
 - And the stopping rule's floor is 1e-4 of all counts, which a giant lifts above the whole gain: at a million times the others, fits ended at 0.51 of 0.59 even after a good search. The gauge is now in float64 whenever the loss for each count is faint, even if most slices are not.
 

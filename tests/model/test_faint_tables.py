@@ -66,7 +66,8 @@ def test_gamma_starts_without_a_search_where_the_patterns_are_strong():
     assert found is None and standings.done and standings.trials == 1
 
 
-def test_a_warm_start_counts_the_patterns_of_a_faint_table():
+@pytest.mark.parametrize("rounding", [0, 2**-21])
+def test_a_warm_start_counts_the_patterns_of_a_faint_table(rounding):
     data = table(1e9, 0.02)[1]
     job = fitted(data, (1, 1, 1), rank=3)
     own, *shared = job.read(0)
@@ -75,6 +76,7 @@ def test_a_warm_start_counts_the_patterns_of_a_faint_table():
     weights = own.sum(axis=0, dtype=float)
     earlier, problem = continuing.Earlier(tuple(weights), gain), job.tensor.problem(job.settings, warm=True)
     some = sample(job.tensor, problem, False, samples.counting_cuts(problem, False, [0])[0])
+    shared = [rows * np.float32(1 - rounding) for rows in shared]
     term = continuing.counted(problem, earlier, some, job.tensor.block_margins(0)[1:], shared)
     counts, _, has_changed = continuing.judge(problem, earlier, [term])
     assert term.gain / term.counts.sum() == pytest.approx(gain, rel=0.01) and not has_changed

@@ -17,6 +17,8 @@ from elastic_cp.model.training.scoring import poisson_null_losses
 from elastic_cp.model.training.slice_rows import INNER, slice_totals
 
 FAINT_STEPS = 4
+ROUNDED = 1e-5
+"""A column that lacks less of its sum has lost no label. Its rounding may exceed a faint table's gain."""
 SAME_MARGINS = 0.02
 """Hellinger's distance. A quiet week of a million riders has 0.013, and a closed station 0.046 or more."""
 
@@ -64,7 +66,8 @@ def counted(
     for mode, each in enumerate(by_days):
         shared[mode] = shared[mode] if each is None else np.fmax(each, np.float32(UNKNOWN))
     # One more row stands for the labels that have gone, as in an assignment.
-    shared = [np.vstack([each, np.maximum(1 - each.sum(axis=0), 0)]) for each in shared]
+    gone = [1 - each.sum(axis=0) for each in shared]
+    shared = [np.vstack([each, part * (part > ROUNDED)]) for each, part in zip(shared, gone, strict=True)]
     sizes = tuple(size + (mode != block.slice_mode) for mode, size in enumerate(block.sizes))
     own: Array = np.repeat(totals[:, None] / rank, rank, 1).astype(np.float32)
     nulls = [(each / each.sum())[:, None].astype(np.float32) for each in margins]
