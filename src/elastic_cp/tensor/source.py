@@ -13,8 +13,9 @@ import pyarrow as pa
 from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out, sightings
 from elastic_cp.tensor.calendar import DayHours, joined_hours
+from elastic_cp.tensor.input.columns import listed_dates
+from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 
-DateOrder = Literal["dmy", "mdy", "ymd"]
 Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
 OtherCells = tuple[tuple[str, tuple[int, int], tuple[int, int]], ...]
@@ -65,8 +66,6 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     @staticmethod
     def for_new_job(values: Mapping[str, Any]) -> "InputOptions":
         """`leave_out` maps modes to the labels themselves."""
-        from elastic_cp.tensor.input.columns import listed_dates
-
         for mode, labels in () if values.get("exact_labels") else (values.get("leave_out") or {}).items():
             left_out.refuse_rounded(mode, labels)
         lists = [

@@ -17,7 +17,8 @@ from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
 from elastic_cp.tensor.calendar import TIMES, Time, WeekdayHours
-from elastic_cp.tensor.source import DateOrder, InputOptions
+from elastic_cp.tensor.input.columns.time_spellings import DateOrder
+from elastic_cp.tensor.source import InputOptions
 
 FORMAT = 2
 LEAST_PREDICTIVE_FIT = 0.02

@@ -18,8 +18,9 @@ from elastic_cp.tensor.arrays import decoded
 from elastic_cp.tensor.input import other_columns, overlaps, small_files
 from elastic_cp.tensor.input.columns.rows import batches
 from elastic_cp.tensor.input.columns.samples import spread_pieces
+from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Table
-from elastic_cp.tensor.source import Batch, DateOrder, InputFile, InputOptions, Landmark, Schema
+from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Landmark, Schema
 
 _OPENING_ROWS = 2 * overlaps.WINDOW
 _FEWEST_OPENING_ROWS = 4

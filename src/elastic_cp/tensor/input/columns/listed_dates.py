@@ -14,8 +14,7 @@ import pyarrow as pa
 
 from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_numpy, text_array
-from elastic_cp.tensor.input.columns.time_spellings import EPOCH_DAY, ORDERS, day_number
-from elastic_cp.tensor.source import DateOrder
+from elastic_cp.tensor.input.columns.time_spellings import EPOCH_DAY, ORDERS, DateOrder, day_number
 
 _MAY_BE_A_DAY = re.compile(r"(?=.*[0-9])(.*[-/. ]){2}.*|(19|20)[0-9]{6}")
 _LONGEST_DAY = len("Wednesday, 10 September 2025")

@@ -10,8 +10,7 @@ import pyarrow.compute as pc
 import xxhash
 
 from elastic_cp.tensor.arrays import is_text
-from elastic_cp.tensor.input.columns.time_spellings import ORDERS, day_number
-from elastic_cp.tensor.source import DateOrder
+from elastic_cp.tensor.input.columns.time_spellings import ORDERS, DateOrder, day_number
 
 _HASH = r"[0-9a-f]{16,}|\{?[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}\}?"
 _TIME = (

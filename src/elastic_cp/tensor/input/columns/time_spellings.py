@@ -5,11 +5,11 @@ from collections.abc import Iterable
 from contextlib import suppress
 from datetime import date, datetime
 from functools import cache
-from typing import NamedTuple, get_args
+from typing import Literal, NamedTuple, get_args
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.source import DateOrder
 
+DateOrder = Literal["dmy", "mdy", "ymd"]
 EPOCH_DAY = date(1970, 1, 1)
 UNIX_TICKS_A_SECOND = {"unix": 1, "unix-ms": 10**3, "unix-us": 10**6, "unix-ns": 10**9}
 NUMBER_FORMATS = (*UNIX_TICKS_A_SECOND, "excel")

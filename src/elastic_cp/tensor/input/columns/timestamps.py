@@ -16,8 +16,15 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_
 from elastic_cp.tensor.calendar import Day, DayHours, joined_hours
 from elastic_cp.tensor.input.columns import time_spellings as spellings
 from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse, values
-from elastic_cp.tensor.input.columns.time_spellings import STAMP, TIME_OF_DAY, Spelling, day_number, is_day
-from elastic_cp.tensor.source import DateOrder, InputOptions
+from elastic_cp.tensor.input.columns.time_spellings import (
+    STAMP,
+    TIME_OF_DAY,
+    DateOrder,
+    Spelling,
+    day_number,
+    is_day,
+)
+from elastic_cp.tensor.source import InputOptions
 
 TIME_PARTS = {"hour-of-week": 168, "hour": 24, "weekday": 7, "date": None}
 """Each with its number of labels, where that is fixed."""
