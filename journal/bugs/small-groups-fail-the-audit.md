@@ -25,6 +25,8 @@ After the later changes to the solvers, all five cases still fail on the real pr
 
 Dividing by the sum of the slices' absolute gains would not help, since a group is often one slice. Under `gaussian` a fitted slice's gain is the sum of its model's squares, so it is never negative, and is small only where no component reaches the slice. So any measure that passes those groups asks less of them than the documented one, and none was put in its place.
 
+Lifting the start further off zero did not mend the saddle. With 1e-4, 0.01 and 0.05 of the margins mixed into the search's rows, 2, 3 and 1 of six seeds rested there after 5 to 9 exchanges, with 60 to 69% by the softer ratio. The others went on for 26 to 65.
+
 **What might work.** Lift the center's small entries, as the audit does, when the fit first rests, and accept rest only if it returns.
 
 **Test.** `test_no_512th_of_a_few_riders_gains_a_quarter_more` and `test_no_512th_gains_a_quarter_more_under_huber` in tests/model/test_open_optima.py, expected to fail. The bike trips and `gaussian` with `tied` have no test of their own: the trips are not in the repository, and no small tensor showed the other.
