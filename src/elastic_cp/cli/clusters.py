@@ -80,10 +80,13 @@ def forget(
     lose_input: Annotated[
         bool, Option("--lose-input", help="Although it alone had some input files.")
     ] = False,
+    lose_files: Annotated[
+        bool, Option("--lose-files", help="Although it has the last copies of some job's files.")
+    ] = False,
 ) -> None:
     """Stop waiting for a node or machine that is gone for good."""
     with elastic_cp.Cluster(cluster) as connected:
-        connected.forget(name, lose_input=lose_input)
+        connected.forget(name, lose_input=lose_input, lose_files=lose_files)
     answer(f"{name}: forgotten")
 
 

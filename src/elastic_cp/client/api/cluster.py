@@ -94,6 +94,10 @@ class Cluster:
         """Returns once the leader has heard from every running node of a local cluster."""
         self._run(self._control.wait_for_nodes(len(local.running(self.config.path)), _JOIN_TIMEOUT_S))
 
+    def wait_for_ledger(self, stall_timeout: float) -> None:
+        """Raises Stalled if it does not answer in that time."""
+        self._run(Patience(stall_timeout).within(self._control.registry.lease))
+
     def close(self) -> None:
         self._close()
 
@@ -200,12 +204,12 @@ class Cluster:
         """Moves work and copies off a node or a machine, or lets it have them again."""
         self._run(self._control.drain(name, undo=undo))
 
-    def forget(self, name: str, *, lose_input: bool = False) -> None:
+    def forget(self, name: str, *, lose_input: bool = False, lose_files: bool = False) -> None:
         """Removes a node or a machine that will not come back, so that nothing waits for it.
 
-        If it alone had some of a job's input, that needs `lose_input`.
+        If it alone had some of a job's input, that needs `lose_input`; if of its saved files, `lose_files`.
         """
-        self._run(forgetting.forget(self._control, name, lose_input=lose_input))
+        self._run(forgetting.forget(self._control, name, lose_input=lose_input, lose_files=lose_files))
 
     def margin(
         self,

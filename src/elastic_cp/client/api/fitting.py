@@ -81,6 +81,8 @@ def fit(
         if starting:
             starting.wait()
             cluster.wait_for_nodes()
+        else:
+            cluster.wait_for_ledger(stall_timeout)
         job = cluster.submit(data, ranks, warm_start=warm_start, upload=upload, **options)
         try:
             result = job.finish(

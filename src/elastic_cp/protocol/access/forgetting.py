@@ -1,14 +1,24 @@
-"""Forgetting a machine, after which listings do without it. That must not shorten an input unnoticed."""
+"""Forgetting a machine, after which nothing waits for it. That must lose no input or saved file unnoticed."""
+
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.load.messages import ListInputs
+from elastic_cp.protocol.storage.inventory import Inventory
+
+LISTING_TIMEOUT_S = 30.0
 
 
-async def forget(control: Control, name: str, *, lose_input: bool = False) -> None:
-    """Refuses if a job that is kept has listed files that only this machine had, and no other has now."""
+async def forget(control: Control, name: str, *, lose_input: bool = False, lose_files: bool = False) -> None:
+    """Refuses if a job that is kept has listed or saved files there that no running machine has."""
+    if not lose_files and (jobs := await _with_last_copies_on(control, name)):
+        raise InputError(
+            f"{name} has files of job {some(jobs)} of which no running node has a copy. Start it, or another "
+            "machine that has them, and wait until all nodes are up; or add --lose-files to do without them"
+        )
     if not lose_input and (lost := await _only_on(control, name)):
         raise InputError(
             f"only {name} had {some(sorted(lost), 1)}, of the input of job {lost[min(lost)]}, and later jobs "
@@ -16,6 +26,20 @@ async def forget(control: Control, name: str, *, lose_input: bool = False) -> No
             "or add --lose-input to do without it"
         )
     await control.forget(name)
+
+
+async def _with_last_copies_on(control: Control, name: str) -> list[str]:
+    """Blocks and the models of a search are not counted, since a job makes them again."""
+    members, alive = (await control.registry.roster()).members.values(), await control.alive()
+    leaving = {each.id for each in members if name in (each.id, each.machine)}
+    if any(each.id in leaving for each in alive):
+        return []
+    jobs = {}
+    for record in (await control.registry.readable_jobs())[0].values():
+        needed = replace(record, searches={}, layout=record.layout and replace(record.layout, blocks=None))
+        jobs |= {path: record.id for path, file in needed.files().items() if leaving & {*file.holders}}
+    found = await Inventory.for_files(control.network, alive, jobs, LISTING_TIMEOUT_S)
+    return sorted({job for path, job in jobs.items() if not found.of(path)})
 
 
 async def _only_on(control: Control, name: str) -> dict[str, str]:

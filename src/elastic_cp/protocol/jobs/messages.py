@@ -21,7 +21,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     expected: bool = False
     """In the roster, and neither heard from nor given up since this leader began."""
     catching_up: bool = True
-    """Since it came, perhaps with an empty disk, some job's files have not been seen to have their copies."""
+    """Some job's files may lack copies: since it came, perhaps with an empty disk, or for any other cause."""
 
     @property
     def released(self) -> bool:

@@ -47,6 +47,12 @@ class Upkeep:
         """By job and generation of the membership: the copies that its repairs have read or written."""
         self.short_of_copies: set[str] = set()
         """Jobs whose last repair could not make every copy."""
+        self.being_copied: set[str] = set()
+        """Jobs whose last count found too few copies, and whose repair has yet to end."""
+        self.out_of_reach: set[str] = set()
+        """Ended jobs with files of which no live node has a copy."""
+        self._lost_in = -1
+        """The generation of the membership that began with the latest loss of a node."""
         self._audit = 0
         self._stock: Counter[str] = Counter()
         """By job, the sum of the nodes' answers at that audit."""
@@ -105,9 +111,22 @@ class Upkeep:
         jobs = (job for job, record in self._catalog.records.items() if not record.deleted)
         return min((self._whole_in.get(job, -1) for job in jobs), default=math.inf)
 
+    def note_loss(self) -> None:
+        """Called before the membership changes."""
+        self._lost_in = self._members.generation + 1
+
+    def may_lack_copies(self) -> bool:
+        """Whether the last count of some job found too few, or was made before a node was lost."""
+        records = self._catalog.records
+        is_short = any(not records[job].deleted for job in self.short_of_copies | self.being_copied)
+        return is_short or self.whole_in() < self._lost_in
+
     def uploads_in_the_way(self) -> list[str]:
         """Jobs that keep a node catching up, since their files cannot be counted before all are sent."""
-        latest = max((each.joined_in for each in self._members.nodes.values() if each.alive), default=-1)
+        nodes = self._members.nodes.values()
+        latest = max((each.joined_in for each in nodes if each.alive), default=-1)
+        if all(each.alive for each in nodes):
+            latest = max(latest, self._lost_in)
         uploading = (job for job, each in self._catalog.records.items() if each.uploading and not each.ended)
         return sorted(job for job in uploading if self._whole_in.get(job, -1) < latest)
 
@@ -150,7 +169,8 @@ class Upkeep:
         if not files:
             if record.ended or not record.uploading:  # Until then only the client knows of its files.
                 self._whole_in[record.id] = generation
-            self.short_of_copies.discard(record.id)
+            for jobs in (self.short_of_copies, self.being_copied, self.out_of_reach):
+                jobs.discard(record.id)
             self._drains.note_copies(record.id, closed, (), Inventory({}), [])
             return math.inf if record.ended else 0.0
         alive, usable = members.alive(), members.usable()
@@ -158,6 +178,8 @@ class Upkeep:
 
         async def mend() -> tuple[Inventory, bool]:
             found = await Inventory.for_files(down, alive, files, members.patience_s)
+            if any(map(found.of, inventory.tally(files, found, usable)[1])):
+                self.being_copied.add(record.id)
             has_copied = await inventory.replace_copies(down, files, found, usable, members.known(), sound)
             if not (await inventory.prove(down, files, found, usable, sound) or has_copied):
                 return found, False
@@ -181,6 +203,11 @@ class Upkeep:
             self._cluster.learn(await self._cluster.registry.update_job(record.id, change))
         self._drains.note_copies(record.id, closed, files, found.without(unproven), alive)
         kept = self._catalog.records[record.id].files() if wanting else {}
+        self.being_copied.discard(record.id)
+        if record.ended and not found.silent and any(name in kept and not found.of(name) for name in wanting):
+            self.out_of_reach.add(record.id)
+        else:
+            self.out_of_reach.discard(record.id)
         if any(name in kept and (found.of(name) or found.silent) for name in wanting):
             self.short_of_copies.add(record.id)
         else:
