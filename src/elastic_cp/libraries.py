@@ -29,6 +29,11 @@ def load(package: str, name: str) -> ctypes.CDLL:
     return ctypes.CDLL(spec.origin)
 
 
+def load_all() -> None:
+    for folder in _NAMES:
+        load(folder.parents[1].name, folder.name)
+
+
 def call(library: ctypes.CDLL, name: str, *arguments: object) -> int:
     """Arrays go as pointers, integers as int64, None as NULL, and ctypes objects as they are.
 

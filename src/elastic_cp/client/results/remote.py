@@ -67,8 +67,15 @@ def check_destination(url: str, overwrite: bool) -> Contents:
 
 
 def check_writable(url: str) -> None:
-    with explained(url, "cannot write the result", InputError), _opened(url, "") as (_, hidden):
-        objects.delete(f"{hidden}/{drafts.OPEN}")
+    _check_deletable(url)
+    with explained(url, "cannot write the result", InputError), _opened(url, ""):
+        pass
+
+
+def _check_deletable(url: str) -> None:
+    """Before anything is written: keys that may not delete would leave the drafts, which can hold labels."""
+    with explained(url, "cannot write the result", InputError):
+        objects.delete(f"{url}/{MARK}-{secrets.token_hex(8)}")
 
 
 @contextlib.contextmanager
@@ -127,6 +134,7 @@ def _unless_stopped(hidden: str, complaint: str) -> Iterator[None]:
 def staged(url: str, overwrite: bool) -> Iterator[Path]:
     """As for a folder. What is under `result`, and the nodes' drafts, become the result."""
     at_first, series = check_destination(url, overwrite), secrets.token_hex(8)
+    _check_deletable(url)
     with explained(url, "cannot write the result", ElasticError), _opened(url, series) as (folder, hidden):
         (root := folder / scratch.DRAFT).mkdir()
         yield folder

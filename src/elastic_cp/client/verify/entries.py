@@ -55,7 +55,7 @@ def files_of(result: ResultFolder, paths: Sequence[str]) -> list[InputFile]:
         msgspec.convert(result.summary.options, InputOptions),
         list(map(objects.absolute, paths)),
     )
-    files = local_files(paths, by_suffix=options.first_edition)
+    files = local_files(paths, by_suffix=options.first_edition, uncommitted=options.reader_edition < 5)
     return [file for file in files if was_taken(options.reader_edition, patterns, file.path)] or files
 
 

@@ -21,7 +21,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.processes import node_process
+from elastic_cp.cluster.processes import installation, node_process
 from elastic_cp.cluster.processes.backoff import Backoff
 from elastic_cp.cluster.processes.launch import READY, NodePlan, Plan
 from elastic_cp.cluster.processes.memory_kills import FORGET_KILLS_S, MemoryKills
@@ -70,6 +70,8 @@ def _read_plan() -> Plan:
 def _prepare(config: ClusterConfig) -> None:
     """Does once what every node would otherwise do for itself."""
     importlib.import_module("elastic_cp.cluster.network.transport")
+    if not config.is_local:  # There all nodes have the client's install, so none can spoil the others' work.
+        installation.load_all()
     config.open_ledger()  # Imports the store and loads the certificates; it connects only on first use.
     _ = config.server_tls
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -12,7 +12,9 @@ async def unended_jobs(control: Control) -> tuple[list[JobRecord], list[str]]:
         return [record for record in await control.jobs() if not record.ended], []
     records = await every(map(control.registry.job, overview.unended))
     notes = [
-        f"nodes hold files of job {job}, which the ledger has lost; `elastic-cp delete {job}` removes them"
+        f"nodes hold files of job {job}, which this ledger does not know. If a machine was started on "
+        "another cluster's data directory, stop it. Only if the ledger has gone back, and the job is not "
+        f"wanted, `elastic-cp delete {job}` removes them"
         for job in overview.strays
     ]
     return [record for record in records if record and not record.ended], [*notes, *overview.troubles]

@@ -48,12 +48,15 @@ def list_files(
     on_step: Callable[[str], None] = _ignore,
     *,
     by_suffix: bool = False,
+    uncommitted: bool = False,
 ) -> list[InputFile]:
-    """The files that the patterns name on this machine. `Search` explains `allowed` and `by_suffix`.
+    """The files that the patterns name on this machine. `Search` explains `allowed` and the switches.
 
     `on_step` is told which pattern or file is waited for next.
     """
-    return list_share(patterns, allowed, on_step, slice(None), by_suffix=by_suffix)[1]
+    return list_share(patterns, allowed, on_step, slice(None), by_suffix=by_suffix, uncommitted=uncommitted)[
+        1
+    ]
 
 
 def list_share(
@@ -63,10 +66,14 @@ def list_share(
     share: slice,
     *,
     by_suffix: bool = False,
+    uncommitted: bool = False,
 ) -> tuple[int, list[InputFile]]:
     """A hash of the names and stamps of all the files, and some of those files."""
     patterns = list(map(objects.absolute, patterns))
-    paths, listed = _paths(patterns, Search(allowed, by_suffix=by_suffix), on_step), []
+    paths, listed = (
+        _paths(patterns, Search(allowed, by_suffix=by_suffix, uncommitted=uncommitted), on_step),
+        [],
+    )
     if not by_suffix:
         lakes.refuse_by_names(paths)
     describe = partial(_describe, root=common_root(patterns), check=allowed_checker(allowed))
@@ -110,9 +117,11 @@ def _in_threads_if_slow(read: Callable[[A], B], files: Sequence[A]) -> Generator
             return
 
 
-def local_files(patterns: Sequence[str], *, by_suffix: bool = False) -> list[InputFile]:
+def local_files(
+    patterns: Sequence[str], *, by_suffix: bool = False, uncommitted: bool = False
+) -> list[InputFile]:
     """For a client: every pattern must name at least one file on this machine."""
-    files = list_files(patterns, None, by_suffix=by_suffix)
+    files = list_files(patterns, None, by_suffix=by_suffix, uncommitted=uncommitted)
     _check_matched(patterns, {file.path for file in files})
     return files
 

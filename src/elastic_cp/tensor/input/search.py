@@ -42,10 +42,13 @@ class Search:
     """One listing. `allowed` holds the folders that may be read.
 
     With `by_suffix`, it takes only files with a table's suffix, as readers of the first edition did.
+    With `uncommitted`, it takes the parts that Databricks does not count, as those before the fifth did.
     """
 
-    def __init__(self, allowed: Sequence[str] | None, *, by_suffix: bool = False) -> None:
-        self._allowed, self._by_suffix = allowed, by_suffix
+    def __init__(
+        self, allowed: Sequence[str] | None, *, by_suffix: bool = False, uncommitted: bool = False
+    ) -> None:
+        self._allowed, self._by_suffix, self._uncommitted = allowed, by_suffix, uncommitted
         self._plain_folders: set[str] = set()
         self._real = cache(os.path.realpath)
         self._commits = lakes.Commits(_names_in, _content)
@@ -98,7 +101,7 @@ class Search:
             return names[folder]
 
         commits = lakes.Commits(beside, _content)
-        for url in found:
+        for url in () if self._uncommitted else found:
             commits.check(url)
         return found
 
@@ -158,7 +161,8 @@ class Search:
             check_allowed(path, self._allowed)
         self._refuse_lakes(folder)
         self._refuse_lakes(os.path.dirname(real))
-        self._commits.check(real)
+        if not self._uncommitted:
+            self._commits.check(real)
         return real
 
     def _refuse_lakes(self, folder: str) -> None:
