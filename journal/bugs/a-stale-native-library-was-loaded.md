@@ -12,3 +12,11 @@ Cases: none; the project's records had it from a long fault test
 **Test.** `tests/test_native_libraries.py`.
 
 **Cost.** Each start reads about 25 small files. A checkout keeps its older builds until it is cleaned.
+
+## Such a machine still joined, and failed every job
+
+Independent testing of the operator's tools (model-run) started one machine of four from a checkout that was not built again. It was `up`, and each job ended with `internal error: Prepare failed: ImportError`, since a library was looked for at its first use. The same went for anything that is imported late, such as botocore.
+
+Now a machine's parent process loads every native library, every module of the model, the protocol and the readers, botocore and tzdata before it forks a node, and `node` ends with the cause. A local cluster is spared the imports: its nodes all have the client's install. Ending a node at an `ImportError` in a job was the alternative, but a fault of all machines would then never end the job.
+
+**Test.** `tests/cluster/test_broken_install.py`; without the fix the nodes listen. **Cost.** A machine starts a little later. A dependency that imports and then misbehaves on one machine is not found by this.

@@ -15,3 +15,7 @@ in object storage. Refusing every such folder would have been simpler, but most 
 **Tests.** `tests/tensor/test_searching.py`. The Databricks folders are made by hand, after the tester's case; none written by Databricks was tried.
 
 **Cost.** One `lstat` a file. A folder of links to a table's current files is refused too, as naming those files always was.
+
+## The refusal also met stored results
+
+Independent testing of the upgrade (model-run) saw `verify` refuse the input of a result that the release before had fitted from such a folder, although stored results keep their rules. A result of an edition before the fifth now has its input listed with the uncommitted parts, as its job read it. `tests/tensor/test_stored_commits.py` failed before.

@@ -137,7 +137,8 @@ async def test_the_files_of_a_job_that_the_ledger_lost_are_kept_named_and_can_be
     backup.restore_ledger()
     await asyncio.sleep(70)
     assert [set(place.platter.files) for place in world.places] == files
-    assert f"`elastic-cp delete {job}`" in " ".join((await unended_jobs(world.control))[1])
+    notes = " ".join((await unended_jobs(world.control))[1])
+    assert f"`elastic-cp delete {job}`" in notes and "another cluster's data directory" in notes
     with pytest.raises(InputError, match="there is no job"):
         await delete_job(world.control, job + "0")
     await delete_job(world.control, job)
