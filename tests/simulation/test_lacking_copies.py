@@ -8,7 +8,6 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.forgetting import forget
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.jobs import upkeep
-from tests.simulation import users
 from tests.simulation.scenarios import followers, holders, request, scenario
 from tests.simulation.test_replacing_machines import an_ended_job
 
