@@ -34,7 +34,7 @@ async def _with_last_copies_on(control: Control, name: str) -> list[str]:
     leaving = {each.id for each in members if name in (each.id, each.machine)}
     if any(each.id in leaving for each in alive):
         return []
-    jobs = {}
+    jobs: dict[str, str] = {}
     for record in (await control.registry.readable_jobs())[0].values():
         needed = replace(record, searches={}, layout=record.layout and replace(record.layout, blocks=None))
         jobs |= {path: record.id for path, file in needed.files().items() if leaving & {*file.holders}}
