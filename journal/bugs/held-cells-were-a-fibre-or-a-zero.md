@@ -23,4 +23,4 @@ Nine tensors of boxes under three losses are now within 0.005.
 
 **Cost.** Up to 11 more refits for such boxes.
 
-**Left.** Under `bernoulli-odds`, near-certain boxes in a sparse tensor still blow up the margins that `predict_smoothed` mixes in. It had 0.80 and 0.36 where the fit was 0.94. No figure was given for those.
+**Left.** [Near-certain boxes under `bernoulli-odds`](near-certain-odds-spoil-the-smoothing.md).
