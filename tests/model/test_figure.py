@@ -37,16 +37,6 @@ def test_the_floor_is_given_only_where_it_is_sure():
     assert of(Estimate(-3.0, 0.1**2)).value == -1 and of(Estimate(-3.0, 2.0**2)) == (None, -1)
 
 
-@pytest.mark.parametrize("are_events", [False, True])
-def test_the_folds_hold_every_count_once(are_events):
-    (block,) = partitioned(np.random.default_rng(0).poisson(1.0, (20, 9, 8)), (1, 1, 1)).blocks
-    held = np.zeros(len(block.values))
-    for number in range(splitting.FOLDS):
-        fold = splitting.fold(block, number, are_events)
-        held[fold.entries] += fold.x
-    np.testing.assert_array_equal(held, block.values)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one in twenty is beyond two standard errors")
 def test_a_figure_is_given_only_if_it_cannot_be_off_by_chance():
     estimates = 0.3 + 0.008 * np.random.default_rng(0).standard_normal(1000)

@@ -33,7 +33,7 @@ def test_a_fold_is_its_part_and_is_gone_from_the_rest(block, are_events):
         held_once[tuple(held.cells)] += held.x
         assert np.array_equal(rest, dense(block))
     assert held_once.sum() == pytest.approx(block.values.sum(), rel=0.15)
-    assert np.array_equal(held_once, dense(block)) != are_events
+    assert np.array_equal(held_once, dense(block))
 
 
 @pytest.mark.parametrize("are_events", [False, True])
