@@ -18,3 +18,5 @@ A node now keeps its folder open, and before each use of its disk checks that th
 Following the moved folder was not built, since SQLite's log and uploads are reached by path too. Copying a backup *into* a running cluster's folder is not seen by this check.
 
 **Cost.** Two `stat` calls for each use of the disk, not timed. A client must connect again after the folder has been replaced by a copy.
+
+**Copying into a running cluster** was tried later, once with `cp -a` and once with `--remove-destination`. The restored job kept its 16 files for the 20 s that we waited, and exported. But the copy overwrites the nodes' locks, so `cluster down` left them running, and they had to be killed by their ids. Overwriting an open SQLite file can damage it at any moment, so the manual says never to do this.

@@ -33,4 +33,4 @@ The case allows etcd 2 GB, and it still peaked at 1.8 to 2.04 GB. etcd keeps its
 | 50 | 330 MB | 19.2 s |
 | 25 | 280 MB | 19.1 s |
 
-Those are single runs on a loaded machine. The cost in CPU time with many small writes was not measured. **Test.** `tests/cluster/test_etcd_memory.py`, which times nothing.
+The case then peaked at 1.35 GB. Those are single runs on a loaded machine. The cost in CPU time with many small writes was not measured. **Test.** `tests/cluster/test_etcd_memory.py`, which times nothing.
