@@ -21,3 +21,5 @@ And `12.03.2025` left nothing out of a column with `12.03.2025`, since labels ar
 The reader now tries a UUID in its four spellings, which also works with the hashes in stored results. For dates the list is hashed before the input's order is known, so a date that needs an order is listed once for each (`columns/listed_dates.py`);
 where the input shows no order either, the command asks. Refusing every given list that matches nothing was weighed, and would stop a weekly script in a week without staff taps. Tests: `tests/tensor/test_next_forms.py`, `test_listed_dates.py`.
 The cost, not timed: text labels of 32 characters or more are dictionary-coded once more in each batch, where their mode has a list. `assign` with a result of an earlier release keeps that release's rules.
+
+Independent testing of this fix (model-run) still had a date kept that was listed with a midnight, or as `--time-format` spells it. Adding spellings one by one was the wrong way round: a line with a digit that is no date is now refused for a mode of dates. A midnight is dropped first.

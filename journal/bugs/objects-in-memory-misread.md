@@ -31,3 +31,5 @@ That test's script still marks one line: with `missing=["0"]` it expects 300 tap
 **A third form,** from the independent test of the fix (model-run): objects with no `__str__` were still fitted as `<Card object at 0x...>`. Such a cell now counts as empty, so it is refused in a mode and harmless in any other column.
 
 **In a list.** Independent testing of the clients and connectors (model-run): `datetime64[900s]` was mended for arrays, and a list of such scalars still got the wrong hours. Both now go through one function, which also reads hours and minutes, where Arrow had refused them.
+
+Independent testing of this fix (model-run) found the same in a column of objects and in a deque. The check is now on any collection of objects, at the cost of one pass over their types.

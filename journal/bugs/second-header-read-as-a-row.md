@@ -15,3 +15,5 @@ columns of text, cannot be told from a row.
 
 **A name that begins with a digit.** Independent testing of the clients and connectors (model-run) joined two files with a column `24h_pass`, and half the rows had origin and destination swapped: a row with any cell that began with a digit was never a header.
 Such a cell now rules a row out only if it is no column's name. It still does not count as a name, since the columns of a pivoted table are numbers that its rows have too. Test: `tests/tensor/test_next_forms.py`.
+
+Independent testing of this fix (model-run) got `24H_PASS` through, since such names were compared byte for byte. They now go through the same pattern as the others.

@@ -68,3 +68,6 @@ since an entry has its count in its key. Tests: `tests/tensor/test_next_forms.py
 
 **Open: a false alarm.** The same test had one file for each bus, with a row a minute, fitted by route and hour. Two buses of a route have the same entries, and the files are refused, where b34adea read them. Letting `vehicle` rule a landmark out is the change that let
 re-exported copies count twice, above, and nothing but its name tells `vehicle` from `export`. The refusal names `--allow-overlap`, which works. `test_one_file_for_each_vehicle_is_read` is expected to fail.
+
+**That fix took its other cells from the wrong rows.** Independent testing of this fix (model-run): real trips in quarter-hours with an unfitted trip id passed in 6 of 12 fortnights. The cells were those of the file's rows 1 and 256, which need not be shared, and so ruled a true match out. They are now those of the
+earliest and the latest row. The refusal also named a node's copy of an uploaded file, and now names the user's. The same test saw a shuffled copy of real trips pass in 2 of 12 periods where the bike was not fitted, probably because such entries repeat: that is open.

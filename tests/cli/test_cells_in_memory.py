@@ -1,6 +1,7 @@
 """Python objects in a table are read as the same cells in a file would be."""
 
 import uuid
+from collections import deque
 from datetime import date, datetime
 
 import numpy as np
@@ -67,10 +68,13 @@ def test_a_dicts_missing_cells_are_no_labels():
 
 
 @pytest.mark.parametrize("unit", ["900s", "15m", "h"])
-@pytest.mark.parametrize("holder", [np.array, list])
+@pytest.mark.parametrize(
+    "holder", [np.array, list, deque, lambda cells: pd.Series(list(cells), dtype=object)]
+)
 def test_a_unit_of_time_keeps_its_multiplier(unit, holder):
     times = holder(np.array(["2025-03-03T08:00", "2025-03-04T09:00"], f"M8[{unit}]"))
-    seen = inspect({"t": times, "stop": [1, 2]}, modes=["t:hour", "stop"])
+    table = {"t": times, "stop": [1, 2]}
+    seen = inspect(pd.DataFrame(table) if isinstance(times, pd.Series) else table, modes=["t:hour", "stop"])
     assert list(seen.rows_by_day) == ["2025-03-03", "2025-03-04"]
 
 

@@ -26,3 +26,13 @@ def test_anomalies_refuses_it(cluster, twice, on_nodes):
     result = fit(twice / "0.csv", 2, modes=TIMED, cluster=cluster)
     with pytest.raises(InputError, match=TWICE):
         anomalies(result, twice, ["station"], cluster=cluster if on_nodes else None)
+
+
+@pytest.mark.parametrize("files", [2, 20])
+def test_the_refusal_of_uploads_names_the_users_files(cluster, tmp_path, files):
+    rows = taps(400 * files)
+    for number in range(files):
+        save(tmp_path / f"{number:02}.csv", rows[400 * number : 400 * number + 400])
+    save(tmp_path / "part.csv", rows[100:300])
+    with pytest.raises(InputError, match=rf"{tmp_path}/\w+.csv, line .* as {tmp_path}/\w+.csv begins"):
+        fit(tmp_path, 2, modes=TIMED, cluster=cluster, upload=True)

@@ -32,3 +32,16 @@ def test_beside_dates_that_need_no_order_it_must_be_clear(tmp_path):
     assert dropped(tmp_path, "%Y-%m-%d", "03/04/2025", date_order="mdy") == 1
     with pytest.raises(InputError, match="--date-order"):
         dropped(tmp_path, "%Y-%m-%d", "03/04/2025")
+
+
+@pytest.mark.parametrize(
+    "listed", ["2025-03-17 00:00:00", "2025-03-17T00:00:00.000", "3/17/2025 12:00:00 AM"]
+)
+def test_a_databases_midnight_is_no_part_of_the_date(tmp_path, listed):
+    assert dropped(tmp_path, "%Y-%m-%d", listed) == 3
+
+
+@pytest.mark.parametrize("listed", ["17Mar2025", "2025-03-17 08:00", "2025-02-30"])
+def test_one_that_is_no_date_is_refused(tmp_path, listed):
+    with pytest.raises(InputError, match="2024-01-31"):
+        dropped(tmp_path, "%Y-%m-%d", listed)

@@ -61,7 +61,7 @@ def test_a_second_header_is_found_though_a_name_begins_with_a_digit(tmp_path, na
     assert len(read(write(tmp_path / "a.csv", text), modes=["card", "origin"]).rows) == 50
     with pytest.raises(InputError, match=r"line 52.*header appears again"):
         read(
-            write(tmp_path / "a.csv", f"{text}card,destination,origin,{name}\n{rows}"),
+            write(tmp_path / "a.csv", f"{text}card,destination,origin,{name.upper()}\n{rows}"),
             modes=["card", "origin"],
         )
 
@@ -122,3 +122,19 @@ def test_one_file_for_each_vehicle_is_read(tmp_path):
         times = [datetime(2025, 3, 3, 6) + timedelta(minutes=67 * bus + n) for n in range(600)]
         save(tmp_path / f"{bus}.csv", {"vehicle": [bus] * 600, "route": ["R1"] * 600, "time": times})
     assert look(tmp_path, modes=["route", "time:hour-of-week"]) == 1200
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_slots_that_are_shared_are_found_beside_a_trips_id_and_a_row_number(tmp_path, seed):
+    rows = sorted(
+        (card, station, time.replace(minute=0, second=0), trip)
+        for trip, (card, station, time, _) in enumerate(taps(8000, seed))
+    )
+    for name, days in {"a": range(7), "b": range(6, 10)}.items():
+        own = [(*row, number) for number, row in enumerate(row for row in rows if row[2].day in days)]
+        save(
+            tmp_path / f"{name}.csv",
+            dict(zip(["card", "station", "time", "trip", "n"], zip(*own, strict=True), strict=True)),
+        )
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=["card", "station", "time:hour-of-week"])

@@ -6,7 +6,7 @@ import math
 import os
 import sys
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Collection, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -143,7 +143,7 @@ def _column(name: object, cells: Any) -> Any:
         cells = list(cells)
     if isinstance(cells, np.ndarray) and cells.dtype.kind in "mM":
         cells = _in_plain_unit(cells)
-    elif isinstance(cells, list | tuple) and {np.datetime64, np.timedelta64} & set(map(type, cells)):
+    elif _has_numpy_times(cells):
         cells = [
             _in_plain_unit(cell) if type(cell) in (np.datetime64, np.timedelta64) else cell for cell in cells
         ]
@@ -154,6 +154,12 @@ def _column(name: object, cells: Any) -> Any:
         if isinstance(cells, np.ndarray) and cells.ndim != 1:
             raise
     return pa.array([None if _is_missing(cell) else _text(cell) for cell in cells], pa.string())
+
+
+def _has_numpy_times(cells: Any) -> bool:
+    """As Python objects."""
+    are_objects = isinstance(cells, Collection) and str(getattr(cells, "dtype", "object")) == "object"
+    return are_objects and not {np.datetime64, np.timedelta64}.isdisjoint(map(type, cells))
 
 
 def _in_plain_unit(times: Any) -> Any:
@@ -203,8 +209,10 @@ def _from_pandas(frame: Any) -> pa.Table:
     for position, (name, cells) in enumerate(ahead.items()):
         frame.insert(position, name, cells)
     for name, kind in frame.dtypes.items():
+        if _has_numpy_times(frame[name]):
+            frame[name] = _column(name, frame[name]).to_pandas()
         # Arrow would keep a period as a bare ordinal, and an interval as a pair of numbers.
-        if _holds_spans(kind):
+        elif _holds_spans(kind):
             frame[name] = frame[name].astype("category").cat.rename_categories(str)
         elif _holds_objects(kind) and not _converts(frame[name]):
             frame[name] = frame[name].astype(object).map(_text, na_action="ignore")

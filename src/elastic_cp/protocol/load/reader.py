@@ -123,7 +123,7 @@ class Reader:
         def schema_of(source: Source, on_step: OnStep) -> Schema | None:
             on_step(source.name)
             with self._opened(source) as file:
-                return reading.read_schema(file, request.options)
+                return _as_named(reading.read_schema(file, request.options), [file], [source])
 
         def schemas(on_step: OnStep) -> Iterator[Schema | None]:
             for run in small_files.runs(request.sources, lambda source: source.file):
@@ -131,7 +131,7 @@ class Reader:
                 if (own := self._joined(run)) and (
                     schema := reading.read_joined_schema(own, request.options)
                 ):
-                    yield from [schema, *[None] * (len(run) - 1)]
+                    yield from [_as_named(schema, own, run), *[None] * (len(run) - 1)]
                 else:
                     yield from (schema_of(source, on_step) for source in run)
 
@@ -221,6 +221,14 @@ class Reader:
             return bool(files.list_files([path], self._host.data_folders))
         except InputError:
             return False
+
+
+def _as_named(schema: Schema | None, own: Sequence[InputFile], sources: Sequence[Source]) -> Schema | None:
+    """With the user's names for uploaded files."""
+    if schema is None:
+        return None
+    names = {file.path: source.file.path for file, source in zip(own, sources, strict=True)}
+    return replace(schema, landmarks=tuple(replace(mark, path=names[mark.path]) for mark in schema.landmarks))
 
 
 def _is_sound(path: str, stored: Stored) -> bool:

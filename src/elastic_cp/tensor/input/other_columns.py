@@ -55,6 +55,13 @@ def cells_of(columns: Mapping[str, pa.Array], parts: Sequence[slice]) -> list[Ot
     return found
 
 
+def at_ends(columns: Mapping[str, pa.Array], rows: np.ndarray, like: OtherCells) -> OtherCells:
+    """The cells of the first and the last of those rows, in the columns that `like` has."""
+    names = {name for name, _, _ in like}
+    some = {name: cells.take(as_arrow(rows)) for name, cells in columns.items() if name.lower() in names}
+    return cells_of(some, [slice(0, len(rows))])[0]
+
+
 class Piece:
     """The other columns of a piece that is searched. Each is read only once a landmark seems to be there."""
 

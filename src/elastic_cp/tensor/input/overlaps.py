@@ -88,8 +88,9 @@ def landmarks(
             if dated is not None:
                 some = start + np.flatnonzero(batch.values[start : min(stop, start + FIRST_ROWS)])
                 if (np.diff(dated[some]) < 0).any():
-                    groups += _groups(all_keys[some[dated[some].argsort(kind="stable")]])
-                    slot_cells = None if is_timed else cells
+                    in_order = some[dated[some].argsort(kind="stable")]
+                    groups += _groups(all_keys[in_order])
+                    slot_cells = None if is_timed else other_columns.at_ends(batch.others, in_order, cells)
             if windows or groups:
                 home = file.path, file.fingerprint, file.partitions
                 folders = {name.lower() for name, _ in file.partitions if not is_timed}

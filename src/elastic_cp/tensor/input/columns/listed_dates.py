@@ -12,22 +12,34 @@ from itertools import product
 import numpy as np
 import pyarrow as pa
 
+from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_numpy, text_array
-from elastic_cp.tensor.input.columns.time_spellings import EPOCH_DAY, ORDERS, DateOrder, day_number
+from elastic_cp.tensor.input.columns.time_spellings import EPOCH_DAY, MIDNIGHT, ORDERS, DateOrder, day_number
 
-_MAY_BE_A_DAY = re.compile(r"(?=.*[0-9])(.*[-/. ]){2}.*|(19|20)[0-9]{6}")
+_MAY_BE_A_DAY = re.compile(r"(.*[-/. ]){2}.*|(19|20)[0-9]{6}")
 _LONGEST_DAY = len("Wednesday, 10 September 2025")
+_NO_DATE = "\0no date"
 
 
 def meanings(labels: Iterable[str]) -> Iterator[str]:
     """What to list beside the labels."""
-    for label in (each for each in labels if len(each) <= _LONGEST_DAY and _MAY_BE_A_DAY.fullmatch(each)):
-        days = {way: day_number(label, way[0], is_stated=way[1]) for way in product(ORDERS, (False, True))}
+    for label in (re.sub(MIDNIGHT, "", each.strip()) for each in labels if re.search("[0-9]", each)):
+        may_be_a_day = len(label) <= _LONGEST_DAY and _MAY_BE_A_DAY.fullmatch(label)
+        ways = product(ORDERS, (False, True)) if may_be_a_day else ()
+        days = {way: day_number(label, way[0], is_stated=way[1]) for way in ways}
         possible = list(dict.fromkeys(day for day in days.values() if day is not None))
+        if not possible:
+            yield _NO_DATE
         for way, day in days.items() if possible else ():
             tag = _tag(*way) if len(possible) > 1 else ""
             yield f"{tag}{EPOCH_DAY + timedelta(possible[0] if day is None else day)}"
+
+
+def require_dates(mode: str, listed: str) -> None:
+    """Words without a digit, such as a heading, are passed over."""
+    if left_out.among(text_array([_NO_DATE]), listed)[0]:
+        raise InputError(f"--leave-out {mode}: not every line is read as a date; write them like 2024-01-31")
 
 
 def among(days: pa.Array, listed: str, order: DateOrder | None, *, is_stated: bool) -> list[np.ndarray]:

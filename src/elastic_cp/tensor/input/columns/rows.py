@@ -159,6 +159,7 @@ class _Rows:
         options = self._options
         found = left_out.among(labels, listed, but_for_zeros=options.strip_zeros)
         if self._wary and mode.time_part == "date":
+            listed_dates.require_dates(mode.name, listed)
             ways = listed_dates.among(labels, listed, mode.date_order, is_stated=options.date_order_is_stated)
             found |= np.all(ways, axis=0)
             cause = "may be a date of --leave-out; write those like 2024-01-31, or say --date-order"

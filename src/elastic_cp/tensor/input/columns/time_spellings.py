@@ -16,6 +16,8 @@ NUMBER_FORMATS = (*UNIX_TICKS_A_SECOND, "excel")
 ORDERS: tuple[DateOrder, ...] = get_args(DateOrder)
 NUMERIC_DAY = r"([0-9]{1,2})([-/.])([0-9]{1,2})[-/.]([0-9]{4}|[0-9]{2})"
 """A date that may need an order."""
+MIDNIGHT = r"[ T](0?0:00(:00(\.0+)?)?Z?|12:00(:00)? AM)$"
+"""What a database adds to its dates."""
 
 _HOUR = "4[0-7]|[0-3]?[0-9]"
 """Timetables count the hours of a service day on past midnight."""

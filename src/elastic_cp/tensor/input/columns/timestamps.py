@@ -57,8 +57,7 @@ def check_time_options(options: InputOptions) -> None:
 def with_clock(dates: pa.Array, clock: pa.Array) -> pa.Array:
     """Two columns as the text of one. A database's dates often carry a midnight of their own."""
     coded = decoded(dates).dictionary_encode()
-    midnight = r"[ T](0?0:00(:00(\.0+)?)?Z?|12:00(:00)? AM)$"
-    days = pc.replace_substring_regex(coded.dictionary.cast(pa.string()), midnight, "")
+    days = pc.replace_substring_regex(coded.dictionary.cast(pa.string()), spellings.MIDNIGHT, "")
     return _joined([days.take(coded.indices), _clock_text(decoded(clock))])
 
 
