@@ -210,8 +210,9 @@ four faint tables; and six sparse weeks at rank 16. The truth is the smoothed mo
 | Before, seeds 21 and 22 | 218 | 89, and 28 by over 0.1 | 1.47 |
 | Now, the same seeds | 122 | 7 | 0.034 |
 | Now, seeds 23 and 24, which nothing was tuned on | 118 | 6 | 0.034 |
+| With [three later repairs](bugs/held-cells-were-a-fibre-or-a-zero.md), seed 27 alone (109 fits) | 56 | 3 | 0.023 |
 
-Of the last row's 100 without a figure, 44 are all the tables of 2,400 cells. Those runs ended a node's folds after 8 s of processor time. That made the figure depend on the machine, so the limit is now 10 folds a node.
+Of the 100 without a figure on seeds 23 and 24, 44 are all the tables of 2,400 cells. The runs before seed 27 ended a node's folds after 8 s of processor time. That made the figure depend on the machine, so the limit is now 10 folds a node.
 
 | Change | Its own effect |
 |---|---|
