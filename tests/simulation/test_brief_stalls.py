@@ -36,3 +36,14 @@ async def test_a_listing_soon_names_a_drained_machine_that_has_paused(world):
     await stalled(world, job, f"waiting for {place.machine}", within_s=5)
     wake()
     await finished(world, job)
+
+
+@scenario(machines=3)
+async def test_a_client_without_a_leader_uploads_to_nodes_that_have_restarted(world):
+    world.ledger.stranded.extend(world.places)
+    for place in world.places:
+        place.kill()
+        place.start()
+    job = await asyncio.wait_for(users.submit(world, upload=True), 20)
+    world.ledger.stranded.clear()
+    await finished(world, job)

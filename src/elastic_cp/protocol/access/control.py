@@ -29,6 +29,7 @@ from elastic_cp.protocol.core.registry import Explain, OnStall, Registry, encode
 from elastic_cp.protocol.core.tasks import every, first, first_found, now
 from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
 from elastic_cp.protocol.nodes.heartbeats import Probe
+from elastic_cp.protocol.nodes.twins import are_twins
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
 
@@ -175,11 +176,13 @@ class Control:
             async with turns:
                 return await ask(self.network, member.address, Probe(), ASK_TIMEOUT_S)
 
-        answers = await every(map(probe, members))
-        return [
-            NodeStatus(member, answer == member, drained=roster.is_drained(member))
-            for member, answer in zip(members, answers, strict=True)
-        ]
+        def status(member: Member, answer: Member | None) -> NodeStatus:
+            """The node may have started again since a leader last heard it."""
+            if answer is None or answer.id != member.id or are_twins(answer, member):
+                return NodeStatus(member, False, drained=roster.is_drained(member))
+            return NodeStatus(answer, True, drained=roster.is_drained(member))
+
+        return list(map(status, members, await every(map(probe, members))))
 
     async def any_node_runs(self) -> bool:
         """Asks a few first, since a handshake with every node would slow a takeover."""
