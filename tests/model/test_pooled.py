@@ -8,7 +8,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.solvers import steps
 from elastic_cp.model.solvers.absent import Sampler
 from elastic_cp.model.solvers.linear import conjugate_gradients
-from elastic_cp.model.solvers.pool import Pool
+from elastic_cp.model.solvers.pool import Pool, other_gradients
 from elastic_cp.model.solvers.pooled import PooledLogLinkSteps
 from tests.model.inprocess import Job
 from tests.model.planted import fitted, full, partitioned, planted
@@ -27,7 +27,7 @@ def test_pools_stand_for_every_cell(name, draws, pools, tolerance):
         pool = Pool(*sampler.draw(np.ones((1, 1), np.float32), np.array([draws])), others, loss)
         costs, slopes = pool.evaluate(rows)
         pool.add(slopes, rows)
-        sums.append([costs, pool.slice_gradient(slopes), pool.other_gradients(others)[0]])
+        sums.append([costs, pool.slice_gradient(slopes), next(other_gradients([pool], others))[0]])
 
     slopes = loss.derivative(np.zeros(1), full(factors))
     exact = [

@@ -3,11 +3,14 @@
 import numpy as np
 import pytest
 
+from elastic_cp import libraries
 from elastic_cp.model.control.controller import Controller
+from elastic_cp.model.exchange import Plan
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import samples
 from elastic_cp.model.search.searcher import make_searcher
-from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.search.tournament import Standings, Trial, judge
+from elastic_cp.model.solvers.absent import Sampler
 from elastic_cp.model.solvers.pool import Pool
 from tests.model.inprocess import Job, Partitioned
 
@@ -31,14 +34,53 @@ def test_a_given_period_ends_when_the_time_is_up(loss):
     assert 0 < entries(0.0) < 100_000 and entries(1e6) >= 2000 * 500
 
 
-@pytest.mark.xfail(strict=True, reason="a log link's pass, and its gauge, cannot be stopped")
-def test_a_trial_that_is_out_of_time_makes_no_whole_pass(monkeypatch):
-    """A run of 128 slices draws a pool, which costs as much as the shared modes have labels."""
-    data, pools, make = tensor((12_800, 10_000, 24), 40_000), [], Pool.__init__
-    monkeypatch.setattr(Pool, "__init__", lambda *arguments: pools.append(make(*arguments)))
-    sample = samples.Sample(data.blocks[0], np.ones(12_800, np.float32))
-    problem = data.problem(Settings(rank=2, loss="poisson-log"))
-    make_searcher(problem, sample, sample, data.block_margins(0)[1:]).run(
-        Trial(0, None, 0.3), None, lambda: True
-    )
-    assert len(pools) < 50
+def counted(monkeypatch, kind):
+    made, make = [], kind.__init__
+    monkeypatch.setattr(kind, "__init__", lambda *arguments: made.append(make(*arguments)))
+    return made
+
+
+def log_link_searcher(data, warm=False):
+    sample = samples.Sample(data.blocks[0], np.ones(data.shape[0], np.float32))
+    problem = data.problem(Settings(rank=2, loss="poisson-log"), warm)
+    return make_searcher(problem, sample, sample, data.block_margins(0)[1:])
+
+
+@pytest.mark.parametrize("grouped", [False, True])
+@pytest.mark.parametrize("in_time", [0, 30, 130])
+def test_a_trial_that_is_out_of_time_makes_no_whole_pass(monkeypatch, grouped, in_time):
+    """A pass draws 100 pools here, all for one chunk."""
+    searcher, pools = log_link_searcher(tensor((12_800, 10_000, 24), 40_000)), counted(monkeypatch, Pool)
+    _, rows = searcher.run(Trial(0, None, 0.3, grouped=grouped), None, lambda: len(pools) >= in_time)
+    assert len(pools) == in_time and [each.shape for each in rows] == [(10_000, 2), (24, 2)]
+
+
+def test_of_stopped_trials_the_one_that_came_furthest_wins(monkeypatch):
+    """A pass draws 3 pools."""
+    searcher, pools = log_link_searcher(tensor((300, 200, 10))), counted(monkeypatch, Pool)
+
+    def score(in_time):
+        pools.clear()
+        return searcher.run(Trial(0, None, 0.3), None, lambda: len(pools) >= in_time)[0]
+
+    assert np.isnan(score(0)) and -np.inf < score(5) < score(15) < score(np.inf)
+
+
+@pytest.mark.parametrize("in_time", [0, 15])
+def test_an_earlier_result_that_there_was_no_time_to_score_stays(monkeypatch, in_time):
+    searcher, pools = log_link_searcher(tensor((300, 200, 10)), warm=True), counted(monkeypatch, Pool)
+    earlier = [np.random.default_rng(size).random((size, 2), np.float32) for size in (200, 10)]
+    rival = Trial(0, None, 0.3)
+    outcomes = {0: (rival, searcher.run(rival, earlier, bool)[0])}
+    pools.clear()
+    score, _ = searcher.run(Trial(0, None, 0.0), earlier, lambda: len(pools) >= in_time)
+    assert not judge(2, Standings(), outcomes, score)[1]
+
+
+def test_a_log_links_pass_does_not_work_through_every_label_for_each_pool(monkeypatch):
+    """100 pools, so that would be 100 times the labels."""
+    job = Job(tensor((12_800, 10_000, 24), 40_000), Settings(rank=2, loss="poisson-log"), searchers=0)
+    sizes, zeros, samplers = [], libraries.aligned_zeros, counted(monkeypatch, Sampler)
+    monkeypatch.setattr(libraries, "aligned_zeros", lambda *shape: sizes.append(shape[0]) or zeros(*shape))
+    job.replicas[0].train(Plan(gauge=False), job.read(0), bool)
+    assert len(samplers) == 1 and 0 < sizes.count(10_000) < 100

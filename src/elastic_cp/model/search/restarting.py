@@ -3,6 +3,8 @@
 At a low rank some starts lead to a poor optimum, which a few passes over a few slices show. On some tensors
 most do, and a start that is pruned back from a higher rank does not. On others pruning loses more than a
 short fit regains, so trials of both kinds compete. All train on the same slices, so their losses compare.
+
+A trial that is stopped drops the pass under way and is not gauged, since either can take many seconds.
 """
 
 import math
@@ -16,7 +18,7 @@ from elastic_cp.model.exchange import Plan
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search import sparing
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample, wanted_entries
-from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.search.tournament import DECLINED, Trial
 from elastic_cp.model.solvers.arithmetic import moment
 from elastic_cp.model.solvers.cells import MOST_RANK
 from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
@@ -33,6 +35,12 @@ WIDE_FITS = 2
 """Of that start. After one, the pooled steps have often not yet found the weaker patterns."""
 GENERATIONS = 2
 """Later ones would have nothing to learn from the earlier, so their trials pass."""
+UNGAUGED = -1e200
+"""Over its whole passes, the score of a stopped trial: below any gain, and the higher the further it came."""
+
+
+class _Stopped(Exception):
+    pass
 
 
 class RestartingSearcher:
@@ -67,6 +75,8 @@ class RestartingSearcher:
         else:
             factors = self._first_rows(self._problem, None if trial.heat else parent, random)
         gain, factors = self._fitted(self._problem, factors, stopped)
+        if not trial.heat and -math.inf < gain <= UNGAUGED / len(STEPS):
+            gain = DECLINED  # Nothing has then been shown to beat the earlier result.
         del factors[self._block.slice_mode]
         return gain, [rows / (np.linalg.norm(rows, axis=0) + np.float32(1e-30)) for rows in factors]
 
@@ -86,21 +96,25 @@ class RestartingSearcher:
     def _fitted(
         self, problem: Problem, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[float, list[Array]]:
-        replica, gain = GeneralReplica(problem, 0, self._block, self._margins), -math.inf
-        for count, step in enumerate(STEPS, 1):
-            is_late = stopped()  # Then it is only gauged, since a refit that is stopped does nothing.
-            is_last = is_late or count == len(STEPS)
-            plan = Plan(step=step, momentum=MOMENTUM * (count > 2), gauge=is_last, refit=is_late)
-            proposals, report = replica.train(plan, factors, stopped)
+        def check() -> None:
+            if stopped():
+                raise _Stopped
+
+        replica = GeneralReplica(problem, 0, self._block, self._margins, check)
+        for passes, step in enumerate(STEPS):
+            plan = Plan(step=step, momentum=MOMENTUM * (passes > 1), gauge=passes + 1 == len(STEPS))
+            try:
+                check()
+                proposals, report = replica.train(plan, factors, bool)
+            except _Stopped:
+                return UNGAUGED / passes if passes else DECLINED, factors
             if not report.finite:
-                break
+                return -math.inf, factors
             factors = [
                 rows if new is None else new.rows for rows, new in zip(factors, proposals, strict=True)
             ]
-            if report.gauge:
-                gain = report.gauge.null - report.gauge.loss
-                break
-        return gain, factors
+        assert report.gauge is not None
+        return report.gauge.null - report.gauge.loss, factors
 
     def _first_rows(
         self, problem: Problem, shared: list[Array] | None, random: np.random.Generator

@@ -11,7 +11,7 @@ import numpy as np
 
 from elastic_cp import libraries
 from elastic_cp.model.block import Array
-from elastic_cp.model.solvers.cells import Cells, aligned
+from elastic_cp.model.solvers.cells import Cells, aligned, padded
 
 LEAST_TABLE = 1 << 10
 EVEN_SHARE = 0.02
@@ -37,8 +37,9 @@ class Sampler:
         mass = np.prod([rows.sum(axis=0, dtype=np.float64) for rows in guide], axis=0)
         self.mass = (mass / (mass.max() or 1)).astype(np.float32)
         """Each component's total, against the largest."""
-        self._chances = [aligned(_chances(rows, axis=0)) for rows in guide]
-        self._tables = [self._table(chances) for chances in self._chances]
+        chances = [aligned(_chances(rows, axis=0)) for rows in guide]
+        self._tables = [self._table(each) for each in chances]
+        self._chances = [padded(each) for each in chances]  # Or every draw would copy them all.
         self.size = sum(table.size for table in self._tables)
         """A measure of what the sampler cost to build."""
 

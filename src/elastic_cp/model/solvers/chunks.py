@@ -13,6 +13,8 @@ from elastic_cp.model.solvers.units import scaled
 CHUNK_ENTRIES = 1 << 16
 CHUNK_NUMBERS = 1 << 18
 """Bounds slices times rank in a chunk."""
+ENTRIES_PER_LABEL = 8
+"""A chunk may hold so many for each of the other modes' labels, since some of its work is by label."""
 
 
 class Chunk(msgspec.Struct, frozen=True, eq=False):
@@ -29,7 +31,7 @@ class Chunker:
         """Values are divided by `unit`. `listed`: whether the steps visit the absent cells too."""
         self._block, self._unit = block, unit
         sizes = other_sizes(block)
-        self._most_entries = max(CHUNK_ENTRIES, 8 * sum(sizes))
+        self._most_entries = max(CHUNK_ENTRIES, ENTRIES_PER_LABEL * sum(sizes))
         self._most_slices = max(CHUNK_NUMBERS // rank, sum(sizes))
         if listed:
             self._most_slices = min(self._most_slices, self._most_entries // (math.prod(sizes) or 1) + 1)

@@ -54,7 +54,17 @@ class Pool:
     def add(self, slopes: Array, rows: Array) -> None:
         self._sums += slopes.T @ rows
 
-    def other_gradients(self, others: Sequence[Array]) -> list[Array]:
-        """Of the slices that have been added."""
-        each_alone = Cells(np.arange(len(self._indices) + 1), self._indices)
-        return each_alone.sum_into_others(self._weights, self._sums, others)
+
+def other_gradients(pools: Sequence[Pool], others: Sequence[Array]) -> Iterator[list[Array]]:
+    """Parts that add up to those of the slices that have been added to the pools.
+
+    A part has a row for every label, so each is of enough pools to hold as many cells.
+    """
+    labels, first, cells = sum(map(len, others)), 0, 0
+    for end, pool in enumerate(pools, 1):
+        cells += len(pool._indices)
+        if cells >= labels or end == len(pools):
+            parts = ((each._indices, each._weights, each._sums) for each in pools[first:end])
+            indices, weights, sums = map(np.concatenate, zip(*parts, strict=True))
+            yield Cells(np.arange(cells + 1), indices).sum_into_others(weights, sums, others)
+            first, cells = end, 0

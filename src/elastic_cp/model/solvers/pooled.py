@@ -12,13 +12,14 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import PoissonLog
+from elastic_cp.model.solvers.absent import Sampler
 from elastic_cp.model.solvers.arithmetic import row_dots
 from elastic_cp.model.solvers.cells import Cells
-from elastic_cp.model.solvers.chunks import Chunk
+from elastic_cp.model.solvers.chunks import ENTRIES_PER_LABEL, Chunk
 from elastic_cp.model.solvers.linear import conjugate_gradients
 from elastic_cp.model.solvers.log_link import SampledLogLinkSteps
 from elastic_cp.model.solvers.newton import System, Term
-from elastic_cp.model.solvers.pool import Pool
+from elastic_cp.model.solvers.pool import Pool, other_gradients
 from elastic_cp.model.solvers.steps import LEAST_STEP, NO_VALUE
 
 POOL_SLICES = 128
@@ -106,6 +107,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
 
         costs, gradient = np.empty_like(counts), np.empty_like(rows)
         for pool, hot in tiles:
+            self.check()
             for coolings_left in reversed(range(MOST_COOLINGS)):
                 costs[hot], slopes = pool.evaluate(rows[hot])
                 gradient[hot] = pool.slice_gradient(slopes)
@@ -127,7 +129,16 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
     def _counts(self, chunk: Chunk, weights: Array) -> Array:
         return np.asarray(chunk.nonzeros.per_slice(weights) + np.float32(self._mean_value))
 
+    def _current_sampler(self, entries: int) -> Sampler:
+        """One costs as much as there are labels, so it serves at least a chunk's entries for each."""
+        before, least = self._sampler, self._entries_served + ENTRIES_PER_LABEL * sum(map(len, self.others))
+        sampler = super()._current_sampler(entries)
+        if sampler is not before:
+            self._rebuild_at = max(self._rebuild_at, least)
+        return sampler
+
     def _draw_pool(self, chunk: Chunk, rows: Array, run: range, scale: int) -> Pool:
+        self.check()
         sampler = self._current_sampler(int(np.ptp(chunk.nonzeros.starts[[run.start, run.stop]])))
         guide = self._slice_guide(rows[run.start : run.stop], sampler.mass).mean(axis=0, keepdims=True)
         least = np.clip(AFFORDABLE_CELLS / self._tensor_slices, *LEAST_POOL_DRAWS)
@@ -159,6 +170,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         """
         moved = rows - move
         for pool, tile in tiles:
+            self.check()
             new_costs, slopes = pool.evaluate(moved[tile])
             worse = tile[~(new_costs <= costs[tile] + gains[tile])]
             for part in SHORTER_STEPS:
@@ -172,8 +184,8 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
 
     def add(self, chunk: Chunk, rows: Array) -> None:
         super().add(chunk, rows)
-        for pool in self._pools:
-            for gradient, part in zip(self._gradients, pool.other_gradients(self.others), strict=True):
+        for parts in other_gradients(self._pools, self.others):
+            for gradient, part in zip(self._gradients, parts, strict=True):
                 gradient += part
         self._added.append((chunk, rows))
 

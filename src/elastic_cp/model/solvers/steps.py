@@ -1,7 +1,7 @@
 """What a replica asks of a kind of local step, and the absent cells that every kind visits or draws."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -50,6 +50,8 @@ class Steps:
     """What to add to each mode's gradient. See `training/consensus.py`."""
     slice_weights: Array | None = None
     """What the last refit divided the gradient by, beside `curvatures`: for each entry, or for each row."""
+    check: Callable[[], object] = bool
+    """Steps that are long over one chunk call it often. It raises to abandon them."""
 
     def __init__(self, ridge: float, block: Block, blocks: int, random: np.random.Generator) -> None:
         sizes = other_sizes(block)

@@ -39,7 +39,15 @@ _TURNS = threading.Semaphore(2)
 class GeneralReplica:
     """Works on a copy of the model that is rescaled to suit float32, whatever the data's magnitude."""
 
-    def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
+    def __init__(
+        self,
+        problem: Problem,
+        index: int,
+        block: Block,
+        margins: list[Array],
+        check: Callable[[], object] = bool,
+    ) -> None:
+        """`check` is called often within a period. If it raises, the replica is of no further use."""
         self._problem = problem
         self._index = index
         self._block = block
@@ -53,6 +61,7 @@ class GeneralReplica:
         self._scales: list[float] = []
         """What each of `_modes` is divided by. Their product is the unit."""
         self._steps = steps_for(problem, index, block, margins)
+        self._steps.check = check
         self._chunker = Chunker(block, problem.settings.rank, values_unit(problem), self._steps.listed)
         self._slice_weights: Array | None = None
         """As `Steps.other_weights`, where blocks share the slice mode's rows."""
@@ -261,6 +270,7 @@ class GeneralReplica:
         entries = math.inf if budget.batch >= self._block.starts[len(rows)] else budget.batch
         self._next_slice %= len(rows)
         for run, chunk in self._chunker.chunks(len(rows), self._next_slice, entries):
+            steps.check()
             if self._private:
                 rows[run] = steps.refit(chunk, rows[run].copy(), plan.step)
                 steps.add(chunk, rows[run])
