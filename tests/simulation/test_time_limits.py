@@ -44,8 +44,8 @@ async def test_the_result_does_not_wait_long_for_the_fit_behind_the_predictive_f
     assert any("no predictive fit" in event.text for event in record.events)
 
 
-@pytest.mark.xfail(strict=True, reason="ranks are chosen by that fit, so a job of several waits for it")
 @scenario()
 async def test_nor_does_that_of_several_ranks(world):
-    seconds, _ = await seconds_with_a_slow_fit_afresh(world, ranks=2)
-    assert seconds < 5 + 2 * (GRACE_S + 4)
+    seconds, record = await seconds_with_a_slow_fit_afresh(world, ranks=2)
+    assert seconds < 5 + 2 * (GRACE_S + 4) and record.state == "stopped"
+    assert any("not every rank has a predictive fit" in event.text for event in record.events)

@@ -259,7 +259,12 @@ class RecordChecker:
             return self._complain(
                 f"P4: the job is {record.state}, and has fitted only ranks {sorted(finals)}"
             )
-        best = max(record.ranks, key=lambda rank: counting.predictive_fit(record.spec.settings.seed, rank))
+        measured = [rank for rank in record.ranks if finals[rank].predictive_fit is not None]
+        limit_s = record.spec.time_limit_s
+        is_late = limit_s is not None and sum(record.seconds.values()) > limit_s
+        # Only a job that is out of time may choose without every rank's figure.
+        rivals = (measured or record.ranks[:1]) if is_late else record.ranks
+        best = max(rivals, key=lambda rank: counting.predictive_fit(record.spec.settings.seed, rank))
         if last.shards.path != finals[best].shards.path:
             self._complain(f"P4: the job ends on rank {last.rank}, not on the final version of rank {best}")
         if record.state == "converged" and any(each.outcome != "converged" for each in finals.values()):

@@ -1,7 +1,7 @@
 """Has the nodes measure a version's predictive fit.
 
 A fit afresh needs nothing of the job's model, so it begins with the search, and a version only collects it.
-Under a time limit it may be given up, unless ranks are chosen by it.
+Under a time limit it may be given up, and its rank then counts as one without a figure.
 """
 
 import asyncio
@@ -33,7 +33,7 @@ async def terms(view: View, layout: Layout, step: int, sums: Array) -> list[Held
 
 async def _given_up(view: View) -> list[HeldOut]:
     limit_s = view.spec.time_limit_s
-    if limit_s is None or len(view.writer.record.ranks) > 1:
+    if limit_s is None:
         await asyncio.Future()
     else:
         await asyncio.sleep(max(0.0, limit_s - view.writer.seconds()) + GRACE_S)
