@@ -26,6 +26,8 @@ CASES = {
     "three-large": ("three-large", 3_000_000, 128, "poisson"),
     "three-large-gaussian": ("three-large", 3_000_000, 48, "gaussian"),
     "three-large-beta": ("three-large", 3_000_000, 48, "beta"),
+    "afresh": ("three-large", 1_900_000, 128, "poisson"),
+    "afresh-beta": ("three-large", 480_000, 48, "beta"),
     "signed": ("signed", 20_000_000, 16, "gaussian"),
     "binary": ("binary", 10_000_000, 16, "bernoulli-odds"),
     **{

@@ -16,10 +16,9 @@ from elastic_cp.tensor.grid import Grid
         ((19_985, 14_994, 9995), 3_000_000, 48, "gaussian", 1, 1.17),
         ((398_636, 1200, 168, 9), 29_650_000, 32, "poisson", 1, 1.05),
         ((19_985, 14_994, 9995), 3_000_000, 128, "poisson", 1, 0.90),
-        pytest.param(
-            *((19_985, 14_994, 9995), 3_000_000, 48, "beta", 1, 0.85),
-            marks=pytest.mark.xfail(strict=True, reason="under beta, three large modes take 2% more"),
-        ),
+        ((19_985, 14_994, 9995), 3_000_000, 48, "beta", 1, 0.85),
+        ((76_998, 240, 24), 4_031_242, 48, "poisson-log", 1, 0.51),
+        ((12_657, 9494, 6330), 1_893_796, 128, "poisson", 1, 0.89),
     ],
 )
 def test_it_is_never_under_and_within_half(shape, rows, rank, loss, value_bytes, peak_gb):

@@ -6,7 +6,9 @@ from collections.abc import Sequence
 import msgspec
 
 from elastic_cp.model.losses import loss_named
-from elastic_cp.model.problem import Settings
+from elastic_cp.model.prediction import held_out
+from elastic_cp.model.problem import Problem, Settings, Totals
+from elastic_cp.model.scoring import zeros
 from elastic_cp.model.search import grouping, samples
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 from elastic_cp.tensor.grid import Grid
@@ -27,6 +29,10 @@ GENERAL_COPIES = (13, 26)
 """The same under the other losses."""
 LOG_LINK_COPIES = (13, 46)
 """With the sampler's tables, the pools and the conjugate gradients."""
+DRAW_BYTES = 100
+"""For each absent cell that a version's score draws."""
+HELD_OUT_COPIES = 13
+"""Of a shared row, in the replica and the float64 models by which a version's predictive fit is measured."""
 SEARCH_COPIES = (4.5, 12)
 """On a node that searches: of a sample's slices, if all are solved at once, and of the shared modes."""
 SEARCH_WORK = (26, 3_000_000)
@@ -57,6 +63,9 @@ class Memory(msgspec.Struct, frozen=True, array_like=True):
     """The block itself, beside which come the next two in turn."""
     searching: int
     fitting: int
+    """Training, and beside it the measuring of a version."""
+    afresh: int = 0
+    """Beside either of those, on one node."""
 
 
 def average_extent(survey: Survey, sizes: Sequence[int], rows: int, grid: Grid) -> Extent:
@@ -72,23 +81,53 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     entry_bytes = len(others) * (2 if max(others) <= 2**16 else 4) + extent.value_bytes
     modes = list(zip(extent.layers, extent.label_bytes, grid.counts, strict=True))
     row_bytes = 4 + sum(12 + 2.6 * length for _, length, _ in modes)
-    private, shared = POISSON_COPIES if settings.is_poisson else GENERAL_COPIES
-    if loss_named(settings.loss).log_link:
-        private, shared = LOG_LINK_COPIES
-    copies: list[float] = [shared] * len(modes)
-    if grid.counts[grid.slice_mode] == grid.blocks:
-        copies[grid.slice_mode] = private
-    factors = sum(
-        layer * (4 * settings.rank * each + 64) for layer, each in zip(extent.layers, copies, strict=True)
-    )
+    holding_out, afresh = _predicting_bytes(extent, grid, settings)
     labels = sum(layer * (LABEL_BYTES + 4 * length) for layer, length, _ in modes)
     return Memory(
         reading=int(min(extent.rows, ROWS_IN_FLIGHT) * row_bytes),
         building=int(extent.rows * (entry_bytes + 3) + labels),
         kept=extent.entries * entry_bytes,
         searching=_searching_bytes(extent, grid, settings, entry_bytes),
-        fitting=int(factors),
+        fitting=_training_bytes(extent, grid, settings)
+        + _scoring_bytes(extent, grid, settings)
+        + holding_out,
+        afresh=afresh,
     )
+
+
+def _training_bytes(extent: Extent, grid: Grid, settings: Settings) -> int:
+    private, shared = POISSON_COPIES if settings.is_poisson else GENERAL_COPIES
+    if loss_named(settings.loss).log_link:
+        private, shared = LOG_LINK_COPIES
+    copies: list[float] = [shared] * len(extent.layers)
+    if grid.counts[grid.slice_mode] == grid.blocks:
+        copies[grid.slice_mode] = private
+    pairs = zip(extent.layers, copies, strict=True)
+    return int(sum(layer * (4 * settings.rank * each + 64) for layer, each in pairs))
+
+
+def _scoring_bytes(extent: Extent, grid: Grid, settings: Settings) -> int:
+    cells = math.prod(extent.layers)
+    listed = max(zeros.EXACT_TENSOR_CELLS // grid.blocks, zeros.EXACT_CELLS_PER_ENTRY * extent.entries)
+    if loss_named(settings.loss).closed_form or cells <= listed:
+        return 0
+    return DRAW_BYTES * max(zeros.TENSOR_SAMPLE // grid.blocks, zeros.LEAST_BLOCK_SAMPLE)
+
+
+def _predicting_bytes(extent: Extent, grid: Grid, settings: Settings) -> tuple[int, int]:
+    """What the predictive fit takes on each block, and what on the one node that fits the tensor afresh."""
+    shape = tuple(layer * count for layer, count in zip(extent.layers, grid.counts, strict=True))
+    entries = extent.entries * grid.blocks
+    totals = Totals(entries, 0.0, 0.0, 0.0, 0.0)  # Only their number matters.
+    problem = Problem(
+        settings=settings, shape=shape, grid=grid.counts, slice_mode=grid.slice_mode, totals=totals
+    )
+    if not held_out.is_fitted_afresh(problem):
+        shared_rows = sum(extent.layers) - extent.layers[grid.slice_mode]
+        return (0 if settings.is_poisson else HELD_OUT_COPIES * 4 * settings.rank * shared_rows), 0
+    whole = msgspec.structs.replace(extent, entries=entries, layers=shape)
+    alone = Grid((1,) * len(shape), grid.slice_mode)
+    return 0, _training_bytes(whole, alone, settings) + _scoring_bytes(whole, alone, settings)
 
 
 def _searching_bytes(extent: Extent, grid: Grid, settings: Settings, entry_bytes: int) -> int:
@@ -127,6 +166,7 @@ def host_bytes(nodes: Sequence[Sequence[Memory]], has_bytes: int) -> int:
     searching = sum(sorted(each.searching for each in firsts)[-MOST_SEARCHERS:])
     loading = reading + sum(each.building for each in blocks)
     working = sum(each.kept for each in blocks) + max(searching, sum(each.fitting for each in blocks))
+    working += max((each.afresh for each in blocks), default=0)
     return int(NODE_BYTES * len(nodes) + max(loading, working))
 
 
