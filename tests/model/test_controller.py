@@ -165,6 +165,16 @@ def test_an_overall_pace_that_is_only_heading_for_rest_is_not_yet_rest():
     assert controller.stage is Stage.FINISH
 
 
+def test_nor_is_it_when_the_last_refit_may_be_guessed():
+    explained = 1 + np.cumsum([0, *(5e-5 * pace for pace in (40, 8, 2.5, 1.2, 0.5, 0.5))])
+    controller, trained = controller_for(), 0
+    while controller.stage is Stage.TRAIN:
+        is_refit = controller.plan.refit
+        run(controller, lambda _, at=trained, still=is_refit: report(explained[at], stride=1.0 - still), 1)
+        trained += not is_refit
+    assert trained >= 5
+
+
 @pytest.mark.parametrize(("power", "verdict"), [(1.5, Verdict.CONVERGED), (0.1, Verdict.CONTINUE)])
 def test_a_groups_pace_counts_for_less_only_if_it_is_falling(power, verdict):
     growth = np.cumprod(1 + 3e-3 * (np.arange(1, 9) / 7) ** -power)

@@ -49,12 +49,13 @@ def assert_converged(finished):
     assert finished.fit() > 0.99 * best_fit()
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(20))
 def test_elastic_recovers_the_planted_factors(seed):
     finished = job(tensor(), seed=seed).run()
     assert_converged(finished)
+    assert finished.fit() > 0.995 * best_fit()
     for truth, found in zip(TRUTH[1:], finished.factors()[1:], strict=True):
-        assert cosines(truth, found).max(axis=1).min() > 0.98
+        assert cosines(truth, found).max(axis=1).min() > 0.99
         np.testing.assert_allclose(found.sum(axis=0), 1, rtol=1e-4)
 
 
@@ -130,6 +131,14 @@ def test_a_warm_start_halves_the_exchanges_that_training_alone_would_take():
     warm, alone = job(this, earlier=job(last).run().factors(), searchers=0), job(this, searchers=0)
     assert warm.run().verdict is Verdict.CONVERGED and warm.fit() > 0.999 * alone.run().fit()
     assert warm.exchanges <= alone.exchanges / 2
+
+
+def test_a_warm_start_on_the_same_patterns_takes_at_most_five_exchanges():
+    drawn = draw_counts([draw_factors(SHAPE, RANK, 3)[0], *TRUTH[1:]], 90_000, 4)
+    week = Partitioned(*drawn, SHAPE, (4, 1, 1, 1))
+    warm = job(week, earlier=job(tensor()).run().factors(), searchers=0).run()
+    assert warm.verdict is Verdict.CONVERGED and warm.fit() > 0.999 * job(week).run().fit()
+    assert warm.exchanges <= 5
 
 
 @pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
@@ -296,6 +305,19 @@ def test_the_pull_saves_exchanges_at_the_default_period(rank):
     assert held.exchanges <= loose.exchanges - 2 and held.fit() > 0.9999 * loose.fit()
 
 
+def test_a_stronger_pull_keeps_a_long_period_nearer_to_the_center():
+    """A block proposes its counts, which are noisy wherever it is. So compare with those at the center."""
+
+    def counts(pull):
+        running = job(tensor((64, 1, 1, 1)), earlier=TRUTH, searchers=0, period=100, batch=64, pull=pull)
+        return np.vstack([each.rows / each.rows.sum() for each in running._train(0)[2][1:]])
+
+    def distance(pull):
+        return np.abs(counts(pull) - counts(1e9)).sum()
+
+    assert distance(0.0) > 1.1 * distance(10.0) > 1.2 * distance(1000.0) > 0
+
+
 def test_the_pull_rises_as_the_centers_moves_shrink():
     def pull_from(earlier):
         running = job(tensor((16, 1, 1, 1)), earlier=earlier, searchers=0)
@@ -321,5 +343,5 @@ def test_a_growing_share_of_the_slices_saves_passes_and_keeps_a_pattern_that_it_
         shares.append(running.controller.plan.share)
         running.step()
     assert shares[:2] == [1 / 8, 1 / 8] and shares == sorted(shares) and shares[-2:] == [1, 1]
-    assert running.passes == pytest.approx(sum(shares), abs=0.02)
+    assert running.passes == pytest.approx(sum(shares), abs=0.02) and running.passes < running.exchanges - 2
     assert running.verdict is Verdict.CONVERGED and running.fit() > 0.9995 * whole.fit()

@@ -140,6 +140,16 @@ def test_a_search_goes_on_while_it_gains_and_never_loses_its_best(monkeypatch):
     assert standings.done and winners[0] == (None, 0)
 
 
+def test_on_the_default_budget_too_a_search_goes_on_while_it_gains_and_never_loses_its_best():
+    standings = tournament.Standings()
+    while not standings.done:
+        best = 1.1**standings.generations
+        standings, winners = judged([best] + [0.1] * 7, standings)
+        assert winners[0] == (0, None)
+        assert judged([0.9 * best] * 8, standings)[1][0] == (None, 0)
+    assert standings.generations >= 3 and standings.trials >= 20
+
+
 @pytest.mark.parametrize(("score", "kept"), [(1.0001, False), (1.004, False), (1.006, True), (1.02, True)])
 def test_an_earlier_result_stands_unless_it_is_clearly_beaten(score, kept):
     standings, winners = judged([score] + [1.0] * 7, earlier=1.0)

@@ -80,7 +80,9 @@ def test_faint_patterns_that_the_heat_melts_together_are_still_found(seed, monke
     truth = [random.gamma(2, 1, (size, 1)) * random.lognormal(0, 0.2, (size, 3)) for size in shape]
     counts = random.poisson(1e4 * np.einsum("ir,jr,kr->ijk", *truth))
     tensor = Partitioned(np.argwhere(counts), counts[counts > 0].astype(float), shape, (4, 1, 1))
-    assert Job(tensor, Settings(rank=3, seed=seed), entry_s=1e-5).run().fit() > 0.9
+    planted = [rows / rows.sum(axis=0) for rows in truth]
+    best = Job(tensor, Settings(rank=3, method="sync"), planted, entry_s=1e-5, searchers=0).run().fit()
+    assert Job(tensor, Settings(rank=3, seed=seed), entry_s=1e-5).run().fit() > 0.99 * best > 0.97
 
 
 def test_rows_that_the_same_slices_use_are_tied_and_their_counts_are_kept():
@@ -95,15 +97,16 @@ def test_rows_that_the_same_slices_use_are_tied_and_their_counts_are_kept():
     np.testing.assert_allclose(rows.spread(rows.summed(counts))[0], counts[0], rtol=1e-4)
 
 
-def test_a_search_beats_one_that_ties_no_rows_where_most_rows_are_quiet(monkeypatch):
+@pytest.mark.parametrize(("days", "gain"), [(3, 1.002), (7, 1.005)])
+def test_a_search_beats_one_that_ties_no_rows_where_most_rows_are_quiet(monkeypatch, days, gain):
     week = Neighbourhoods(20_000, 3000, seed=3)
-    draws = [week.draw(day, cohort) for day in range(7) for cohort in range(week.cohorts)]
+    draws = [week.draw(day, cohort) for day in range(days) for cohort in range(week.cohorts)]
     *coords, values = (np.concatenate([draw[name] for draw in draws]) for name in COLUMNS)
-    tensor = Partitioned(np.column_stack(coords), values, (20_000, 3000, 168, 9), (4, 1, 1, 1))
+    tensor = Partitioned(np.column_stack(coords), values, (20_000, 3000, 24 * days, 9), (4, 1, 1, 1))
 
     def fit():
         return Job(tensor, Settings(rank=24), entry_s=1e-6, searchers=6).run().fit()
 
     tied = fit()
     monkeypatch.setattr(grouping, "GROUPS", 3000)
-    assert tied > 1.005 * fit()
+    assert tied > gain * fit()
