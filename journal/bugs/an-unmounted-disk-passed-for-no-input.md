@@ -19,6 +19,9 @@ The job waits, unless the other machines see one shared folder there, so a lost 
 | All its peers hold files of their own | So it is whenever there are more machines than files |
 | The mounts in the roster | The entry is replaced by the very restart that loses the disk |
 
+**The first fix guessed where a pattern leads**, from its fixed part. Independent testing (model-run) broke that both ways: a disk behind a link in the folder was overlooked, and 600 of 900 rows were fitted, while an old
+backup disk stalled `taps-*.parquet` beside it. Now, if a machine has an empty mount point, the search is run once more and followed (`reach.py`), to see whether it looks in there.
+
 **What no fix covers.** A disk that the node has never seen and `fstab` does not name, as after wiping the node's folder; and a mount point that holds files of its own, which is what moving the data there also leaves.
 A local cluster does not look, since its user sees the same folder.
 

@@ -4,7 +4,7 @@ import pytest
 
 from elastic_cp.cluster.storage import mount_points
 from elastic_cp.cluster.storage.mount_points import MountPoints
-from elastic_cp.tensor.input import whereabouts
+from elastic_cp.tensor.input import reach, whereabouts
 
 
 @pytest.fixture
@@ -31,15 +31,12 @@ DISK = (r"/a\040disk", "xfs")
 def test_a_disk_that_was_mounted_is_missed(data, restarts):
     mount(data, DISK)
     points, disk = node(data), str(data / "a disk")
-    assert points.unmounted([str(data)]) is None
+    assert not points.unmounted([str(data)])
     mount(data)
     points = node(data) if restarts else points
-    (data / "link").symlink_to(disk)
-    for root in (data, disk, f"{disk}/week", f"{disk}/next", data / "link"):
-        assert points.unmounted([str(root)]) == disk
-    assert points.unmounted([f"{data}/other", "s3://bucket/week"]) is None
+    assert points.unmounted([str(data)]) == [disk]
     mount(data, DISK)
-    assert points.unmounted([str(data)]) is None
+    assert not points.unmounted([str(data)])
 
 
 @pytest.mark.parametrize(("options", "is_missed"), [("defaults,nofail", True), ("noauto,user", False)])
@@ -55,15 +52,34 @@ def test_a_folder_that_is_used_or_removed_stands_for_no_disk(data):
     points, file = node(data), data / "a disk" / "week" / "monday.csv"
     mount(data)
     file.touch()
-    assert points.unmounted([str(data)]) is None
+    assert not points.unmounted([str(data)])
     file.unlink()
     file.parent.rmdir()
     file.parent.parent.rmdir()
-    assert points.unmounted([str(data)]) is None
+    assert not points.unmounted([str(data)])
 
 
 def test_a_mount_that_comes_on_demand_is_not_missed(data):
     mount(data, ("", "autofs"), (DISK[0], "nfs4"))
     points = node(data)
     mount(data, ("", "autofs"))
-    assert points.unmounted([str(data)]) is None
+    assert not points.unmounted([str(data)])
+
+
+@pytest.mark.parametrize(
+    ("pattern", "name"),
+    [
+        *(
+            (each, "a disk")
+            for each in ("", "a disk/week", "a disk/next/x.csv", "a*/*.csv", "a*/x.csv", "a*")
+        ),
+        *((each, "taps/link") for each in ("taps", "taps/link/week", "taps/*", "taps/**/*.csv")),
+        *((each, None) for each in ("taps-*.csv", "*.csv", "other", "taps/*.csv", "t*/x.csv")),
+    ],
+)
+def test_it_counts_only_where_the_search_leads(data, pattern, name):
+    (data / "taps").mkdir()
+    (data / "taps" / "link").symlink_to(disk := str(data / "a disk"))
+    found = reach.leads_into(str(data / pattern), [disk], None)
+    names = [name] if pattern else ["a disk", "taps/link"]
+    assert found in [(disk, str(data / each)) if each else None for each in names]

@@ -27,18 +27,18 @@ class MountPoints:
         self._seen = set(self._saved)
         self._note(whereabouts.mounts(), self._data_folders)
 
-    def unmounted(self, roots: Sequence[str]) -> str | None:
-        """A mount point on the way to these paths, or within them, that lacks its disk. May block."""
+    def unmounted(self, roots: Sequence[str]) -> list[str]:
+        """The mount points that lack their disks. Those of `roots` are known from now on. May block."""
         mounts = whereabouts.mounts()
         real = [os.path.realpath(root) for root in roots if root.startswith("/")]
-        for point in sorted((self._note(mounts, [*self._data_folders, *real]) | _in_fstab()) - mounts.keys()):
-            if not any(is_within(root, point) or is_within(point, root) for root in real):
-                continue
-            # Within a network mount, others come and go as they are used.
-            is_on_own_disk = mounts[max(each for each in mounts if is_within(point, each))]
-            if is_on_own_disk and os.path.isdir(point) and not any(names for _, _, names in os.walk(point)):
-                return point
-        return None
+        known = self._note(mounts, [*self._data_folders, *real]) | _in_fstab()
+
+        def is_hollow(point: str) -> bool:
+            """Within a network mount, others come and go as they are used."""
+            on_own_disk = bool(mounts[max(each for each in mounts if is_within(point, each))])
+            return on_own_disk and os.path.isdir(point) and not any(names for _, _, names in os.walk(point))
+
+        return list(filter(is_hollow, sorted(known - mounts.keys())))
 
     def _note(self, mounts: dict[str, str], folders: Sequence[str]) -> set[str]:
         with self._writing:

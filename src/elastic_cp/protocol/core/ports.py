@@ -174,5 +174,5 @@ class Host:
     """Gives freed memory back to the system."""
     disk_bytes: int = 1 << 60
     """The size of the file system that holds the node's files, when the node started."""
-    unmounted: Callable[[Sequence[str]], str | None] = lambda _: None
-    """Names an empty mount point that may hide input under some paths. It blocks on the disk."""
+    unmounted: Callable[[Sequence[str]], list[str]] = lambda _: []
+    """The empty mount points that it knows, also of these paths. It blocks on the disk."""

@@ -3,7 +3,7 @@
 import contextlib
 import os
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -21,7 +21,7 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.object_listing import ListShare
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.tensor.input import access, files, reading, search, small_files, whereabouts
+from elastic_cp.tensor.input import access, files, reach, reading, search, small_files, whereabouts
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
 
 T = TypeVar("T")
@@ -84,15 +84,22 @@ class Reader:
             found = files.list_files(tuple(roots), allowed, step)
             paths = [file.path for file in found]
             folders = [root for root in roots.values() if os.path.isdir(root)]
-            unmounted = None
-            if point := self._host.unmounted([root for root in roots.values() if root not in paths]):
-                text = "its disk is not mounted (if that is gone for good, remove the empty folder)"
-                unmounted = self._trouble(access.Unreadable(point, text, is_fault=True), ())
+            unmounted = self._unmounted({each: root for each, root in roots.items() if root not in paths})
             return m.Listing(tuple(found), whereabouts.of(paths, folders, step), None, outside, unmounted)
         except InputError as error:
             if not (cause := access.unreadable_behind(error, latest)):
                 raise
             return m.Listing(trouble=self._trouble(cause, roots.values()), outside=outside)
+
+    def _unmounted(self, roots: Mapping[str, str]) -> m.Trouble | None:
+        """`roots` are by pattern."""
+        points = self._host.unmounted(list(roots.values())) if roots else []
+        for pattern in roots if points else ():
+            if found := reach.leads_into(pattern, points, self._host.data_folders):
+                text = "its disk is not mounted (if that is gone for good, remove the empty folder)"
+                trouble = self._trouble(access.Unreadable(found[0], text, is_fault=True), ())
+                return replace(trouble, path=found[1].encode(errors="backslashreplace").decode())
+        return None
 
     def _trouble(self, cause: access.Unreadable, roots: Iterable[str]) -> m.Trouble:
         def plain(text: str) -> str:
