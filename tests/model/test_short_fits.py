@@ -4,11 +4,16 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.search.samples import Sample
+from elastic_cp.model.search.searcher import make_searcher
+from elastic_cp.model.search.tournament import HEAT, Trial
+from elastic_cp.model.training.general import GeneralReplica
 from tests.model.inprocess import Job, Partitioned
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log link's first passes gain slowly")
-def test_a_log_link_that_is_stopped_after_one_pass_has_most_of_its_fit():
+@pytest.mark.parametrize("passes", [0, 1])
+def test_a_log_link_that_is_stopped_after_one_pass_has_most_of_its_fit(monkeypatch, passes):
+    """Its search is stopped after so many passes, and training after one."""
     random, drawn = np.random.default_rng(0), []
     for counts in random.poisson(20 * random.dirichlet(np.full(16, 0.02), 1000)).T:
         riders = np.repeat(np.arange(len(counts)), counts)
@@ -17,6 +22,17 @@ def test_a_log_link_that_is_stopped_after_one_pass_has_most_of_its_fit():
     tensor = Partitioned(
         *np.unique(np.hstack(drawn).T, axis=0, return_counts=True), (1000, 240, 24), (1, 1, 1)
     )
-    job = Job(tensor, Settings(rank=16, loss="poisson-log"), searchers=0, entry_s=1e-6)
-    later = Job(tensor, job.settings, searchers=0, entry_s=1e-6)
-    assert job.run(most_exchanges=1).fit() > 0.9 * later.run(most_exchanges=15).fit()
+    settings, made, train = Settings(rank=16, loss="poisson-log"), [], GeneralReplica.train
+    later = Job(tensor, settings, searchers=0, entry_s=1e-6).run(most_exchanges=15).fit()
+
+    def counted(*arguments):
+        made.append(None)
+        return train(*arguments)
+
+    monkeypatch.setattr(GeneralReplica, "train", counted)
+    sample = Sample(tensor.blocks[0], np.ones(1000, np.float32))
+    searcher = make_searcher(tensor.problem(settings), sample, sample, tensor.block_margins(0)[1:])
+    score, rows = searcher.run(Trial(0, None, HEAT[0]), None, lambda: len(made) > passes)
+    found = [None, *(each[np.argsort(order[0])] for each, order in zip(rows, tensor.rows[1:], strict=True))]
+    job = Job(tensor, settings, found, searchers=0, entry_s=1e-6)
+    assert np.isfinite(score) and job.run(most_exchanges=1).fit() > 0.9 * later

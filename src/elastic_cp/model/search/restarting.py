@@ -3,6 +3,8 @@
 At a low rank some starts lead to a poor optimum, which a few passes over a few slices show. On some tensors
 most do, and a start that is pruned back from a higher rank does not. On others pruning loses more than a
 short fit regains, so trials of both kinds compete. All train on the same slices, so their losses compare.
+On a sparse tensor a random start takes tens of passes to find the patterns that a Poisson trial finds at
+once, so the first trials begin from one instead.
 
 A trial that is stopped drops the pass under way and is not gauged, since either can take many seconds.
 """
@@ -15,13 +17,16 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, run_of_slices
 from elastic_cp.model.exchange import Plan
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search import sparing
+from elastic_cp.model.search.annealing import AnnealingSearcher
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample, wanted_entries
 from elastic_cp.model.search.tournament import DECLINED, Trial
 from elastic_cp.model.solvers.arithmetic import moment
 from elastic_cp.model.solvers.cells import MOST_RANK
 from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
+from elastic_cp.model.solvers.steps import are_listed
 from elastic_cp.model.training.center import initial_rows
 from elastic_cp.model.training.general import GeneralReplica
 
@@ -35,6 +40,8 @@ WIDE_FITS = 2
 """Of that start. After one, the pooled steps have often not yet found the weaker patterns."""
 GENERATIONS = 2
 """Later ones would have nothing to learn from the earlier, so their trials pass."""
+FLOOR = 0.05
+"""Of a Poisson pattern's mean entry. Its logarithm is taken to level off below that."""
 UNGAUGED = -1e200
 """Over its whole passes, the score of a stopped trial: below any gain, and the higher the further it came."""
 
@@ -46,6 +53,9 @@ class _Stopped(Exception):
 class RestartingSearcher:
     def __init__(self, problem: Problem, training: Sample, common: Sample, margins: list[Array]) -> None:
         """`margins` are those of the modes other than the slice mode, over the whole tensor."""
+        # Few components are all spent on the margins.
+        is_sparse = not are_listed(problem.shape, problem.totals.nnz)
+        self._follows_poisson = is_sparse and problem.settings.rank > len(problem.shape)
         validation = common.block
         entries = wanted_entries(sum(other_sizes(validation)), problem.settings.rank, *ENTRIES)
         count = max(slices_holding(validation, 0, entries), SLICES_PER_COMPONENT * problem.settings.rank)
@@ -70,15 +80,34 @@ class RestartingSearcher:
         if parent and trial.generation >= GENERATIONS:
             return -math.inf, parent
         random = np.random.default_rng(trial.seed)
+        head_start = 0
         if trial.heat and trial.grouped:
             factors = self._pruned_start(random, stopped)
+        elif trial.heat and not trial.generation and self._follows_poisson and not stopped():
+            factors, head_start = self._first_rows(self._problem, self._of_poisson(trial, stopped), random), 1
         else:
             factors = self._first_rows(self._problem, None if trial.heat else parent, random)
-        gain, factors = self._fitted(self._problem, factors, stopped)
+        gain, factors = self._fitted(self._problem, factors, stopped, head_start)
         if not trial.heat and -math.inf < gain <= UNGAUGED / len(STEPS):
             gain = DECLINED  # Nothing has then been shown to beat the earlier result.
         del factors[self._block.slice_mode]
         return gain, [rows / (np.linalg.norm(rows, axis=0) + np.float32(1e-30)) for rows in factors]
+
+    def _of_poisson(self, trial: Trial, stopped: Callable[[], bool]) -> list[Array]:
+        """Shared rows: a component for each slice's level, and one that is large where each pattern is."""
+        problem, own = self._problem, self._block.slice_mode
+        problem = replace(
+            problem,
+            settings=replace(problem.settings, loss="poisson", rank=problem.settings.rank - 1, ridge=0.0),
+            epsilon=loss_named("poisson").epsilon_for(problem.shape, problem.totals),
+        )
+        sample = Sample(self._block, np.ones(self._block.sizes[own], np.float32))
+        searcher = AnnealingSearcher(problem, sample, sample, self._margins[:own] + self._margins[own + 1 :])
+        shared = [
+            np.column_stack([np.ones(len(rows)), np.log1p(rows * (len(rows) / FLOOR))])
+            for rows in searcher.run(trial, None, stopped)[1]
+        ]
+        return [(rows / (np.linalg.norm(rows, axis=0) + 1e-30)).astype(np.float32) for rows in shared]
 
     def _pruned_start(self, random: np.random.Generator, stopped: Callable[[], bool]) -> list[Array]:
         settings = self._problem.settings
@@ -94,8 +123,10 @@ class RestartingSearcher:
         return [rows @ mixture.astype(np.float32) for rows, mixture in pairs]
 
     def _fitted(
-        self, problem: Problem, factors: list[Array], stopped: Callable[[], bool]
+        self, problem: Problem, factors: list[Array], stopped: Callable[[], bool], head_start: int = 0
     ) -> tuple[float, list[Array]]:
+        """`head_start` is the passes that the first rows count for."""
+
         def check() -> None:
             if stopped():
                 raise _Stopped
@@ -107,7 +138,7 @@ class RestartingSearcher:
                 check()
                 proposals, report = replica.train(plan, factors, bool)
             except _Stopped:
-                return UNGAUGED / passes if passes else DECLINED, factors
+                return UNGAUGED / (passes + head_start) if passes + head_start else DECLINED, factors
             if not report.finite:
                 return -math.inf, factors
             factors = [
