@@ -7,13 +7,16 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.searcher import make_searcher
 from elastic_cp.model.search.tournament import HEAT, Trial
+from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.general import GeneralReplica
 from tests.model.inprocess import Job, Partitioned
 
+SLOW_REFIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slice's row needs many rounds")
 
-@pytest.mark.parametrize("passes", [0, 1])
-def test_a_log_link_that_is_stopped_after_one_pass_has_most_of_its_fit(monkeypatch, passes):
-    """Its search is stopped after so many passes, and training after one."""
+
+@pytest.mark.parametrize(("passes", "rounds"), [(0, 8), (1, 8), pytest.param(1, 1, marks=SLOW_REFIT)])
+def test_a_log_link_that_is_stopped_after_one_pass_has_most_of_its_fit(monkeypatch, passes, rounds):
+    """Its search is stopped after so many passes, each refit after so many rounds, and training at once."""
     random, drawn = np.random.default_rng(0), []
     for counts in random.poisson(20 * random.dirichlet(np.full(16, 0.02), 1000)).T:
         riders = np.repeat(np.arange(len(counts)), counts)
@@ -34,5 +37,6 @@ def test_a_log_link_that_is_stopped_after_one_pass_has_most_of_its_fit(monkeypat
     searcher = make_searcher(tensor.problem(settings), sample, sample, tensor.block_margins(0)[1:])
     score, rows = searcher.run(Trial(0, None, HEAT[0]), None, lambda: len(made) > passes)
     found = [None, *(each[np.argsort(order[0])] for each, order in zip(rows, tensor.rows[1:], strict=True))]
+    monkeypatch.setattr(Budget, "rounds", lambda _, efforts: iter(efforts[:rounds]))
     job = Job(tensor, settings, found, searchers=0, entry_s=1e-6)
     assert np.isfinite(score) and job.run(most_exchanges=1).fit() > 0.9 * later
