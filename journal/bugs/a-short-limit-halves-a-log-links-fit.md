@@ -5,8 +5,29 @@ Cases: fits-20
 
 Found by independent testing of the fits (model-run): 0.278 after 5 s, and 0.552 after 40 s. The manual said that a limit loses little. The result does say that it has not converged.
 
-**Cause.** The search hands a log link only a start, and its passes are costly and gain slowly. On 1,000 riders one exchange gives 0.16, and 15 give 0.56.
+There are two causes. The first is mended, and the case still gives 0.229 against 0.559.
 
-No fix was tried. It needs a better start, such as one from a Poisson fit, or faster passes.
+**The shared rows started at random,** and passes find the patterns slowly. On a sparse tensor the first plain trials now start from a Poisson trial of one rank less, which takes about 0.1 s on 12,000 riders.
+One component is constant, and each other is `log(1 + entry / floor)` of a pattern. On 1,000 riders at rank 16, with full refits:
 
-**Test,** expected to fail: `tests/model/test_short_fits.py`, which counts exchanges in place of seconds.
+| Start | Stopped after 1 exchange | 3 | 15 |
+|---|---|---|---|
+| Random | 0.16 | 0.33 | 0.56 |
+| Poisson, floor 0.05 of the mean entry (chosen) | 0.56 | 0.57 | 0.60 |
+| Poisson, floor 0.3 | 0.54 | 0.56 | 0.60 |
+| Poisson, floor 0.05, with two more components for the margins | 0.53 | 0.55 | 0.59 |
+
+On five other small tensors under both log links, after a whole search and 30 exchanges at most, it ended the same in six fits and 0.7 to 2.8% higher in four. The suite's log links are all dense, and do not take this start.
+
+**The long mode's rows need many rounds,** and the quarter of the limit that the search leaves is one or two. With good shared rows, on 12,000 riders at rank 32:
+
+| Rounds | 1 | 2 | 3 | 5 |
+|---|---|---|---|---|
+| As it is: half steps | 0.19 | 0.25 | 0.32 | 0.41 |
+| Whole steps | 0.19 | 0.29 | 0.38 | |
+| Whole steps, 8 conjugate gradients in place of 3 | 0.12 | 0.24 | 0.32 | |
+
+Neither comes near 0.5, so neither was kept. Left to try: start each slice from its Poisson shares in place of a level row, and give a log link's search a quarter of the limit in place of three.
+
+**Test.** `tests/model/test_short_fits.py` counts passes and rounds in place of seconds. Its case of one round is expected to fail.
+It ran no search before, so that no better start could have passed it. It now stops one after at most a pass, and has the same tensor and bound.
