@@ -12,6 +12,8 @@ Cases: none; the list of promises had it as a contradiction
 **Fix.** `forget` refuses if such a list has a file that only this machine had, and that no running machine has now. It names the file and the job. `--lose-input` goes ahead, since a dead machine must not block its folder for ever.
 Refusing later jobs instead would have needed a list of lost files in the ledger, and a way to clear it.
 
+The lists of a job's earlier runs count too. The first fix read only the latest, which a restarted job does not have while it waits for that very machine.
+
 Files that no kept job has listed are known to nobody. For them, `forget` is the operator's word.
 
 **Test.** `tests/simulation/test_forgetting.py`.

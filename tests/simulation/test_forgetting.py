@@ -33,3 +33,19 @@ def test_a_machine_with_the_only_copy_of_a_file_is_forgotten_only_knowingly(way_
             place.start()
 
     play(story, World(0, 7))
+
+
+def test_a_restart_does_not_hide_what_the_job_had_listed():
+    async def story(world):
+        gone = followers(world)[0]
+        world.input_holders = [[gone.machine], *[[world.leader.machine]] * 3]
+        job = await users.submit(world, exchanges=40)
+        await users.until(world, lambda: world.records[job].version)
+        gone.kill()
+        await world.control.restart(job)
+        await users.until(world, lambda: "may hold input" in (world.records[job].reason or ""))
+        with pytest.raises(InputError, match=r"day-0\.parquet"):
+            await forget(world.control, gone.machine)
+        gone.start()
+
+    play(story, World(0, 4))

@@ -51,8 +51,9 @@ async def _only_on(control: Control, name: str) -> dict[str, str]:
         return {}
     lost = {}
     for record in (await control.registry.readable_jobs())[0].values():
-        if not record.deleted and (inputs := await control.inputs(record)):
-            for source in inputs.sources:
+        for run in () if record.deleted else range(record.run + 1):  # A restart may be waiting to list.
+            inputs = await control.inputs(replace(record, run=run))
+            for source in inputs.sources if inputs else ():
                 machines = set(source.machines or ())
                 if machines & leaving and not machines & staying:
                     lost[source.file.path] = record.id
