@@ -4,6 +4,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 Today's are in [docs/](../README.md#documentation), and the alternatives that lost are in `experiments/`.
 
 [bugs/](bugs/README.md) has one file for each bug, and [checking-the-fixes](checking-the-fixes.md) what independent testers made of the fixes.
+[contradictions](contradictions.md), [loosened-cluster-checks](loosened-cluster-checks.md) and [loosened-model-checks](loosened-model-checks.md) go through the promises and tests that had been weakened.
 
 ## Finding and training the model
 
@@ -110,6 +111,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [export](export.md) | Fewer bytes through one client | Stands |
 | [late-requests](late-requests.md) | Results that no late request can harm | Stands |
 | [anomalies-against-the-earlier-input](anomalies-against-the-earlier-input.md) | Telling a change from the model's error | Stands |
+| [closures](closures.md) | Finding a closure that repeats | Stands |
 | [object-storage](object-storage.md) | A whole result without a rename | Stands |
 | [verifying-at-full-size](verifying-at-full-size.md) | A second opinion on 3 billion nonzeros | Stands |
 
