@@ -5,7 +5,7 @@ import pytest
 
 from elastic_cp import libraries
 from elastic_cp.model.control.controller import Controller
-from elastic_cp.model.exchange import Plan
+from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import samples
 from elastic_cp.model.search.searcher import make_searcher
@@ -15,10 +15,10 @@ from elastic_cp.model.solvers.pool import Pool
 from tests.model.inprocess import Job, Partitioned
 
 
-def tensor(shape=(300, 20, 10), rows=5000):
+def tensor(shape=(300, 20, 10), rows=5000, grid=(1, 1, 1)):
     random = np.random.default_rng(0)
     coords = np.column_stack([random.integers(size, size=rows) for size in shape])
-    return Partitioned(*np.unique(coords, axis=0, return_counts=True), shape, (1, 1, 1))
+    return Partitioned(*np.unique(coords, axis=0, return_counts=True), shape, grid)
 
 
 @pytest.mark.parametrize("loss", ["poisson", "gaussian"])
@@ -84,3 +84,11 @@ def test_a_log_links_pass_does_not_work_through_every_label_for_each_pool(monkey
     monkeypatch.setattr(libraries, "aligned_zeros", lambda *shape: sizes.append(shape[0]) or zeros(*shape))
     job.replicas[0].train(Plan(gauge=False), job.read(0), bool)
     assert len(samplers) == 1 and 0 < sizes.count(10_000) < 100
+
+
+@pytest.mark.parametrize("loss", ["poisson", "gaussian", "huber", "beta", "poisson-log"])
+def test_the_starting_steps_on_a_replicated_long_mode_end_when_the_time_is_up(loss):
+    job = Job(tensor(grid=(2, 2, 1)), Settings(rank=4, loss=loss), searchers=0, entry_s=1e-6)
+    job.controller.keep_to(5.0, 0.0, 0.0)
+    assert job.run().verdict is Verdict.STOPPED and not job.setbacks
+    assert job.exchanges == 2 and np.isfinite(job.fit())

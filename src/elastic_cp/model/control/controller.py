@@ -140,7 +140,8 @@ class Controller:
         if not tally.finite:
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
-        self._stopping |= self._is_out_of_time(tally, now)
+        is_out_of_time = self._is_out_of_time(tally, now)
+        self._stopping |= is_out_of_time
         if done.final and done.gauge:
             self._gauges.record(tally, gauged=True)
             self._memory.guessed = False
@@ -152,7 +153,7 @@ class Controller:
         self._quorum.close({block: entries for block, (entries, _) in tally.work.items()}, now)
         if self.stage is Stage.START:
             self._memory.started += 1
-            if self._memory.started >= _starting_steps(self._problem):
+            if is_out_of_time or self._memory.started >= _starting_steps(self._problem):
                 self._memory.stage = Stage.TRAIN
         elif self.stage is Stage.TRAIN and not done.refit:
             self._gauges.record(tally, done.gauge)
