@@ -11,6 +11,7 @@ from botocore.exceptions import ClientError
 
 from elastic_cp import ElasticError, objects
 from elastic_cp.client.results import layout, remote
+from elastic_cp.protocol.access import drafts
 from tests.cli.buckets import loopback_bucket
 from tests.cli.test_object_storage import READS, is_visible, publish, published
 
@@ -141,3 +142,14 @@ def test_a_late_delete_is_harmless_on_a_server_that_ignores_conditions(bucket, m
     for url in deletes:
         ask("delete_object", url)
     assert published(bucket, "unconditional") == "new"
+
+
+def test_no_late_request_opens_an_export_again(bucket):
+    """A node that woke then would send its rows to an upload that nobody aborts."""
+    sent = []
+    with before_each_write(lambda _, key, send: sent.append((key, send))):
+        publish("s3://lake/ended", "ended", 1)
+    assert (openings := [(key, send) for key, send in sent if key.endswith(f"/{drafts.OPEN}")])
+    for key, send in openings:
+        send()
+        assert not objects.is_object(f"s3://lake/{key}")

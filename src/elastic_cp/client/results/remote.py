@@ -86,8 +86,7 @@ def _opened(url: str, series: str) -> Iterator[tuple[Path, str]]:
         scratch.Janitor(hidden := hidden_prefix(url, folder), by=__name__) as janitor,
     ):
         try:
-            opening = drafts.Opening(series, scratch.whereabouts(folder))
-            objects.put(f"{hidden}/{drafts.OPEN}", msgspec.json.encode(opening))
+            drafts.open_once(hidden, drafts.Opening(series, scratch.whereabouts(folder)))
             yield folder, hidden
         finally:
             if janitor.is_ours:

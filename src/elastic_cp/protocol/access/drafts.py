@@ -77,6 +77,17 @@ def begin(url: str, name: str) -> Draft:
     return Draft(name, objects.ask("create_multipart_upload", target)["UploadId"])
 
 
+def open_once(hidden: str, what: Opening) -> None:
+    """By a draft too, since a plain PUT that landed late would open an export that is over."""
+    (url, _, name), data = hidden.rpartition("/"), msgspec.json.encode(what)
+    draft = begin(url, f"{name}/{OPEN}")
+    objects.put(note := f"{hidden}/{NOTES}/{secrets.token_hex(8)}", msgspec.json.encode(draft))
+    with objects.repeating_while(lambda: read(note)):
+        draft.filled(url, data).complete(url, data)
+    with contextlib.suppress(OSError):  # It goes with the hidden prefix otherwise.
+        objects.delete(note)
+
+
 def opening(hidden: str) -> Opening:
     """Raises FileNotFoundError if the export is over, or this process's settings lead to another server."""
     return msgspec.json.decode(objects.get(f"{hidden}/{OPEN}"), type=Opening)
