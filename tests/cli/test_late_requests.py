@@ -149,7 +149,8 @@ def test_no_late_request_opens_an_export_again(bucket):
     sent = []
     with before_each_write(lambda _, key, send: sent.append((key, send))):
         publish("s3://lake/ended", "ended", 1)
-    assert (openings := [(key, send) for key, send in sent if key.endswith(f"/{drafts.OPEN}")])
+    openings = [(key, send) for key, send in sent if key.endswith(f"/{drafts.OPEN}")]
+    assert openings
     for key, send in openings:
         send()
         assert not objects.is_object(f"s3://lake/{key}")
