@@ -2,6 +2,7 @@
 
 import uuid
 from collections import Counter
+from contextlib import suppress
 from datetime import datetime, timedelta
 
 import pytest
@@ -138,3 +139,10 @@ def test_slots_that_are_shared_are_found_beside_a_trips_id_and_a_row_number(tmp_
         )
     with pytest.raises(InputError, match=TWICE):
         look(tmp_path, modes=["card", "station", "time:hour-of-week"])
+
+
+@pytest.mark.xfail(strict=True, reason="such a cell is as like a remark of two lines as two rows")
+def test_a_stray_quote_before_a_comma_loses_no_row_whose_label_differs_in_kind(tmp_path):
+    text = 'card,stop,note\n1,Mill,ok\n2,Mill,"late, again\n3,Pier 9,36"\n4,Mill,ok\n'
+    with suppress(InputError):
+        assert len(read(write(tmp_path / "a.csv", text), modes=["card", "stop"]).rows) == 4
