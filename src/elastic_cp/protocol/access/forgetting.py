@@ -53,10 +53,9 @@ async def _only_on(control: Control, name: str) -> dict[str, str]:
     for record in (await control.registry.readable_jobs())[0].values():
         for run in () if record.deleted else range(record.run + 1):  # A restart may be waiting to list.
             inputs = await control.inputs(replace(record, run=run))
-            for source in inputs.sources if inputs else ():
-                machines = set(source.machines or ())
+            for machines, paths in inputs.by_holders().items() if inputs else ():
                 if machines & leaving and not machines & staying:
-                    lost[source.file.path] = record.id
+                    lost |= dict.fromkeys(paths, record.id)
     if lost:
         found = await finding.take_census(control, nodes, ListInputs(tuple(lost), only_allowed=True))
         for source in found.sources:

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from elastic_cp import objects
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Problem, Settings
 from elastic_cp.model.search.continuing import Earlier
@@ -117,8 +118,17 @@ class Inputs(msgspec.Struct, frozen=True):
 
     sources: tuple[Source, ...]
     schema: Schema
-    without: tuple[str, ...] = ()
-    """The machines that did not see the files which are recorded as being on all."""
+    seen_on: tuple[str, ...] = ()
+    """What "all" were, for files that are recorded as being on all. Later machines may lack them."""
+
+    def by_holders(self) -> dict[frozenset[str], list[str]]:
+        """The paths that lay on machines, by the machines that are known to have had them."""
+        paths, everywhere = dict[frozenset[str], list[str]](), frozenset(self.seen_on)
+        for source in self.sources:
+            if not (source.upload or objects.is_url(source.file.path)):
+                holders = frozenset(source.machines) if source.machines else everywhere
+                paths.setdefault(holders, []).append(source.file.path)
+        return paths
 
 
 class Layout(msgspec.Struct, frozen=True, kw_only=True):

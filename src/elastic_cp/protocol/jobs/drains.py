@@ -71,10 +71,7 @@ class Drains:
         self._inputs = {key: places for key, places in self._inputs.items() if key in reading}
         for key, record in reading.items():
             if key not in self._inputs and (inputs := await self._cluster.registry.inputs(record)):
-                self._inputs[key] = {frozenset(s.machines): s.name for s in inputs.sources if s.machines}
-                if inputs.without:
-                    having = frozenset(node.machine for node in self._members.known()) - {*inputs.without}
-                    self._inputs[key][having] = inputs.sources[0].name
+                self._inputs[key] = {machines: paths[-1] for machines, paths in inputs.by_holders().items()}
 
     def closed_to(self, record: JobRecord) -> Closed:
         serial = self._members.drain_serial

@@ -28,6 +28,7 @@ async def fixed_inputs(view: View) -> Inputs:
             raise Superseded
         return inputs
     hung_reads.note_reported(view)
+    machines = {node.machine for node in view.cluster.members.alive()}
     sources = [Source(upload.file, upload=upload) for upload in record.uploads] or _as_submitted(
         view, await _list(view)
     )
@@ -46,8 +47,10 @@ async def fixed_inputs(view: View) -> Inputs:
             f"the warm start has the modes {', '.join(record.warm_start.modes)}, "
             f"but the input has {', '.join(names)}"
         )
-    without = () if sources[0].machines else sorted(view.blind.machines.get(sources[0].name, ()))
-    return await registry.fix_inputs(record, Inputs(tuple(sources), schema, tuple(without)))
+    without = {name for s in sources if not s.machines for name in view.blind.machines.get(s.name, ())}
+    return await registry.fix_inputs(
+        record, Inputs(tuple(sources), schema, tuple(sorted(machines - without)))
+    )
 
 
 def is_at_hand(view: View, source: Source) -> bool:
