@@ -16,3 +16,12 @@ same kinds of mounts at their start, they reach it by a link or a later mount, a
 **Test.** `a_servers_folder_is_not_shared_with_a_machine_that_had_its_own_disk_there` in `tests/simulation/test_census.py`.
 
 **Cost.** New jobs wait while the file server's own node is down, and for a machine that is down and had started without its mount.
+
+**That fix had two holes**, which a second independent test (model-run) found. In both, a job converged on 1,838 of 3,676 rows.
+One sharer that got its mount after its node had started had the absent machine's table, which was enough to excuse that machine. And over eight mounts are summed up as one, which kept only the machine's own, so all tables looked alike.
+
+Now each listing carries the machine's mounts as they are, and the sum keeps a hash of where the servers' folders are. If any sharer shows a server's mount, the absent machine must have had the same.
+Only where all reach the server by a link that leaves the data folders does the table still show nothing.
+Tests: `tests/tensor/test_own_disks_among_servers.py`, and `a_server_that_all_others_mounted_after_their_start...` in `test_census.py`.
+
+**Its cost.** Where nodes start before their mounts, new jobs wait for any machine that is down. So they do where machines have over eight mounts in the data folders, and not all the same.

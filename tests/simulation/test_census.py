@@ -82,3 +82,9 @@ def test_a_disk_that_is_not_mounted_is_waited_for_unless_the_others_share_it(wai
     assert waited_for(ON_A_SERVER, lacks("/data/week/late")) == ["m3"]
     assert waited_for(ON_A_SERVER, lacks("/data")) == []
     assert waited_for(ON_A_DISK, {"m2": Listing()} | lacks("/data"), FILE.path) == []
+
+
+@pytest.mark.parametrize("others", NO_LIST)
+def test_a_server_that_all_others_mounted_after_their_start_is_not_shared_either(waited_for, others):
+    assert waited_for(replace(ON_A_SERVER, disks=(("/data", ""),)), others, boot="b") == ["m3"]
+    assert waited_for(replace(ON_A_SERVER, disks=(("/", "own"),)), others, boot="b") == []  # By a link.

@@ -58,7 +58,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         on_ledger_host=plan.on_ledger_host,
         killed_for_memory=plan.killed_for_memory,
         home=f"{plan.advertise} {plan.first_port} {Path(plan.data_dir).parent.resolve()}",
-        disks=whereabouts.disks_of([each for each in config.data_folders or () if each.startswith("/")]),
+        disks=_disks(config),
     )
     disk.claim(Path(me.data_dir), me)
     log_to(Path(me.data_dir, "node.log"))
@@ -74,6 +74,10 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
                 await node.run()
 
     uvloop.run(main())
+
+
+def _disks(config: ClusterConfig) -> whereabouts.Disks:
+    return whereabouts.disks_of([each for each in config.data_folders or () if each.startswith("/")])
 
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:
@@ -92,5 +96,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
     if config.is_local:  # Its user sees the same folders.
         return host
     return dataclasses.replace(
-        host, unmounted=MountPoints(Path(me.data_dir), config.data_folders or ()).unmounted
+        host,
+        unmounted=MountPoints(Path(me.data_dir), config.data_folders or ()).unmounted,
+        disks=lambda: _disks(config),
     )

@@ -176,3 +176,5 @@ class Host:
     """The size of the file system that holds the node's files, when the node started."""
     unmounted: Callable[[Sequence[str]], list[str]] = lambda _: []
     """The empty mount points that it knows, also of these paths. It blocks on the disk."""
+    disks: Callable[[], tuple[tuple[str, str], ...]] = tuple
+    """As in `Member`, but as they are now."""

@@ -89,7 +89,8 @@ def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequenc
             return True
         if bare:
             return False
-        if sharers := [disks.get(name, ()) for name, each in listings.items() if not each.whereabouts.disk]:
+        served = {name: each for name, each in listings.items() if not each.whereabouts.disk}
+        if sharers := [each.disks or disks.get(name, ()) for name, each in served.items()]:
             return not whereabouts.has_a_disk_instead(disks.get(machine, ()), sharers, open_ended)
         return any(
             whereabouts.have_same_disks(disks.get(machine, ()), disks.get(other, ()), open_ended)

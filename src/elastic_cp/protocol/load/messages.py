@@ -44,6 +44,8 @@ class Listing(msgspec.Struct, frozen=True):
     """The patterns that were passed over."""
     unmounted: Trouble | None = None
     """Beside the files, a disk is missing that may have more."""
+    disks: tuple[tuple[str, str], ...] = ()
+    """As in `Member`, but as they are now."""
 
 
 class ListInputs(Request[Listing], frozen=True):

@@ -85,7 +85,8 @@ class Reader:
             paths = [file.path for file in found]
             folders = [root for root in roots.values() if os.path.isdir(root)]
             unmounted = self._unmounted({each: root for each, root in roots.items() if root not in paths})
-            return m.Listing(tuple(found), whereabouts.of(paths, folders, step), None, outside, unmounted)
+            place = whereabouts.of(paths, folders, step)
+            return m.Listing(tuple(found), place, None, outside, unmounted, self._host.disks())
         except InputError as error:
             if not (cause := access.unreadable_behind(error, latest)):
                 raise

@@ -19,6 +19,8 @@ from elastic_cp.tensor.input.access import is_within, readable
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _MOUNTS = Path("/proc/self/mountinfo")
 _MOST_DISKS = 8
+"""More are summed up as one: a hash of the machine's own, `_AND` one of where it has servers' folders."""
+_AND = "+"
 _ONE_COMPUTERS = resources.DISK_FILE_SYSTEMS + resources.MEMORY_FILE_SYSTEMS
 
 Disks = tuple[tuple[str, str], ...]
@@ -65,8 +67,10 @@ def mounts() -> dict[str, str]:
 def disks_of(folders: Sequence[str]) -> Disks:
     """For a node to leave behind, so that it can be asked while the node is away."""
     disks = holding(tuple(mounts().items()), folders)
-    own = [disk for disk in disks if disk[1]]
-    return disks if len(disks) <= _MOST_DISKS else (("/", _hash(own) if own else ""),)
+    if len(disks) <= _MOST_DISKS:
+        return disks
+    own, shared = [disk for disk in disks if disk[1]], [point for point, disk in disks if not disk]
+    return (("/", (_hash(own) + f"{_AND}{_hash(shared)}" * bool(shared)) * bool(own)),)
 
 
 def have_same_disks(one: Disks, other: Disks, patterns: Sequence[str]) -> bool:
@@ -77,13 +81,17 @@ def have_same_disks(one: Disks, other: Disks, patterns: Sequence[str]) -> bool:
 def has_a_disk_instead(one: Disks, sharers: Iterable[Disks], patterns: Sequence[str]) -> bool:
     """Whether a machine has a disk of its own where the `sharers` see a server's files.
 
-    They may have reached the server by a link or a later mount. Then the same mounts as theirs show nothing.
+    They may have reached the server by a link. Then the same mounts as theirs show nothing.
+    But if even one of them has a server's mount, a machine without the same cannot count as sharing.
     """
 
-    def kinds(disks: Disks) -> dict[str, bool]:
-        return {point: bool(disk) for point, disk in _reached(disks, patterns)}
+    def kinds(disks: Disks) -> dict[str, tuple[bool, str]]:
+        return {point: (bool(disk), disk.partition(_AND)[2]) for point, disk in _reached(disks, patterns)}
 
-    return any(kinds(one).values()) and kinds(one) not in map(kinds, sharers)
+    mine, theirs = kinds(one), list(map(kinds, sharers))
+    with_servers = [each for each in theirs if any(summed or not own for own, summed in each.values())]
+    is_alike = all(each == mine for each in with_servers) if with_servers else mine in theirs
+    return any(own for own, _ in mine.values()) and not is_alike
 
 
 def _reached(disks: Disks, patterns: Sequence[str]) -> Disks:
