@@ -36,6 +36,7 @@ from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse
 from elastic_cp.protocol.search import messages as search
 from elastic_cp.protocol.search.searcher import Searches, Searching
 from elastic_cp.protocol.storage import messages as storage
+from elastic_cp.protocol.storage.pieces import Pieces
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.storage.sweeping import Retentions
 from elastic_cp.protocol.train import messages as train
@@ -117,6 +118,7 @@ class Roles:
             train.Serve: (serving.serve, ()),
             train.Work: (working.work, ("block",)),
             train.SaveShards: (serving.save, ("step", "attempt")),
+            train.WeighShards: (serving.weigh, ("step",)),
             train.ScoreBlock: (working.score, ("step", "block")),
             train.CrossValidate: (working.cross_validate, ("step", "block")),
             train.FitAfresh: (functools.partial(gather_and_fit, session), ("block",)),
@@ -172,6 +174,7 @@ class Node:
             GetRoom: self._room,
             train.StageAndRead: self._stage_and_read,
             storage.Put: self._store.put,
+            storage.PutPiece: Pieces(self._store, host.me).put,
             storage.Get: self._store.get,
             storage.Copy: self._store.copy,
             storage.AwaitCopies: self._store.await_copies,

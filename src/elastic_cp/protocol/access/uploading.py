@@ -14,6 +14,7 @@ from elastic_cp.protocol.core.records import Folder, Stored, Upload, WarmStart
 from elastic_cp.protocol.core.tasks import Scope, first, now
 from elastic_cp.protocol.jobs.messages import NodeStatus
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S, RollCall
+from elastic_cp.protocol.storage import pieces
 from elastic_cp.protocol.storage.messages import Keeper, Put
 from elastic_cp.protocol.storage.store import SAVED_AT_COPIES, replicate
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -55,10 +56,11 @@ class Uploader:
         checksum = packing.checksum(data)
         if not await self._presumed_alive() and not self._sent_any:
             raise ElasticError("no node of the cluster is running")
+        having: list[Member] = []
         while True:
             no_room: set[str] = set()
             try:
-                holders = await self._put(name, checksum, data, turn, no_room)
+                holders = await self._put(name, checksum, data, turn, no_room, having)
             except Refused as refusal:
                 give_up_at, turn = min(give_up_at, now() + ABSENCE_S), turn + 1
                 others = {node.member.machine for node in self._nodes if not node.drained} - no_room
@@ -73,13 +75,15 @@ class Uploader:
             await self._presumed_alive()
 
     async def _put(
-        self, name: str, checksum: int, data: Array, turn: int, no_room: set[str]
+        self, name: str, checksum: int, data: Array, turn: int, no_room: set[str], having: list[Member]
     ) -> tuple[str, ...]:
-        """One try, with the nodes that run now. Notes the machines whose disks refuse."""
+        """One try, with the nodes that run now. Notes the machines without room, and who has the file."""
         roll_call, scope = RollCall(self._presumed_alive), Scope()
         chosen = [self._rota[turn % len(self._rota)]] if self._rota else []
         chosen += [keeper for member in chosen for keeper in self._keepers[member.id]]
-        machines = {member.id: member.machine for member in chosen}
+        done = {member.machine: member for member in having if member in self._rota}
+        chosen = [*done.values(), *(member for member in chosen if member.machine not in done)]
+        members = {member.id: member for member in chosen}
 
         async def give_up_on(keeper: Keeper) -> None:
             """A slow link may take any time. A dead path and a hung disk each end the call themselves."""
@@ -87,13 +91,16 @@ class Uploader:
             raise Unreachable("no answer")
 
         async def put(keeper: Keeper) -> None:
+            if members[keeper.id] in having:
+                return
             request = Put(keeper.incarnation, name, checksum, data)
             try:
-                await first(self._network.call(keeper.address, request), give_up_on(keeper))
+                await first(pieces.send(self._network, keeper.address, request), give_up_on(keeper))
             except Refused as refusal:
                 if refusal.code == "disk":
-                    no_room.add(machines[keeper.id])
+                    no_room.add(members[keeper.id].machine)
                 raise
+            having.append(members[keeper.id])
 
         try:
             return await replicate(put, list(map(Keeper.of, chosen)), SAVED_AT_COPIES, scope)

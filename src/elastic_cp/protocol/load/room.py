@@ -3,7 +3,7 @@
 import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
@@ -71,14 +71,15 @@ def check_room(
         )
 
 
-def check_refusal(view: View, layout: Layout) -> None:
-    """The disks have refused a version. Ends a job for which even empty ones would be too small."""
+async def check_refusal(view: View, layout: Layout, weigh: Callable[[], Awaitable[int]]) -> None:
+    """The disks have refused a version. Ends a job for which even empty ones would be too small.
+
+    `weigh` gives the stored size of that version, for a job that has saved none.
+    """
     record = view.writer.record
     kept = sum(_stored_bytes(final) for final in record.finals.values())
-    if record.latest:
-        _require_disks(view, kept + _at_once(view) * _stored_bytes(record.latest), layout.memory)
-    else:
-        _require_disks(view, kept + needs.version_bytes(layout.problem.shape, record.rank), layout.memory)
+    a_version = _stored_bytes(record.latest) if record.latest else await weigh()
+    _require_disks(view, kept + _at_once(view) * a_version, layout.memory)
 
 
 def _stored_bytes(manifest: Manifest) -> int:

@@ -58,6 +58,18 @@ class Put(Request[None], frozen=True):
     data: np.ndarray
 
 
+class PutPiece(Request[int], frozen=True):
+    """Answered with how many of the file's bytes the node has. If that is all, the file is durable."""
+
+    incarnation: str
+    name: str
+    checksum: int
+    size: int
+    """These two are the whole file's."""
+    offset: int
+    data: np.ndarray
+
+
 class Get(Request[np.ndarray], frozen=True):
     name: str
     checksum: int

@@ -160,6 +160,16 @@ class SaveShards(Request[SavedShards], frozen=True):
         return total
 
 
+class WeighShards(Request[int], frozen=True):
+    """The bytes that one copy of the node's pinned shards takes on a disk."""
+
+    epoch: Epoch
+    step: int
+
+    def add(self, replies: Sequence[int]) -> int:
+        return sum(replies)
+
+
 class ScoreBlock(Request[Score], frozen=True):
     epoch: Epoch
     step: int

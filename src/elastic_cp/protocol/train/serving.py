@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Rule
 from elastic_cp.model.problem import Problem
+from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
@@ -116,6 +117,10 @@ class Serving:
             return m.SavedShards({index: await storing}, norms)
 
         return request.add(await every(itertools.starmap(save_one, self._state().owners.items())))
+
+    async def weigh(self, request: m.WeighShards) -> int:
+        shards = [await owner.pinned(request.step) for owner in self._state().owners.values()]
+        return await self._session.threads.compute(lambda: sum(len(packing.pack(each)) for each in shards))
 
     def _state(self) -> _Restored:
         if self._restored is None:

@@ -170,6 +170,10 @@ class Versions:
     async def _save_shards(self, pin: Pin, path: str) -> m.SavedShards:
         view = self._view
 
+        async def weigh() -> int:
+            weighing = m.WeighShards(view.epoch, pin.step)
+            return await view.total([(node, weighing) for node in dict.fromkeys(view.owners)])
+
         async def save_on(node: Member) -> m.SavedShards:
             for attempt in itertools.count():
                 try:
@@ -177,7 +181,7 @@ class Versions:
                 except Refused as refusal:
                     if refusal.code != "disk":
                         raise
-                    room.check_refusal(view, self._layout)
+                    await room.check_refusal(view, self._layout, weigh)
                     view.obstacle = view.obstacle or f"a version cannot be saved on two machines ({refusal})"
                 await asyncio.sleep(SAVE_AGAIN_S)
             raise AssertionError
