@@ -49,7 +49,7 @@ async def _only_on(control: Control, name: str) -> dict[str, str]:
     leaving = {each.machine for each in members} - staying
     if not leaving or any(node.alive and node.member.machine in leaving for node in nodes):
         return {}
-    lost = {}
+    lost: dict[str, str] = {}
     for record in (await control.registry.readable_jobs())[0].values():
         for run in () if record.deleted else range(record.run + 1):  # A restart may be waiting to list.
             inputs = await control.inputs(replace(record, run=run))
