@@ -5,7 +5,7 @@ import subprocess
 
 from elastic_cp import Cluster
 from tests.cli.running import COMMAND, run
-from tests.cluster.machines import loopback_subnet
+from tests.cluster.subnets import loopback_subnet
 from tests.cluster.waiting import eventually
 
 

@@ -12,7 +12,6 @@ import contextlib
 import json
 import logging
 import os
-import random
 import shutil
 import signal
 import subprocess
@@ -29,15 +28,10 @@ from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
 from elastic_cp.cluster.setup import init
 from elastic_cp.cluster.storage import disk
 from elastic_cp.protocol.core.ports import LedgerUnavailable
+from tests.cluster.subnets import loopback_subnet
 from tests.cluster.waiting import eventually, has_ended
 
 ROOT = Path(__file__).parents[2]
-
-
-def loopback_subnet():
-    """A random one, so that several clusters can run at once on the default ports."""
-    unseeded = random.SystemRandom()
-    return f"127.{unseeded.randint(1, 254)}.{unseeded.randint(0, 255)}"
 
 
 class Machine:

@@ -9,7 +9,7 @@ import pytest
 
 import elastic_cp
 from tests.cli.running import COMMAND, run
-from tests.cluster.machines import loopback_subnet
+from tests.cluster.subnets import loopback_subnet
 
 
 @pytest.mark.parametrize(("lacking", "named"), [("_poisson*.so", "model/_poisson"), ("botocore", "botocore")])
