@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import os
 import sqlite3
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -116,3 +118,19 @@ def test_a_cluster_goes_on_and_starts_again(tmp_path):
             cluster.job(job.id).export(tmp_path / "out")
     finally:
         local.down(folder)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write in another user's cluster")
+def test_what_root_makes_for_the_next_generation_belongs_to_the_clusters_owner(path):
+    os.chown(path, 65534, 65534)
+    with paused_writer(path):
+        Path(f"{path}-checkpoint").touch()
+        before = set(path.parent.iterdir())
+        ledger = SqliteLedger(path)
+        assert asyncio.run(ledger.swap("key", 0, b"")) == 1
+    made = {
+        each.name: (each.stat().st_uid, each.stat().st_gid) for each in set(path.parent.iterdir()) - before
+    }
+    asyncio.run(ledger.close())
+    assert made.keys() >= {"ledger-sealed", "ledger.1", "ledger.1-checkpoint"}
+    assert set(made.values()) == {(65534, 65534)}

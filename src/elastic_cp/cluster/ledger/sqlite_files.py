@@ -15,7 +15,9 @@ import itertools
 import os
 import shutil
 import sqlite3
+import stat
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from elastic_cp.cluster.storage import files
@@ -46,7 +48,11 @@ def seal(file: Path) -> None:
     """Unless the copy might not fit, which would end reads too."""
     size = sum(each.stat().st_size for each in (file, Path(f"{file}-wal")))
     if shutil.disk_usage(file).free > 4 * size:
-        Path(f"{file}-sealed").touch(mode=0o600)
+        _make_empty(Path(f"{file}-sealed"), file)
+
+
+def checkpoint_lock(file: Path) -> Path:
+    return Path(f"{file}-checkpoint")
 
 
 def _file(first: Path, number: int) -> Path:
@@ -55,20 +61,38 @@ def _file(first: Path, number: int) -> Path:
 
 def _copy(source: Path, target: Path, timeout_s: float) -> None:
     files.sync(source.parent)  # No copy may outlast its seal.
-    descriptor, draft = tempfile.mkstemp(prefix=f"{source.name}-copy-", dir=source.parent)
-    os.close(descriptor)
     try:
-        with contextlib.closing(connect(source, timeout_s)) as database:
-            database.execute("VACUUM INTO ?", (draft,))
-        with contextlib.closing(connect(Path(draft), timeout_s)) as database:
-            database.execute("PRAGMA journal_mode = WAL")
-        files.sync(Path(draft))
-        os.link(draft, target)
+        with _draft(source) as draft:
+            with contextlib.closing(connect(source, timeout_s)) as database:
+                database.execute("VACUUM INTO ?", (str(draft),))
+            with contextlib.closing(connect(draft, timeout_s)) as database:
+                database.execute("PRAGMA journal_mode = WAL")
+            files.sync(draft)
+            _make_empty(checkpoint_lock(target), source)
+            os.link(draft, target)
     except (sqlite3.DatabaseError, OSError):
         if not target.exists():
             raise
+
+
+def _make_empty(path: Path, like: Path) -> None:
+    with _draft(like) as draft, contextlib.suppress(FileExistsError):
+        os.link(draft, path)
+
+
+@contextlib.contextmanager
+def _draft(like: Path) -> Iterator[Path]:
+    """An empty file with the other's owner and mode, as SQLite makes its own. A client may run as root."""
+    model = like.stat()
+    descriptor, name = tempfile.mkstemp(prefix=f"{like.name}-copy-", dir=like.parent)
+    try:
+        with open(descriptor, "wb"):
+            os.fchmod(descriptor, stat.S_IMODE(model.st_mode))
+            with contextlib.suppress(PermissionError):
+                os.fchown(descriptor, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)
+        yield Path(name)
     finally:
-        Path(draft).unlink(missing_ok=True)
+        Path(name).unlink(missing_ok=True)
 
 
 def _retire(first: Path, present: int) -> None:

@@ -167,7 +167,7 @@ class SqliteLedger:
 
         SQLite before 3.51.3 can lose commits if a checkpoint starts on a log that another has just emptied.
         """
-        lock = files.open_lock(Path(f"{self._file}-checkpoint"))
+        lock = files.open_lock(sqlite_files.checkpoint_lock(self._file))
         try:
             database.execute(f"PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES if files.try_lock(lock) else 0}")
             yield
