@@ -19,4 +19,4 @@ Following the moved folder was not built, since SQLite's log and uploads are rea
 
 **Cost.** Two `stat` calls for each use of the disk, not timed. A client must connect again after the folder has been replaced by a copy.
 
-**Copying into a running cluster** was tried later, once with `cp -a` and once with `--remove-destination`. The restored job kept its 16 files for the 20 s that we waited, and exported. But the copy overwrites the nodes' locks, so `cluster down` left them running, and they had to be killed by their ids. Overwriting an open SQLite file can damage it at any moment, so the manual says never to do this.
+**Copying into a running cluster** was tried later, once with `cp -a` and once with `--remove-destination`. The restored job kept its 16 files for the 20 s that we waited, and exported. The copy overwrites the nodes' locks, which [hid them from `cluster down`](down-left-nodes-whose-locks-were-overwritten.md). Overwriting an open SQLite file can damage it at any moment, so the manual says never to do this.

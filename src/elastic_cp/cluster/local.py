@@ -14,13 +14,14 @@ import signal
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from elastic_cp import resources
 from elastic_cp.cluster.config import FORMAT, KEY_BYTES, LOCAL_FILE_NAME, ClusterConfig, ClusterFile, Keys
 from elastic_cp.cluster.ledger import sqlite_ledger
+from elastic_cp.cluster.processes import lock_holders
 from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
 from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
 from elastic_cp.cluster.storage import disk, files
@@ -53,6 +54,7 @@ def up(folder: Path, nodes: int | None = None, *, entry: Sequence[str] = DEFAULT
             _check_on_this_host(folder)
             count = nodes or resources.cores()
             _create(folder, count)
+        _kill(pid for pid, is_removed in lock_holders.find(folder).items() if is_removed)
         sqlite_ledger.keep_room(_load(folder).sqlite_path)
         missing = [node for node in _plan_nodes(folder, count) if not disk.occupant(Path(node.data_dir))]
         if missing:
@@ -70,32 +72,30 @@ def up(folder: Path, nodes: int | None = None, *, entry: Sequence[str] = DEFAULT
 def down(folder: Path) -> None:
     """Stops the nodes and keeps their data. All that counts is durable already, so they are just killed."""
     folder = _load(folder).path.parent
-    began, killed = time.monotonic(), set()
+    began, killed = time.monotonic(), set[int]()
     with _exclusively(folder):
-        while members := running(folder):
-            for member in members:
-                if member.pid not in killed and _holds(member.pid, folder / "nodes" / member.id / "lock"):
-                    killed.add(member.pid)
-                    with contextlib.suppress(ProcessLookupError):
-                        os.kill(member.pid, signal.SIGKILL)
+        while (pids := _node_processes(folder)) or running(folder):
+            _kill(pids - killed)
+            killed |= pids
             waited_s = time.monotonic() - began
             if waited_s > STOP_PATIENCE_S:
-                raise ElasticError(f"{members[0].id} (process {members[0].pid}) does not stop")
+                left = sorted(pids or (member.pid for member in running(folder)))
+                raise ElasticError(f"nodes of {folder} do not stop; their process ids are {left}")
             if waited_s > UNSEEN_PATIENCE_S and not killed:
                 raise InputError(f"{folder} runs in another container or as another user; stop it from there")
             time.sleep(0.02)
 
 
-def _holds(pid: int, lock: Path) -> bool:
-    """A node writes down the id that it has in its own container, which may be a stranger's in this one."""
+def _kill(pids: Iterable[int]) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+
+
+def _node_processes(folder: Path) -> set[int]:
     if sys.platform != "linux":
-        return True
-    with contextlib.suppress(OSError):
-        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-            with contextlib.suppress(OSError):
-                if descriptor.samefile(lock):
-                    return True
-    return False
+        return {member.pid for member in running(folder)}
+    return set(lock_holders.find(folder))
 
 
 def running(folder: Path) -> list[Member]:

@@ -1,0 +1,16 @@
+# `cluster down` left the nodes running after a backup was copied into their folder
+
+Status: fixed.
+Cases: none
+
+**Found by** trying the manual's forbidden restore, after an independent tester's find (model-run).
+
+**Cause.** `down` read each node's process id from its lock file. `cp -a` overwrote the ids with old ones, so `down` blamed another container. `cp --remove-destination` replaced the files,
+so `down` saw no nodes and succeeded, and `up` would have started a second node in each folder. The backup's `cluster.json` could also name fewer nodes than ran.
+
+**Fix.** On Linux, `down` asks `/proc` who has one of the folder's lock files open for reading and writing, also a removed one (`lock_holders.py`). `up` ends the nodes whose lock file is gone.
+A process counts only if the folder's path leads to the same folder in its container. `/proc/locks` was not used: it can skip lines while locks come and go, and names no path.
+
+**Test.** `tests/cluster/test_stopping.py`: both kinds of copy, `up`, and that a copy's nodes and a reader of a lock are left alone.
+
+**Cost.** `up` and `down` look at the first 256 open files of each process. Copying over a running ledger can still damage it, so the manual still says never to.

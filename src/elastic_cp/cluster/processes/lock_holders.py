@@ -1,0 +1,44 @@
+"""Finds a local cluster's nodes by asking Linux who has their lock files open. Elsewhere it finds none.
+
+What a lock file says cannot be trusted. A node writes down the id that it has in its own container, which may
+be a stranger's in this one, and a backup that is copied into the folder overwrites the file or replaces it.
+"""
+
+import contextlib
+import itertools
+import os
+import stat
+from collections.abc import Iterator
+from pathlib import Path
+
+FIRST_FILES = 256
+"""A node opens its lock before its connections, of which it may have thousands."""
+_REMOVED = " (deleted)"
+_READ_AND_WRITE = stat.S_IRUSR | stat.S_IWUSR
+
+
+def find(folder: Path) -> dict[int, bool]:
+    """By process id, whether its lock file has been removed, so that it keeps no other node out."""
+    folder, found = folder.resolve(), {}
+    parent, linked = os.path.realpath(folder / "nodes"), set(map(os.path.realpath, folder.glob("nodes/*")))
+    for pid in {int(each.name) for each in Path("/proc").glob("[0-9]*")} - {os.getpid()}:
+        with contextlib.suppress(OSError):
+            for name in _open_locks(pid):
+                place = os.path.dirname(name)
+                is_ours = os.path.dirname(place) == parent or place in linked
+                # In another container the same path may lead elsewhere.
+                if is_ours and os.path.samefile(f"/proc/{pid}/root{folder}", folder):
+                    found[pid] = name.endswith(_REMOVED)
+                    break
+    return found
+
+
+def _open_locks(pid: int) -> Iterator[str]:
+    """Whoever only looks at a lock file, or copies one, does not open it both to read and to write."""
+    with os.scandir(f"/proc/{pid}/fd") as descriptors:
+        for each in itertools.islice(descriptors, FIRST_FILES):
+            with contextlib.suppress(FileNotFoundError):
+                name = os.readlink(each)
+                is_lock = name.removesuffix(_REMOVED).endswith("/lock")
+                if is_lock and os.lstat(each).st_mode & _READ_AND_WRITE == _READ_AND_WRITE:
+                    yield name
