@@ -1,14 +1,25 @@
-# A lone ledger host whose disk is not mounted founds a new ledger
+# Ledger hosts whose disks were not mounted founded a new ledger
 
-Status: open.
+Status: open. It is fixed wherever the mount point can be known.
 Cases: none
 
 **Found by** independent testing of the operator's tools (model-run), as a lead from reading the code.
 
-**How it shows.** If the data directory is an empty folder, the cluster seems to have no jobs. The nodes keep the jobs' files, and `status` names them. When the disk is back, so are those jobs, and the ones submitted meanwhile are gone. With three hosts the others' logs prevent this.
+**How it showed.** With an empty folder for a data directory, the cluster seemed to have no jobs. When the disk was back, so were those jobs, and the ones submitted meanwhile were gone.
+It took a lone host, or all three without their disks.
 
-**Cause.** An empty folder is also how a cluster begins, and the host knows no other machine to ask.
+**Cause.** An empty folder is also how a cluster begins, and all that the host knew was on the missing disk.
 
-**Options, none built.** A mark beside the cluster file would be on a disk that may be read-only or replaced, and would end the documented fresh start by emptying the data directories. Nodes could refuse a ledger that is not the one they knew, but a client would still submit to it. A data directory *below* the mount point, with systemd's `RequiresMountsFor`, avoids it.
+**Fix.** Before it makes any file, a ledger host asks whether `etcd/` would lie under a mount point that lacks its disk, as nodes do for input (`bare_folder.py`). It knows those from `/etc/fstab`, and from
+a note beside the cluster file, written only if the two are on different mounts. Such a host is not blank, so nothing is founded. `status` names the mount point, and the machine starts over when it is mounted.
+The finding is stored in the bare folder, because at the next start that is no longer empty.
 
-**Test.** `tests/cluster/test_open_ledger_faults.py`, expected to fail.
+**Not taken.** Waiting for the disk before starting at all: one host of three would then keep the ledger from starting, where today it joins empty.
+A mark that says "founded": it would end the documented fresh start by emptying the data directories. The note holds the mount point instead, so an emptied disk still begins anew.
+
+**What is left.** A disk that is not in `/etc/fstab`, where the cluster file's folder is read-only too, or a data directory that was moved away. The host then has no byte that differs from a first start,
+so the only fix is that no ledger is ever founded without a command. That would break the documented setup, and was not built.
+
+**Test.** `tests/cluster/test_unmounted_ledger.py`. The rest is its one expected failure, which waits for the log line that either outcome writes.
+
+**Cost.** A first start under an empty mount point of `/etc/fstab` waits until it is mounted or removed.

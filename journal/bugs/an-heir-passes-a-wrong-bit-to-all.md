@@ -1,14 +1,20 @@
-# A host with a wrong bit in its database passes it to all, if the ledger resumes from it
+# A host with a wrong bit in its database passed it to all, if the ledger resumed from it
 
-Status: open.
+Status: fixed.
 Cases: none
 
-**Found by** independent testing of the operator's tools (model-run), as a lead from reading the code. The test confirms it: a key is gone.
+**Found by** independent testing of the operator's tools (model-run), as a lead from reading the code. A test on real processes confirmed it: a key was gone.
 
-**Cause.** The others join anew and get the heir's database. It is compared with theirs only while a ledger serves, so damage that came while it was stopped is not seen.
+**Cause.** The others join anew and get the heir's database. It was compared with theirs only while a ledger served, so damage that came while it was stopped was not seen.
 
-**What is left.** A damaged value fails its own checksum, and the job is reported as unreadable. A damaged key hides its job. The sound databases stay in `etcd.old/`.
+**Fix.** Once all have halted, the heir compares its writes with each other host's (`vetting.py`). A lag and dropped old values are no difference.
+This had been put off because the usual `resume` has two hosts, and two cannot outvote each other. But etcd's *log* has checksums, and holds each write's key and value as plain bytes.
+So a side has one voice for each host with the same writes, and one more if its own log contains them. An heir that loses is flawed like any member that differs, and the next host is taken,
+with `--lose-history` only if the damaged host's log was the longer. At a tie, as when both logs begin after the damaged write, both wait and `status` asks for a third host.
 
-**Options, none built.** Comparing the databases before the new line begins settles it only where three answer, and the usual `resume` has two. Two can be told apart only by a checksum over key and value, which is a new format for every value, and then the sound host may have the shorter log.
+**Not taken.** A checksum over key and value in each entry: a new format for every value, which says nothing of what earlier releases wrote. Refusing at every difference: a damaged *follower* would then stop a `resume` that works today.
 
-**Test.** `tests/cluster/test_open_ledger_faults.py`, expected to fail.
+**Test.** `tests/cluster/test_vetting.py`: a wrong key and a wrong value on the heir, a wrong key on the other host, a tie that a third host ends, and seeded histories with lags and compaction.
+It replaces the expected failure, and pauses the hosts until their logs end alike, so that it is known which is the heir.
+
+**Cost.** Each host reads its database once more in a resumption, and its log only if they differ. Not timed. A tie waits for the operator. With one log left there is nothing to compare.

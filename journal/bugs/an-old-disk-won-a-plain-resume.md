@@ -16,3 +16,8 @@ Cases: a later find
 **Test.** `tests/cluster/test_ledger_seats.py`: `a_disk_from_before_a_restore...` and `a_long_log_from_before_a_restore...`.
 
 **Cost.** With an old disk on one host and another host down, the ledger waits for the operator.
+
+**The second fix was short too.** Another independent tester (model-run) started the missing host empty, as `status` seemed to advise. All now answered, so the dispute ended, but an empty host is no witness, and the old disk won.
+A disk is now disputed as long as any host has no log of this ledger. Looking for the same mistake showed a third host whose log knows neither side, as after a second restore of it alone.
+So one witness also suffices if the two accuse each other, or if the accused has the longer log: a disk that is merely old does neither. `tests/cluster/test_lost_disks.py` has both.
+The cost: one old disk beside one empty disk needs `resume --lose-history`, since two of three disks that voted are then gone.

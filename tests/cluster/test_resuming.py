@@ -198,7 +198,7 @@ def test_the_one_disk_that_is_left_brings_the_ledger_back(cluster):
             machine.wipe()
         machine.start()
     eventually(lambda: all("to join" in machine.log() for machine in cluster if machine is not survivor))
-    resume(cluster)
+    resume(cluster, lose_history=True)
     survivor.kill()
     assert count_up(cluster) == 6
 

@@ -20,6 +20,7 @@ from typing import Any
 
 from elastic_cp import resources
 from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.ledger import bare_folder
 from elastic_cp.cluster.ledger.etcd_member import EtcdMember
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost, find_program, ledger_hosts_of
 from elastic_cp.cluster.network import addresses
@@ -85,7 +86,7 @@ async def _until_one_ends(*work: Coroutine[Any, Any, object]) -> None:
 
 
 async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions) -> None:
-    """Returns if the machine turns out to be a ledger host."""
+    """Returns if the machine turns out to be a ledger host, or a ledger host's disk is mounted late."""
     hosts = [host.hostname for host in ledger_hosts_of(config)]
     known = addresses.resolve_those_known(hosts)
     address, ledger_host = _find_place(config, options, known)
@@ -103,11 +104,17 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions)
     elif (data_dir / "etcd").exists():
         log.warning("%s holds a ledger, but no ledger host's name leads to this machine", data_dir)
     plan = Plan(cluster_file=str(config.path), nodes=nodes, ends_with_launcher=True, restart=True)
+    if etcd:
+        bare_folder.mark(config, etcd)
     lock = await _claim(data_dir)
     try:
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
-        member = EtcdMember(config, etcd).run() if etcd else _until_ledger_host(config, options)
-        await _until_one_ends(member, *([_keep_nodes(plan, options.entry)] if nodes else []))
+        if etcd:
+            member = EtcdMember(config, etcd)
+            work = [member.run(), bare_folder.until_mounted(member.unmounted)]
+        else:
+            work = [_until_ledger_host(config, options)]
+        await _until_one_ends(*work, *([_keep_nodes(plan, options.entry)] if nodes else []))
     finally:
         os.close(lock)
 

@@ -23,6 +23,9 @@ _BRANCH, _LEAF = 1, 2
 _MAGIC = 0xED0CDAED
 _BUCKET_HEAD_BYTES = 16
 
+Writes = dict[int, tuple[bytes, int]]
+"""By revision, the key that was written and its value's CRC-32."""
+
 
 class Damaged(Exception):
     pass
@@ -59,9 +62,13 @@ def read(folder: Path, *, checks_every_page: bool) -> Database:
     return Database(int.from_bytes(found[b"meta"].get(b"consistent_index", b""), "big"), seats)
 
 
-def writes(folder: Path) -> dict[int, tuple[bytes, int]]:
-    """By revision, the key that was written and its value's CRC-32. For a database that `read` accepts."""
-    path, found = folder / "member/snap/db", {}
+def writes(folder: Path) -> Writes:
+    return {revision: (key, zlib.crc32(value)) for revision, key, value in records(folder)}
+
+
+def records(folder: Path) -> Iterator[tuple[int, bytes, bytes]]:
+    """Each write's revision, key and value. For a database that `read` accepts."""
+    path = folder / "member/snap/db"
     if path.exists() and path.stat().st_size:
         with open(path, "rb") as file:
             tree = _Tree(file)
@@ -72,8 +79,7 @@ def writes(folder: Path) -> dict[int, tuple[bytes, int]]:
                     raise Damaged("a record has no end") from error
                 if integers.get(3) != int.from_bytes(revision[:8], "big"):
                     raise Damaged("a record lies under another's revision")
-                found[integers[3]] = strings.get(1, b""), zlib.crc32(strings.get(5, b""))
-    return found
+                yield integers[3], strings.get(1, b""), strings.get(5, b"")
 
 
 class _Tree:

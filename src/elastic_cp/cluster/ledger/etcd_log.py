@@ -82,6 +82,12 @@ def end_of(folder: Path) -> Position | None:
     return log.end if log else None
 
 
+def has_write(folder: Path, key: bytes, value: bytes) -> bool:
+    """Whether an entry asks for it. The log lacks what came in a snapshot, and etcd keeps only five files."""
+    request = protobuf.message(key, value) if value else protobuf.message(key)
+    return any(request in path.read_bytes() for path in reversed(_files(folder)))
+
+
 def commit_all(folder: Path, *, up_to: int, promotes: bool) -> int:
     """Marks every entry as committed, as a leader with this log would, and returns the last.
 

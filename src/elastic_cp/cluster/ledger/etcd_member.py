@@ -19,10 +19,11 @@ from typing import Any
 import msgspec
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.ledger import comparing, etcd_log, founding, lines, resuming, succession
+from elastic_cp.cluster.ledger import comparing, etcd_log, founding, lines, resuming, succession, vetting
+from elastic_cp.cluster.ledger.etcd_database import Writes
 from elastic_cp.cluster.ledger.etcd_ledger import PROBE_S
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
-from elastic_cp.cluster.ledger.fellows import AskReports, Fellows, Halt, Resume
+from elastic_cp.cluster.ledger.fellows import AskLogged, AskReports, AskWrites, Fellows, Halt, Resume
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.network import sockets
@@ -61,7 +62,7 @@ class EtcdMember:
         self._votes = False
         """It outlasts restarts of etcd alone, unless the data has changed for the worse meanwhile."""
         self._is_resuming = False
-        self._failing_until = 0.0
+        self._unfit_as, self._unfit_until = Flaw.FAILING, 0.0
         self._complaint = ""
         self._orders: asyncio.Queue[tuple[Resume | Halt, Reports, asyncio.Future[bool]]] = asyncio.Queue()
         try:
@@ -70,6 +71,7 @@ class EtcdMember:
             self._listeners = [sockets.listen(each, etcd.host.founding_port) for each in etcd.addresses]
         except OSError as error:
             raise InputError(f"this machine cannot serve the ledger: {error}") from error
+        self.unmounted = self._folder.standing.unmounted
 
     async def run(self) -> None:
         await asyncio.to_thread(self._folder.inspect)
@@ -90,7 +92,11 @@ class EtcdMember:
                 if not obeyed.done():
                     obeyed.set_result(has_obeyed)
 
-    async def _answer(self, request: Request[Any]) -> Report | dict[str, Report] | bool:
+    async def _answer(self, request: Request[Any]) -> Report | dict[str, Report] | Writes | bool:
+        if isinstance(request, AskWrites):
+            return await asyncio.to_thread(vetting.readable_writes, self._etcd.folder)
+        if isinstance(request, AskLogged):
+            return await asyncio.to_thread(vetting.is_logged, self._etcd.folder, request.revisions)
         if isinstance(request, Halt):
             mine = await self._report()
             return not mine.is_resuming and mine.log_end == request.log_end and await self._obey(request, {})
@@ -128,7 +134,8 @@ class EtcdMember:
             )
         except succession.Unfit as error:
             self._complain(f"the ledger cannot resume from this host: {error}")
-            self._failing_until, has_begun = time.monotonic() + UNFIT_S, False
+            self._unfit_as, self._unfit_until, has_begun = error.flaw, time.monotonic() + UNFIT_S, False
+            self._votes &= error.flaw == Flaw.FAILING
         finally:
             self._is_resuming = False
         self._votes |= has_begun
@@ -165,7 +172,7 @@ class EtcdMember:
         has_log, mine = etcd_log.has_log(self._etcd.folder), reports[self._me]
         serving = await self._fellows.serving(reports)
         if serving is None:
-            self._failing_until = time.monotonic() + LONGEST_WAIT_S
+            self._unfit_as, self._unfit_until = Flaw.FAILING, time.monotonic() + LONGEST_WAIT_S
             self._votes &= len(reports) < self._count  # It could not get its vote back without all hosts.
         if has_log and not any(each.standing.served_with == self._etcd.setup for each in reports.values()):
             self._complain(
@@ -260,7 +267,7 @@ class EtcdMember:
                     status = await ledger.gateway.post_patiently("maintenance/status", {})
                     if not status.get("isLearner"):
                         await ledger.peek("probe")
-                        self._failing_until = 0.0
+                        self._unfit_until = 0.0
                         self._folder.amend(served_with=self._etcd.setup, is_learner=False)
                         log.info("this member serves")
                         break
@@ -304,6 +311,13 @@ class EtcdMember:
 
     def _why_not_joining(self, reports: Reports) -> str:
         silent = self._fellows.silent(reports)
+        if self.unmounted:
+            return (
+                f"waiting for the ledger's disk, since {self.unmounted} is not mounted; mount it;"
+                " only if it is gone for good, stop this host, remove that folder, and start again"
+            )
+        if bare := [name for name, each in reports.items() if each.standing.unmounted and not each.log_end]:
+            return f"waiting for the ledger's disks on {', '.join(sorted(bare))}{silent}"
         if all(each.standing.is_blank for each in reports.values()):
             return f"waiting for all the ledger hosts, to found the ledger{silent}"
         if silent or any(each.log_end or each.votes for each in reports.values()):
@@ -385,8 +399,8 @@ class EtcdMember:
         found = await asyncio.to_thread(self._folder.report)
         while found.standing != self._folder.standing:  # A line must not be told with another line's vote.
             found = await asyncio.to_thread(self._folder.report)
-        is_failing = found.flaw in (None, Flaw.AHEAD) and time.monotonic() < self._failing_until
-        flaw = Flaw.FAILING if is_failing else found.flaw
+        is_unfit = found.flaw in (None, Flaw.AHEAD) and time.monotonic() < self._unfit_until
+        flaw = self._unfit_as if is_unfit else found.flaw
         return msgspec.structs.replace(
             found, votes=self._votes, complaint=self._complaint, flaw=flaw, is_resuming=self._is_resuming
         )

@@ -2,9 +2,11 @@
 
 import contextlib
 from collections.abc import AsyncIterator, Container, Iterable, Sequence
+from typing import TypeVar
 
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger import lines
+from elastic_cp.cluster.ledger.etcd_database import Writes
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, serves
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
@@ -12,6 +14,8 @@ from elastic_cp.cluster.ledger.lines import Report, Reports
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Network, Request
 from elastic_cp.protocol.core.tasks import every, first_found
+
+T = TypeVar("T")
 
 ASK_S = 3.0
 PATIENCE_S = 60.0
@@ -38,6 +42,16 @@ class Halt(Request[bool], frozen=True):
     log_end: Position | None
 
 
+class AskWrites(Request[Writes], frozen=True):
+    """From an heir, once this host has halted."""
+
+
+class AskLogged(Request[bool], frozen=True):
+    """Whether the log bears out what the database has at these revisions."""
+
+    revisions: tuple[int, ...]
+
+
 async def ask_reports(network: Network, hosts: Sequence[LedgerHost]) -> dict[str, Report]:
     answers = await every(ask(network, host.gate_address, AskReport(), ASK_S) for host in hosts)
     return {host.hostname: report for host, report in zip(hosts, answers, strict=True) if report}
@@ -57,7 +71,10 @@ class Fellows:
         return await ask_reports(self._network, [host for host in self.others if host.hostname in among])
 
     async def order(self, name: str, order: Resume | Halt) -> bool:
-        return bool(await ask(self._network, self.hosts[name].gate_address, order, PATIENCE_S))
+        return bool(await self.ask(name, order))
+
+    async def ask(self, name: str, request: Request[T]) -> T | None:
+        return await ask(self._network, self.hosts[name].gate_address, request, PATIENCE_S)
 
     async def serving(self, reports: Reports) -> dict[str, Report] | None:
         """The other hosts that vote in a line which commits now."""

@@ -50,6 +50,8 @@ class Standing(msgspec.Struct, frozen=True):
     """It has joined, and may have no vote yet."""
     served_with: str = ""
     """The release and settings of etcd with which the member last served."""
+    unmounted: str = ""
+    """The mount point under which this was written, while it lacked its disk."""
 
     @property
     def line(self) -> "Line":

@@ -10,8 +10,9 @@ anything else      is a fork: each side may hold what the other lacks, and only 
 
 A restore of all hosts forks a line without a resumption. So a disk does not count if most hosts have seen its
 host vote in a *life*, a start, that the disk does not know of. Members that vote together tell each other of
-all lives and forget none, so an unknown life is never one from the disk's own past. While hosts are silent,
-fewer witnesses leave the disk *disputed*: two disks from either side of a restore accuse each other alike.
+all lives and forget none, so an unknown life is never one from the disk's own past. Fewer witnesses leave the
+disk *disputed*, since two disks from either side of a restore accuse each other alike. That is so while a
+host is silent or has lost its log, and whenever the logs show that the disk is not merely old.
 """
 
 import enum
@@ -34,6 +35,7 @@ class Flaw(enum.Enum):
     DISPUTED = "another host has seen it vote with a different disk, so one of the two disks is out of date"
     UNSEATED = "it has joined under an identity that has no seat"
     DIFFERS = "its database differs from those of the other members"
+    CONTESTED = "its database differs from another host's, and nothing shows which of them is damaged"
     FAILING = "etcd keeps failing on its data"
 
 
@@ -96,9 +98,14 @@ def judged(name: str, reports: Reports, hosts: int) -> Report:
     own = reports[name]
     if is_superseded(name):
         return msgspec.structs.replace(own, flaw=Flaw.SUPERSEDED)
-    is_open = len(reports) < hosts and own.flaw in (None, Flaw.AHEAD)
-    if is_open and not all(map(is_superseded, _accusers(name, reports))):
-        return msgspec.structs.replace(own, flaw=Flaw.DISPUTED)
+    if not own.log_end or own.flaw not in (None, Flaw.AHEAD):
+        return own
+    lacks_witness = sum(bool(each.log_end) and each.ledger == own.ledger for each in reports.values()) < hosts
+    for other in _accusers(name, reports):
+        # A disk that is only from its host's past has the shorter log, and accuses nobody in turn.
+        is_fork = name in _accusers(other, reports) or own.log_end > (reports[other].log_end or own.log_end)
+        if (lacks_witness or is_fork) and not is_superseded(other):
+            return msgspec.structs.replace(own, flaw=Flaw.DISPUTED)
     return own
 
 

@@ -75,17 +75,22 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
                 f"the disks of {', '.join(disputed)} are not all the ones that they last voted with",
                 "start any host that is down; or stop the host whose disk is out of date, and ask again",
             ]
+        if tied := [name for name in names if reports[name].flaw == Flaw.CONTESTED]:
+            return [
+                f"the databases of {', '.join(tied)} differ, and another host's would show which is sound",
+                "start any host that is down; or stop the host whose disk you trust least, and ask again",
+            ]
         mend = f"mend the data of {', '.join(names)}; or stop them to give it up, and ask again"
         return [mend] if names else []
     if not resuming.loses_history(reports, hosts):
-        advice = [f"start any host that is down; or go on without those, with: {command}"]
-        if 2 * len(empty := [name for name, each in sorted(reports.items()) if not each.log_end]) > hosts:
-            return [
-                f"{', '.join(empty)} have no log, and may have had saved work that the others lack;"
-                " if their disks are only unmounted, mount them and restart those hosts",
-                *advice,
-            ]
-        return advice
+        return [f"start any host that is down; or go on without those, with: {command}"]
+    if 2 * len(empty := [name for name, each in sorted(reports.items()) if not each.log_end]) > hosts:
+        return [
+            f"{', '.join(empty)} have no log, and may have had saved work that the others lack;"
+            " if their disks are only unmounted, mount them and restart those hosts",
+            "start any host that is down; only if those disks are gone for good,"
+            f" give up what only they held, with: {command} --lose-history",
+        ]
     return [
         "start any host that is down, and mend any whose data is at fault, since they may hold saved work;"
         f" only if they are off for good, give up what only those know, with: {command} --lose-history"

@@ -55,7 +55,7 @@ def heir(reports: Reports, hosts: int) -> str | None:
 
 
 def loses_history(reports: Reports, hosts: int) -> bool:
-    """Whether a host that is silent, or cannot be the heir, may have committed what the heir lacks."""
+    """Whether hosts that are silent, lack their disks or are flawed may have committed more than the heir."""
     name, members = heir(reports, hosts), lines.current(reports, hosts)
     assert name is not None
     chosen = reports[name]
@@ -63,11 +63,11 @@ def loses_history(reports: Reports, hosts: int) -> bool:
         return True
     logs = [each for each in members.values() if each.log_end and each.flaw != Flaw.COPIED]
     witnesses = [each for each in logs if not each.flaw or _end(each) <= _end(chosen)]
-    if len(reports) < hosts:  # The disk that such a host voted with may have had more.
+    if len(logs) < hosts:  # The disk that such a host voted with may have had more.
         witnesses = [each for each in witnesses if each.flaw not in (Flaw.SUPERSEDED, Flaw.DISPUTED)]
     is_all_known = len(reports) == hosts and len(witnesses) == len(logs)
-    voters = sum(not each.standing.is_learner for each in witnesses)
-    return not is_all_known and 2 * voters < (chosen.seats or hosts)
+    voters = sum(is_all_known or not each.standing.is_learner for each in witnesses)
+    return 2 * voters < (chosen.seats or hosts)
 
 
 def goes_on_unasked(me: str, reports: Reports, hosts: int) -> bool:
@@ -78,7 +78,7 @@ def goes_on_unasked(me: str, reports: Reports, hosts: int) -> bool:
         return False
     if loses_history(reports, hosts):
         return False
-    able = sum(each.flaw in (None, Flaw.FAILING) for each in members.values())
+    able = sum(each.flaw in (None, Flaw.FAILING, Flaw.CONTESTED) for each in members.values())
     return mine.flaw == Flaw.AHEAD or (hosts > 1 and (able == 1 or 2 * able <= mine.seats))
 
 

@@ -2,8 +2,9 @@
 
 1. The heir's etcd has stopped, and its reports say that it is resuming, so no host starts to vote.
 2. Every host that answers stops voting. The heir must still be the heir by the logs that they are left with.
-3. etcd runs alone on a copy of the heir's data, where no client finds it, until it has served.
-4. If the others are as they were, the copy takes the original's place.
+3. Its database is compared with theirs, which are about to be replaced by it.
+4. etcd runs alone on a copy of the heir's data, where no client finds it, until it has served.
+5. If the others are as they were, the copy takes the original's place.
 
 The copy's log starts anew at a snapshot. So members that join get the database, and never replay the empty
 entries which stand in for those that only the database had.
@@ -13,11 +14,11 @@ import asyncio
 import dataclasses
 from collections.abc import Awaitable, Callable
 
-from elastic_cp.cluster.ledger import etcd_database, etcd_log, resuming
+from elastic_cp.cluster.ledger import etcd_database, etcd_log, lines, resuming, vetting
 from elastic_cp.cluster.ledger.etcd_ledger import serves
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess
 from elastic_cp.cluster.ledger.fellows import Fellows, Halt
-from elastic_cp.cluster.ledger.lines import Report, Reports
+from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.network import sockets
 from elastic_cp.protocol.core.tasks import every, first
@@ -27,6 +28,10 @@ TRIAL_S = 300.0
 
 class Unfit(Exception):
     """etcd cannot begin a line from this host's data."""
+
+    def __init__(self, reason: str, flaw: Flaw = Flaw.FAILING) -> None:
+        super().__init__(reason)
+        self.flaw = flaw
 
 
 def should_begin(me: str, reports: Reports, hosts: int, *, loses_history: bool) -> bool:
@@ -57,9 +62,11 @@ async def begin_line(
 
     if not all(await every(fellows.order(name, Halt(present[name].log_end)) for name in others)):
         return False
-    if not await resumable():
+    if not (reports := await resumable()):
         return False
     try:
+        if not await _is_vetted(folder, fellows, reports):
+            return False
         last = await asyncio.to_thread(folder.copy_to_next)
         await _serve_alone(dataclasses.replace(etcd, folder=folder.next), fellows, last)
         if reports := await resumable():
@@ -69,6 +76,19 @@ async def begin_line(
         raise Unfit(str(error) or "etcd does not serve") from error
     finally:
         folder.discard_next()
+
+
+async def _is_vetted(folder: MemberFolder, fellows: Fellows, reports: Reports) -> bool:
+    members = lines.current(reports, len(fellows.hosts))
+    comparable = (None, Flaw.AHEAD, Flaw.CONTESTED, Flaw.FAILING)
+    names = [name for name, each in members.items() if name != fellows.me and each.flaw in comparable]
+    verdict = await vetting.verdict(folder.path, fellows, names)
+    if verdict is vetting.Verdict.DAMAGED:
+        folder.flaw = Flaw.DIFFERS
+        raise Unfit(Flaw.DIFFERS.value, Flaw.DIFFERS)
+    if verdict is vetting.Verdict.TIED:
+        raise Unfit(Flaw.CONTESTED.value, Flaw.CONTESTED)
+    return verdict is vetting.Verdict.SOUND
 
 
 async def _serve_alone(etcd: EtcdProcess, fellows: Fellows, last: int) -> None:

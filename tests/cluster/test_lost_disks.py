@@ -1,0 +1,86 @@
+"""When hosts answer without the disks that they voted with, the logs that are left may lag, or be undone."""
+
+import pytest
+
+from elastic_cp.cluster.ledger import lines, resuming
+from elastic_cp.cluster.ledger.etcd_log import Position
+from elastic_cp.cluster.ledger.founding import Standing
+from elastic_cp.errors import ElasticError
+from tests.cluster.machines import Machines
+from tests.cluster.test_ledger_disks import kill, start
+from tests.cluster.test_ledger_seats import report
+from tests.cluster.test_machines import count_up
+from tests.cluster.test_restart_stories import report as plain
+from tests.cluster.test_resuming import resume
+
+EMPTY = lines.Report(Standing(2, ""), None, False)
+
+
+def needs_the_operators_word(reports):
+    hosts = len(reports)
+    assert not any(resuming.goes_on_unasked(name, reports, hosts) for name in reports)
+    return resuming.heir(reports, hosts) is None or resuming.loses_history(reports, hosts)
+
+
+@pytest.mark.parametrize(
+    "others",
+    [
+        [EMPTY, EMPTY],
+        [EMPTY, plain(ledger=2, flaw=lines.Flaw.COPIED)],
+        [EMPTY, plain(flaw=lines.Flaw.COPIED)],
+        [plain(seats=5), EMPTY, EMPTY, EMPTY],
+    ],
+)
+def test_a_majority_that_is_without_its_disks_may_have_committed_more(others):
+    reports = {"left": plain(seats=len(others) + 1)} | dict(zip("abcd", others, strict=False))
+    assert needs_the_operators_word(reports)
+
+
+@pytest.mark.parametrize(
+    "hosts",
+    [
+        [plain(), plain(), EMPTY],
+        [plain(), plain(is_learner=True), EMPTY],
+        [plain(seats=1), EMPTY, EMPTY],
+        [plain(seats=2), EMPTY, EMPTY],
+        [plain(seats=5)] * 3 + [EMPTY] * 2,
+    ],
+)
+def test_nothing_is_lost_if_every_majority_has_a_log_that_is_left(hosts):
+    assert not resuming.loses_history(dict(zip("abcde", hosts, strict=False)), len(hosts))
+
+
+@pytest.mark.parametrize("third", [EMPTY, report(("first",), ["old", "sound"], Position(2, 4))])
+@pytest.mark.parametrize("undone_lives", [(), ("undone",)])
+@pytest.mark.parametrize("old_end", [Position(9, 900), Position(9, 20)])
+def test_a_disk_from_before_a_restore_does_not_win_because_the_third_host_knows_neither(
+    old_end, undone_lives, third
+):
+    reports = {
+        "old": report(("first", *undone_lives), ["sound"], old_end),
+        "sound": report(("first", "restored"), ["old"], Position(3, 50)),
+        "third": third,
+    }
+    assert resuming.heir(reports, 3) != "old" and not resuming.may_vote("old", reports)
+    if third is EMPTY or resuming.heir(reports, 3) != "sound":
+        assert not resuming.may_vote("third", reports) and needs_the_operators_word(reports)
+
+
+def test_resume_asks_before_it_goes_on_from_the_one_log_that_is_left(tmp_path):
+    with Machines(tmp_path, nodes=0) as cluster:
+        lagging, *unmounted = cluster
+        count_up(cluster)
+        lagging.kill()
+        assert count_up(cluster, 5) == 6
+        kill(*unmounted)
+        for machine in unmounted:
+            machine.data_dir.rename(f"{machine.data_dir}-disk")
+        start(*cluster, until="waiting")
+        with pytest.raises(ElasticError, match=r"(?s)have no log.*--lose-history"):
+            resume(cluster)
+        kill(*unmounted)
+        for machine in unmounted:
+            machine.wipe()
+            (tmp_path / f"{machine.name}-disk").rename(machine.data_dir)
+        start(*unmounted)
+        assert count_up(cluster) == 7

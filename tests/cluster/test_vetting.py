@@ -1,0 +1,127 @@
+"""The ledger does not resume from a database with a wrong bit, which all hosts would get."""
+
+import asyncio
+import random
+
+import pytest
+
+from elastic_cp.cluster.ledger import etcd_database, etcd_log, vetting
+from elastic_cp.cluster.ledger.fellows import AskWrites
+from elastic_cp.cluster.ledger.vetting import Verdict
+from elastic_cp.errors import ElasticError
+from tests.cluster.machines import Machines
+from tests.cluster.test_damage_while_running import asking
+from tests.cluster.test_ledger_disks import counts, kill, start
+from tests.cluster.test_machines import count_up
+from tests.cluster.test_resuming import resume
+from tests.cluster.waiting import eventually
+
+
+@pytest.fixture
+def stopped(tmp_path):
+    """A cluster that has counted to 1, and its first two machines, whose logs end alike: the heir last."""
+    with Machines(tmp_path, nodes=0) as cluster:
+        count_up(cluster)
+        # An entry that is not yet committed to the database would be written again from the log.
+        for key in ("later", "last"):
+            asking(cluster, 0, lambda ledger, key=key: ledger.swap(key, 0, b"a value"))
+            stored = f"/{key}".encode()
+            eventually(lambda stored=stored: all(stored in database(each).read_bytes() for each in cluster))
+
+        def pause_with_logs_alike():
+            for machine in cluster:
+                machine.pause()
+            if len({etcd_log.end_of(each.data_dir / "etcd") for each in cluster}) == 1:
+                return True
+            for machine in cluster:
+                machine.resume()
+
+        eventually(pause_with_logs_alike)
+        kill(*cluster)
+        yield (
+            cluster,
+            *sorted(cluster[:2], key=lambda each: (etcd_log.end_of(each.data_dir / "etcd"), each.address)),
+        )
+
+
+def database(machine):
+    return machine.data_dir / "etcd/member/snap/db"
+
+
+def damage(machine, sound, wrong):
+    database(machine).write_bytes(database(machine).read_bytes().replace(sound, wrong))
+
+
+@pytest.mark.parametrize(
+    ("is_heir", "sound", "wrong"),
+    [(True, b"/counter", b"/cOunter"), (True, b"a value", b"a valuE"), (False, b"/counter", b"/cOunter")],
+)
+def test_the_ledger_resumes_from_the_host_without_the_wrong_bit(stopped, is_heir, sound, wrong):
+    cluster, other, heir = stopped
+    damage(heir if is_heir else other, sound, wrong)
+    start(other, heir, until="may have")
+    resume(cluster)
+    assert count_up(cluster) == 2
+    assert asking(cluster, 0, lambda ledger: ledger.read("later")).value == b"a value"
+
+
+def test_hosts_that_cannot_tell_which_is_damaged_wait_for_a_third(stopped, tmp_path, monkeypatch):
+    cluster, other, heir = stopped
+    damage(heir, b"/counter", b"/cOunter")
+    (tmp_path / "sitecustomize.py").write_text(LOG_BEGINS_LATER)
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+        start(other, heir, until="may have")
+    with pytest.raises(ElasticError, match="another host's would show which is sound"):
+        resume(cluster)
+    start(cluster[2])
+    assert count_up(cluster) == 2
+    eventually(lambda: (heir.data_dir / "etcd.old").exists())
+    assert [count for count, _ in counts(cluster)] == [2]
+
+
+LOG_BEGINS_LATER = """
+from elastic_cp.cluster.ledger import etcd_log
+etcd_log.has_write = lambda *_: False
+"""
+
+SOUND, WRONG = {2: (b"/a", 1), 3: (b"/b", 1)}, {2: (b"/A", 1), 3: (b"/b", 1)}
+
+
+@pytest.mark.parametrize(
+    ("mine", "others", "verdict"),
+    [
+        (SOUND, [SOUND, WRONG], Verdict.SOUND),
+        (WRONG, [SOUND, SOUND], Verdict.DAMAGED),
+        (WRONG, [SOUND, {}], Verdict.TIED),
+        (WRONG, [{}], Verdict.SOUND),
+        (SOUND, [SOUND, None], Verdict.UNHEARD),
+    ],
+)
+def test_a_third_database_decides_where_no_log_can(monkeypatch, tmp_path, mine, others, verdict):
+    class Fellows:
+        async def ask(self, name, request):
+            return others[name] if isinstance(request, AskWrites) else False
+
+    monkeypatch.setattr(etcd_database, "writes", lambda _: mine)
+    assert asyncio.run(vetting.verdict(tmp_path, Fellows(), range(len(others)))) is verdict
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_lags_and_dropped_values_are_no_difference_and_a_wrong_last_write_is(seed):
+    draw = random.Random(seed)
+
+    def member(history, end):
+        dropped_below, last = draw.randint(0, end), {key: at for at, (key, _) in enumerate(history[:end])}
+        kept = {at for at in last.values()} | set(range(dropped_below, end))
+        return {at + 2: history[at] for at in kept}
+
+    for _ in range(200):
+        history = [(b"/%d" % draw.randrange(6), draw.randrange(3)) for _ in range(30)]
+        whole, lagging = member(history, 30), member(history, draw.randint(0, 30))
+        assert not vetting.differences(whole, lagging) and not vetting.differences(lagging, whole)
+        key, value = whole[
+            at := draw.choice(list({key: at for at, (key, _) in sorted(whole.items())}.values()))
+        ]
+        wrong = whole | {at: draw.choice([(key + b"!", value), (key, value + 1)])}
+        assert at in vetting.differences(wrong, member(history, 30))
