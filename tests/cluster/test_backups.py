@@ -153,3 +153,19 @@ def copy_as_it_runs(original, copy):
         return subprocess.run(["cp", "-a", original, copy]).returncode == 0  # A file may go meanwhile.
 
     eventually(copies)
+
+
+@pytest.mark.parametrize("mounted", ["etcd", "nodes"])
+def test_a_restore_leaves_a_mount_point_in_place_and_keeps_what_was_on_it(tmp_path, mounted):
+    data, backup = tmp_path / "data", tmp_path / "backup.tgz"
+    write_all(data, CONTENTS)
+    follow(0, DATA=data, BACKUP=backup)
+    write_all(data, {f"{mounted}/later": b"undone"})
+    write_all(tmp_path, {"bin/mountpoint": f'#!/bin/sh\n[ "$2" = {mounted} ]\n'.encode()})
+    (tmp_path / "bin/mountpoint").chmod(0o700)
+    before = (data / mounted).stat()
+    follow(1, DATA=data, BACKUP=backup, PATH=f"{tmp_path}/bin{os.pathsep}{os.environ['PATH']}")
+    assert os.path.samestat(before, (data / mounted).stat())
+    assert [path.read_bytes() for path in data.glob(f"{mounted}/before-restore.*/later")] == [b"undone"]
+    follow(0, DATA=data, BACKUP=backup)
+    assert archived(backup) == CONTENTS
