@@ -8,6 +8,7 @@ from typer.testing import CliRunner
 from elastic_cp import Stalled
 from elastic_cp.cli import app
 from elastic_cp.cluster.ledger.sqlite_ledger import SqliteLedger
+from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.registry import Registry
 from tests.cli.running import TAP_MODES
@@ -37,3 +38,22 @@ def test_an_outage_that_outlasts_one_call_is_waited_out(command, cluster, taps_c
 def test_one_that_outlasts_the_timeout_ends_as_a_stall(command, cluster, tmp_path, monkeypatch):
     monkeypatch.setattr(SqliteLedger, "read", lambda *_: asyncio.Future())
     assert isinstance(invoke(command, "any", cluster, tmp_path, 1).exception, Stalled)
+
+
+@pytest.mark.parametrize("command", ["wait", "export"])
+def test_the_stall_says_what_failed_and_what_the_hosts_wait_for(command, cluster, tmp_path, monkeypatch):
+    async def refuse(*_):
+        raise LedgerUnavailable("its certificate fails")
+
+    async def advise(*_):
+        asked.append(None)
+        return ["run cluster resume"]
+
+    asked = []
+    monkeypatch.setattr(SqliteLedger, "read", refuse)
+    monkeypatch.setattr("elastic_cp.client.api.cluster._why_waiting", advise)
+    # The time runs out once there has been a chance to ask, or else after a while.
+    has_run_out = property(lambda patience: len(asked) > 1 or patience.waited_s > 20)
+    monkeypatch.setattr(Patience, "has_run_out", has_run_out)
+    said = str(invoke(command, "any", cluster, tmp_path, 1).exception)
+    assert "its certificate fails" in said and "run cluster resume" in said

@@ -1,9 +1,11 @@
 """A client that asks for the status is shown every stall within 5 s, by the simulator's exact clock."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
+from elastic_cp import Cluster
 from elastic_cp.client.api.job import look_at
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import unended_jobs
@@ -88,3 +90,18 @@ def test_the_status_of_the_cluster_shows_the_stall_and_then_answers(ledger_fails
         assert len((await asking)[0]) == 3
 
     play(story, World(0, 3, 1))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_status_of_the_cluster_waits_for_a_paused_coordinator_only_once(seed):
+    async def story(world):
+        job, client = await training(world, exchanges=60), object.__new__(Cluster)
+        client._control, client.config = Control(*world.ports(world.client)), SimpleNamespace(is_local=True)
+        places = await silence(world, "all", "pause")
+        async with asyncio.timeout(LIMIT_S):
+            nodes, (status,), _ = await client._survey()
+        assert status.state == "stalled" and not any(node.alive for node in nodes)
+        mend(world, places, "pause")
+        await world.control.delete(job)
+
+    play(story, World(seed, 6, 1))

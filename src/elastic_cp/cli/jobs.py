@@ -29,7 +29,7 @@ def status(
         if job is not None:
             _show_job(connected.job(job).status(), as_json)
         else:
-            _show_cluster(connected.nodes(), *connected.overview(), as_json)
+            _show_cluster(*connected.survey(), as_json)
 
 
 def _about(job: Status) -> list[str]:

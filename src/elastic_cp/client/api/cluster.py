@@ -4,7 +4,7 @@ import contextlib
 import functools
 import getpass
 import os
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, Self, Unpack
 
@@ -14,7 +14,7 @@ from elastic_cp.client import scratch
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.fixed_result import FixedResult
-from elastic_cp.client.api.job import Job, status_of
+from elastic_cp.client.api.job import Job, look_at_unended, status_of
 from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, paths_in
@@ -27,7 +27,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access import forgetting
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.overview import delete_job, unended_jobs
+from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec
@@ -96,7 +96,10 @@ class Cluster:
 
     def wait_for_ledger(self, stall_timeout: float) -> None:
         """Raises Stalled if it does not answer in that time."""
-        self._run(Patience(stall_timeout).within(self._control.registry.lease))
+        self._within(stall_timeout, self._control.registry.lease)
+
+    def _within(self, stall_timeout: float, call: Callable[[], Awaitable[object]]) -> None:
+        self._run(Patience(stall_timeout).within(call, self._control.registry.why_silent))
 
     def close(self) -> None:
         self._close()
@@ -156,7 +159,10 @@ class Cluster:
     def job(self, id: str, *, stall_timeout: float | None = None) -> Job:
         """Raises InputError if there is no such job. A ledger that is away gets `stall_timeout`, or 30 s."""
         look = functools.partial(self._control.job, id)
-        self._run(look() if stall_timeout is None else Patience(stall_timeout).within(look))
+        if stall_timeout is None:
+            self._run(look())
+        else:
+            self._within(stall_timeout, look)
         return self._job(id)
 
     def jobs(self) -> list[Status]:
@@ -166,12 +172,19 @@ class Cluster:
 
     def overview(self) -> tuple[list[Status], list[str]]:
         """The jobs that have not ended, oldest first, and notes on what needs the operator."""
+        return self._run(self._overview())
 
-        async def jobs() -> tuple[list[Status], list[str]]:
-            records, notes = await unended_jobs(self._control)
-            return await every(status_of(self._control, record) for record in records), notes
+    def survey(self) -> tuple[list[Node], list[Status], list[str]]:
+        """`nodes` and `overview` at once, so that a silent machine is waited for only once."""
+        return self._run(self._survey())
 
-        (found, notes), out = self._run(both(jobs(), _members_out(self.config, self._control.network)))
+    async def _survey(self) -> tuple[list[Node], list[Status], list[str]]:
+        nodes, (found, notes) = await both(self._nodes(), self._overview())
+        return nodes, found, notes
+
+    async def _overview(self) -> tuple[list[Status], list[str]]:
+        members_out = _members_out(self.config, self._control.network)
+        (found, notes), out = await both(look_at_unended(self._control), members_out)
         return found, [*notes, *out]
 
     def delete(self, id: str) -> None:
@@ -179,9 +192,12 @@ class Cluster:
         self._run(delete_job(self._control, id))
 
     def nodes(self) -> list[Node]:
+        return self._run(self._nodes())
+
+    async def _nodes(self) -> list[Node]:
         from elastic_cp.cluster.draining import with_ledger  # It imports the ledger's tools.
 
-        listed = self._run(with_ledger(self.config, self._control.network, self._run(self._control.nodes())))
+        listed = await with_ledger(self.config, self._control.network, await self._control.nodes())
         return [
             Node(
                 id=node.member.id,

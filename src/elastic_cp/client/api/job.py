@@ -25,10 +25,11 @@ from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.protocol.access import tracing
 from elastic_cp.protocol.access.control import PROGRESS_TIMEOUT_S, Control
 from elastic_cp.protocol.access.exporting import keep_connected
+from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
-from elastic_cp.protocol.core.tasks import both, first, now
+from elastic_cp.protocol.core.tasks import both, every, first, now
 from elastic_cp.protocol.jobs.messages import Progress
 
 _POLL_S = 0.25
@@ -246,6 +247,13 @@ async def look_at(control: Control, job: str, *, patient: bool = False) -> tuple
     due_at = now() + PROGRESS_TIMEOUT_S
     record = await control.job(job)
     return record, await status_of(control, record, patient=patient, timeout_s=due_at - now())
+
+
+async def look_at_unended(control: Control) -> tuple[list[Status], list[str]]:
+    """With the same one deadline, and with the lines for the operator."""
+    due_at = now() + PROGRESS_TIMEOUT_S
+    records, notes = await unended_jobs(control)
+    return await every(status_of(control, record, timeout_s=due_at - now()) for record in records), notes
 
 
 async def status_of(

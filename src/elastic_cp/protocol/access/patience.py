@@ -6,13 +6,14 @@ from typing import Never, TypeVar
 
 from elastic_cp.errors import Stalled
 from elastic_cp.protocol.core.ports import LedgerUnavailable
-from elastic_cp.protocol.core.registry import STALLED_AFTER_S
+from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Explain
 from elastic_cp.protocol.core.tasks import first, now
 
 T = TypeVar("T")
 
 _TICK_S = 0.25
 _LONGEST_TICK_S = 1.0
+_ASK_WHY_EVERY_S = 1.5
 
 
 class Patience:
@@ -41,15 +42,22 @@ class Patience:
     async def during(self, work: Awaitable[T]) -> T:
         return await first(work, self.count())
 
-    async def within(self, call: Callable[[], Awaitable[T]]) -> T:
+    async def within(self, call: Callable[[], Awaitable[T]], explain: Explain) -> T:
         """As `with_ledger`, but it counts, and does not wait for an attempt's end once it has run out."""
+        why: list[str] = []
+
+        async def keep_asking_why() -> Never:
+            """Beforehand, since a silent host takes seconds to be sure of."""
+            while True:
+                await asyncio.sleep(_ASK_WHY_EVERY_S)
+                why[:] = await explain()
 
         async def run_out() -> Never:
             while not (self.has_run_out and self.waited_s >= STALLED_AFTER_S):
                 await asyncio.sleep(_TICK_S)
-            raise Stalled("no answer from the ledger")
+            raise Stalled("\n  ".join(["no answer from the ledger", *why]))
 
-        return await self.during(first(self.with_ledger(call), run_out()))
+        return await self.during(first(self.with_ledger(call), run_out(), keep_asking_why()))
 
     async def with_ledger(self, call: Callable[[], Awaitable[T]]) -> T:
         """Repeats `call` while the ledger is away."""

@@ -93,6 +93,8 @@ class Registry:
     ) -> None:
         self._on_stall = on_stall
         self._explain = explain
+        self._failure = ""
+        """Of the latest attempt that has ended."""
         self._ledger = ledger
         self._written: dict[str, tuple[int, Any]] = {}
         """By key, the revision and the value of the latest few writes. The next one then needs no read."""
@@ -107,6 +109,11 @@ class Registry:
     def slowness_s(self) -> float:
         """The longest that the ledger has lately taken to give an answer. Outages do not count."""
         return self._slowest_s if now() < self._slowest_until else 0.0
+
+    async def why_silent(self) -> list[str]:
+        """For a caller that gives up before a call does."""
+        lines = await self._explain() if self._explain else []
+        return [self._failure, *lines] if self._failure else lines
 
     async def job(self, job: str) -> JobRecord | None:
         return await self._read(f"jobs/{job}", JobRecord)
@@ -278,7 +285,7 @@ class Registry:
                     try:
                         return await self._timed(attempt())
                     except LedgerUnavailable as error:
-                        failure = error
+                        failure, self._failure = error, str(error)
                     await asyncio.sleep(RETRY_S)
         except TimeoutError:
             lines = await self._explain() if self._explain else []
@@ -286,7 +293,7 @@ class Registry:
 
     async def _timed(self, call: Awaitable[T]) -> T:
         began = now()
-        answer = await call
+        answer, self._failure = await call, ""
         if (took_s := now() - began) >= self.slowness_s:
             self._slowest_s, self._slowest_until = took_s, now() + SLOWNESS_REMEMBERED_S
         return answer
