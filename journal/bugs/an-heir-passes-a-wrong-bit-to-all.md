@@ -12,9 +12,13 @@ This had been put off because the usual `resume` has two hosts, and two cannot o
 So a side has one voice for each host with the same writes, and one more if its own log contains them. An heir that loses is flawed like any member that differs, and the next host is taken,
 with `--lose-history` only if the damaged host's log was the longer. At a tie, as when both logs begin after the damaged write, both wait and `status` asks for a third host.
 
+**The same mistake in a join.** A new member gets the leader's database too. With two members serving and the leader's damaged, the newcomer had the wrong value, and the two could then outvote the sound one.
+A test on real processes showed the wrong value. A host now first reads the serving members at one revision and judges them in the same way. A leader that is not sound hands over, the newcomer joins, and the
+damaged member is outvoted as usual. At a tie the newcomer stays out and says why, while the ledger goes on serving. If a member cannot be read, it joins as before.
+
 **Not taken.** A checksum over key and value in each entry: a new format for every value, which says nothing of what earlier releases wrote. Refusing at every difference: a damaged *follower* would then stop a `resume` that works today.
 
-**Test.** `tests/cluster/test_vetting.py`: a wrong key and a wrong value on the heir, a wrong key on the other host, a tie that a third host ends, and seeded histories with lags and compaction.
+**Test.** `tests/cluster/test_vetting.py`: a wrong key and a wrong value on the heir, a wrong key on the other host, a tie that a third host ends, a join beside a damaged leader, and seeded histories with lags and compaction.
 It replaces the expected failure, and pauses the hosts until their logs end alike, so that it is known which is the heir.
 
-**Cost.** Each host reads its database once more in a resumption, and its log only if they differ. Not timed. A tie waits for the operator. With one log left there is nothing to compare.
+**Cost.** Each host reads its database once more in a resumption, and its log only if they differ. A join reads all values from each serving member. Neither was timed. A tie waits for the operator. With one log left there is nothing to compare.

@@ -1,6 +1,9 @@
 """The ledger does not resume from a database with a wrong bit, which all hosts would get."""
 
 import asyncio
+import base64
+import contextlib
+import mmap
 import random
 
 import pytest
@@ -9,8 +12,9 @@ from elastic_cp.cluster.ledger import etcd_database, etcd_log, vetting
 from elastic_cp.cluster.ledger.fellows import AskWrites
 from elastic_cp.cluster.ledger.vetting import Verdict
 from elastic_cp.errors import ElasticError
+from elastic_cp.protocol.core.ports import LedgerUnavailable
 from tests.cluster.machines import Machines
-from tests.cluster.test_damage_while_running import asking
+from tests.cluster.test_damage_while_running import VALUE, asking
 from tests.cluster.test_ledger_disks import counts, kill, start
 from tests.cluster.test_machines import count_up
 from tests.cluster.test_resuming import resume
@@ -100,6 +104,8 @@ SOUND, WRONG = {2: (b"/a", 1), 3: (b"/b", 1)}, {2: (b"/A", 1), 3: (b"/b", 1)}
 )
 def test_a_third_database_decides_where_no_log_can(monkeypatch, tmp_path, mine, others, verdict):
     class Fellows:
+        me = "heir"
+
         async def ask(self, name, request):
             return others[name] if isinstance(request, AskWrites) else False
 
@@ -125,3 +131,35 @@ def test_lags_and_dropped_values_are_no_difference_and_a_wrong_last_write_is(see
         ]
         wrong = whole | {at: draw.choice([(key + b"!", value), (key, value + 1)])}
         assert at in vetting.differences(wrong, member(history, 30))
+
+
+def test_a_host_does_not_join_from_a_leader_with_a_wrong_bit(tmp_path):
+    """The two would then outvote the sound member."""
+
+    def own_value(machine):
+        def read(ledger):
+            return ledger.gateway.post_patiently("kv/range", {"key": b"/record"})
+
+        with contextlib.suppress(LedgerUnavailable):
+            return base64.b64decode(asking(cluster, cluster.index(machine), read)["kvs"][0]["value"])
+
+    def damage_as_it_runs():
+        with database(leader).open("r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+            while (at := pages.find(b"saved")) >= 0:
+                pages[at : at + 5] = b"sAved"
+        return own_value(leader) not in (None, VALUE)
+
+    with Machines(tmp_path, nodes=0) as cluster:
+        kill(*cluster)
+        start(*cluster[:2], until="may have")
+        resume(cluster)  # From now on a newcomer gets the leader's database, and not the whole log.
+        for key in ("record", "later"):
+            asking(cluster, 0, lambda ledger, key=key: ledger.swap(key, 0, VALUE if key == "record" else b""))
+            stored = f"/{key}".encode()
+            eventually(lambda stored=stored: all(stored in database(m).read_bytes() for m in cluster[:2]))
+        leader = cluster.leader()
+        eventually(damage_as_it_runs)
+        cluster[2].wipe()
+        start(cluster[2], until="this member serves")
+        assert eventually(lambda: own_value(cluster[2])) == VALUE
+        eventually(lambda: own_value(leader) == VALUE)

@@ -9,7 +9,7 @@ import base64
 import contextlib
 import hashlib
 import zlib
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
 from elastic_cp.cluster.ledger import etcd_database
@@ -67,14 +67,25 @@ async def is_outvoted(
 
 
 async def _digest(member: EtcdLedger, revision: int, *, with_values: bool) -> bytes:
-    """Of the member's own copy. etcd has a call for this, but the gateway of 3.4 does not offer it."""
-    digest, start = hashlib.sha256(), b"\0"
+    """etcd has a call for this, but the gateway of 3.4 does not offer it."""
+    digest = hashlib.sha256()
+    async for at, key, value in own_copy(member, revision, with_values=with_values):
+        digest.update(b"%d %d %d %b%b" % (at, len(key), len(value), key, value))
+    return digest.digest()
+
+
+async def own_copy(
+    member: EtcdLedger, revision: int, *, with_values: bool
+) -> AsyncIterator[tuple[int, bytes, bytes]]:
+    """Each key's last write up to the revision, as this one member has it."""
+    start = b"\0"
     request = {"range_end": b"\0", "revision": revision, "serializable": True, "keys_only": not with_values}
     while True:
         page = {"key": start, "limit": PAGE_VALUES if with_values else PAGE_KEYS}
         answer = await member.gateway.post_patiently("kv/range", request | page)
         for item in answer.get("kvs", ()):
-            digest.update(f"{item['key']} {item['mod_revision']} {item.get('value', '')}\n".encode())
-            start = base64.b64decode(item["key"]) + b"\0"
+            key, value = (base64.b64decode(item.get(each, "")) for each in ("key", "value"))
+            yield int(item.get("mod_revision", 0)), key, value
+            start = key + b"\0"
         if not answer.get("more"):
-            return digest.digest()
+            return

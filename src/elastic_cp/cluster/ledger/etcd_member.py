@@ -23,7 +23,15 @@ from elastic_cp.cluster.ledger import comparing, etcd_log, founding, lines, resu
 from elastic_cp.cluster.ledger.etcd_database import Writes
 from elastic_cp.cluster.ledger.etcd_ledger import PROBE_S
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
-from elastic_cp.cluster.ledger.fellows import AskLogged, AskReports, AskWrites, Fellows, Halt, Resume
+from elastic_cp.cluster.ledger.fellows import (
+    AskAllLogged,
+    AskLogged,
+    AskReports,
+    AskWrites,
+    Fellows,
+    Halt,
+    Resume,
+)
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.network import sockets
@@ -97,6 +105,8 @@ class EtcdMember:
             return await asyncio.to_thread(vetting.readable_writes, self._etcd.folder)
         if isinstance(request, AskLogged):
             return await asyncio.to_thread(vetting.is_logged, self._etcd.folder, request.revisions)
+        if isinstance(request, AskAllLogged):
+            return await asyncio.to_thread(vetting.are_all_logged, self._etcd.folder, request.writes)
         if isinstance(request, Halt):
             mine = await self._report()
             return not mine.is_resuming and mine.log_end == request.log_end and await self._obey(request, {})
@@ -295,7 +305,14 @@ class EtcdMember:
                 return hosts, hashlib.sha256("".join(marks).encode()).hexdigest()
             if serving := await self._fellows.serving(reports):
                 with contextlib.suppress(LedgerUnavailable):
-                    return await self._join(serving, reports), None
+                    if await vetting.is_safe_to_join(self._fellows, serving):
+                        return await self._join(serving, reports), None
+                    self._complain(
+                        f"not joining, since the databases of {', '.join(serving)} differ, and nothing shows"
+                        " which is sound; stop the one that you trust least, and run `cluster resume`"
+                    )
+                    await asyncio.sleep(COMPARE_EVERY_S)
+                    continue
             self._complain(self._why_not_joining(reports))
             await asyncio.sleep(RETRY_S)
 

@@ -52,6 +52,12 @@ class AskLogged(Request[bool], frozen=True):
     revisions: tuple[int, ...]
 
 
+class AskAllLogged(Request[bool], frozen=True):
+    """The same for keys and values that were read from the running member."""
+
+    writes: tuple[tuple[bytes, bytes], ...]
+
+
 async def ask_reports(network: Network, hosts: Sequence[LedgerHost]) -> dict[str, Report]:
     answers = await every(ask(network, host.gate_address, AskReport(), ASK_S) for host in hosts)
     return {host.hostname: report for host, report in zip(hosts, answers, strict=True) if report}
