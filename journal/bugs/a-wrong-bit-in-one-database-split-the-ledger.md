@@ -32,6 +32,8 @@ A read goes through the log at one member, and is repeated as a plain read at a 
 
 **Its first form passed by chance in CI.** It damaged the file as soon as a one-byte value was in it, and then read through the log. We first blamed an early comparison. But with the comparisons paused, a plain read showed the damage while a read through the log gave the right answer, five times of five; and without a later write the damage did not show for 60 s. So etcd keeps copies in memory, and which one answers depends on the timing of its commits. Probably bbolt copies a table of under a quarter of a page into each write transaction. The test now pauses the comparisons, uses a value of 3 KB, stores a later write first, and waits until the member itself shows the damage. Without the fix it failed in 30 runs of 30.
 
-**Cost.** Each read and each swap takes one more request, which writes nothing; a swap's value comes back once. A client must reach two members, where one was enough. With one of three hosts down and a second damaged, the damaged keys are unavailable. Not timed.
+**Cost.** Each read and each swap takes one more request, which writes nothing; a swap's value comes back once. A client must reach two members, where one was enough. With one of three hosts down and a second damaged, the damaged keys are unavailable.
+On slow disks the second request is dear, probably because it waits for members that are in an fsync. An independent tester (model-run) timed one small job on a busy machine, once each, against b34adea:
+with 0.4, 0.8 and 1.4 s added to every fsync it took 41, 109 and 185 s, where it had taken 32, 47 and 74 s. Other changes since that release may share in this.
 
 **What no comparison covers.** A lone ledger host has nobody to agree with. There only the values' own checksums apply.

@@ -15,6 +15,7 @@ with `--lose-history` only if the damaged host's log was the longer. At a tie, a
 **The same mistake in a join.** A new member gets the leader's database too. With two members serving and the leader's damaged, the newcomer had the wrong value, and the two could then outvote the sound one.
 A test on real processes showed the wrong value. A host now first reads the serving members at one revision and judges them in the same way. A leader that is not sound hands over, the newcomer joins, and the
 damaged member is outvoted as usual. At a tie the newcomer stays out and says why, while the ledger goes on serving. If a member cannot be read, it joins as before.
+That test then failed once under load, and showed another fault: the damaged member let itself be outvoted with the newcomer's help while that was still a learner, which left one voter of two and stopped the ledger. Learners no longer count in that comparison.
 
 **Not taken.** A checksum over key and value in each entry: a new format for every value, which says nothing of what earlier releases wrote. Refusing at every difference: a damaged *follower* would then stop a `resume` that works today.
 

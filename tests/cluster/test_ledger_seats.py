@@ -14,6 +14,7 @@ from elastic_cp import Cluster
 from elastic_cp.cluster.config import connect
 from elastic_cp.cluster.draining import with_ledger
 from elastic_cp.cluster.ledger import etcd_log, founding, lines, operating, resuming, sqlite_ledger
+from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.founding import Standing
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
@@ -164,3 +165,25 @@ def test_the_advice_says_what_empty_disks_may_cost():
     empty = lines.Report(Standing(2, ""), None, False)
     reports = {"a": empty, "b": empty, "lagging": report(("first",), [], Position(2, 5))}
     assert "a, b have no log" in operating._advice(reports, 3, "resume")[0]
+
+
+def test_members_that_are_only_slow_are_not_called_out_and_count_for_a_drain(tmp_path, monkeypatch):
+    async def read_slowly(ledger, key):
+        await asyncio.sleep(operating.ASK_S + 0.1)
+        return await read(ledger, key)
+
+    async def look():
+        names = dict.fromkeys(("id", "incarnation", "machine", "host", "data_dir"), "m0")
+        member = Member(
+            **names, pid=1, memory_bytes=1, address=f"{cluster[0].address}:1", on_ledger_host=True
+        )
+        drained = NodeStatus(member, True, drained=True, in_the_way=())
+        async with connect(cluster.config) as (network, _):
+            (node,) = await with_ledger(cluster.config, network, [drained], slowness_s=10)
+            notes = await operating.members_out(cluster.config, network)
+        return not node.in_the_way and ["is slow" in note for note in notes] == [True] * 3
+
+    with Machines(tmp_path, nodes=0) as cluster:
+        read = EtcdLedger.read
+        monkeypatch.setattr(EtcdLedger, "read", read_slowly)
+        eventually(lambda: uvloop.run(look()))

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger.etcd_process import ledger_hosts_of
-from elastic_cp.cluster.ledger.fellows import ask_reports
+from elastic_cp.cluster.ledger.fellows import ASK_S, ask_reports
 from elastic_cp.cluster.ledger.lines import current
 from elastic_cp.cluster.ledger.operating import member_serves
 from elastic_cp.cluster.network import addresses, sockets
@@ -17,7 +17,7 @@ from elastic_cp.protocol.jobs.messages import NodeStatus
 
 
 async def with_ledger(
-    config: ClusterConfig, network: Network, nodes: Sequence[NodeStatus]
+    config: ClusterConfig, network: Network, nodes: Sequence[NodeStatus], slowness_s: float = 0.0
 ) -> list[NodeStatus]:
     """The nodes, with the ledger in the way of drained hosts that it needs. All of them may be stopped."""
     staying = {node.member.machine for node in nodes if node.alive and not node.drained}
@@ -28,9 +28,9 @@ async def with_ledger(
     }
     if not leaving:
         return list(nodes)
-    hosts = ledger_hosts_of(config)
+    hosts, patience_s = ledger_hosts_of(config), ASK_S + 2 * slowness_s
     reports, serving = await both(
-        ask_reports(network, hosts), every(member_serves(config, host) for host in hosts)
+        ask_reports(network, hosts), every(member_serves(config, host, patience_s) for host in hosts)
     )
     holding = current(reports, len(hosts)).items()
     voters = {name for name, each in holding if each.votes and not each.flaw and not each.standing.is_learner}

@@ -197,7 +197,8 @@ class Cluster:
     async def _nodes(self) -> list[Node]:
         from elastic_cp.cluster.draining import with_ledger  # It imports the ledger's tools.
 
-        listed = await with_ledger(self.config, self._control.network, await self._control.nodes())
+        control, listed = self._control, await self._control.nodes()
+        listed = await with_ledger(self.config, control.network, listed, control.registry.slowness_s)
         return [
             Node(
                 id=node.member.id,

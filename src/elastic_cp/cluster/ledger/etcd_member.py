@@ -244,7 +244,9 @@ class EtcdMember:
         wait_s, agreed = RETRY_S, 0
         while True:
             await asyncio.sleep(wait_s)
-            others = self._voting_with_me(await self._reports())
+            voting = self._voting_with_me(await self._reports())
+            # Until a learner has its seat, the ledger may stop without this member.
+            others = [name for name, each in voting.items() if not each.standing.is_learner]
             is_outvoted = await comparing.is_outvoted(
                 self._own_address, self._fellows, others, with_values=agreed % VALUES_EVERY == 0
             )

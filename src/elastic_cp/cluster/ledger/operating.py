@@ -4,7 +4,8 @@ The hosts are asked what they hear of each other, so one that only this client c
 """
 
 import asyncio
-from collections.abc import Sequence
+import contextlib
+from collections.abc import AsyncIterator, Sequence
 
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.ledger import lines, resuming
@@ -35,28 +36,50 @@ async def why_waiting(config: ClusterConfig, network: Network) -> list[str]:
 async def members_out(config: ClusterConfig, network: Network) -> list[str]:
     """A line for each ledger host that does not serve, which nothing else shows while the others do."""
     hosts = ledger_hosts_of(config)
-    reports, serving = await both(
-        ask_reports(network, hosts), every(member_serves(config, each) for each in hosts)
+    reports, (serving, following) = await both(
+        ask_reports(network, hosts),
+        both(
+            every(member_serves(config, each) for each in hosts),
+            every(_follows(config, each) for each in hosts),
+        ),
     )
     said = {name: each.complaint or "its etcd does not answer" for name, each in reports.items()}
     return [
-        f"ledger host {host.hostname} does not serve: {said.get(host.hostname, 'no answer')}"
-        for host, is_serving in zip(hosts, serving, strict=True)
+        f"ledger host {host.hostname} is slow: it has a leader, but committed nothing within {ASK_S:.0f} s"
+        if follows
+        else f"ledger host {host.hostname} does not serve: {said.get(host.hostname, 'no answer')}"
+        for host, is_serving, follows in zip(hosts, serving, following, strict=True)
         if not is_serving
     ]
 
 
-async def member_serves(config: ClusterConfig, host: LedgerHost) -> bool:
+async def member_serves(config: ClusterConfig, host: LedgerHost, patience_s: float = ASK_S) -> bool:
     """A host that may vote still says so while its etcd fails or hangs."""
+    async with _asking(config, host, patience_s) as ledger:
+        await ledger.read("probe")
+        return True
+    return False
+
+
+async def _follows(config: ClusterConfig, host: LedgerHost) -> bool:
+    """Whether its member has a vote and a leader. The answer waits for no disk."""
+    async with _asking(config, host, ASK_S) as ledger:
+        status = await ledger.gateway.post_patiently("maintenance/status", {})
+        return bool(int(status.get("leader", 0))) and not status.get("isLearner")
+    return False
+
+
+@contextlib.asynccontextmanager
+async def _asking(config: ClusterConfig, host: LedgerHost, patience_s: float) -> AsyncIterator[EtcdLedger]:
+    """The block just ends if the member fails, or is too late."""
     assert config.caller_tls is not None
     ledger = EtcdLedger([host.client_address], config.caller_tls)
     try:
-        await asyncio.wait_for(ledger.read("probe"), ASK_S)
-    except (LedgerUnavailable, TimeoutError):
-        return False
+        with contextlib.suppress(LedgerUnavailable, TimeoutError):
+            async with asyncio.timeout(patience_s):
+                yield ledger
     finally:
         await ledger.close()
-    return True
 
 
 def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
