@@ -21,3 +21,6 @@ Cases: a later find
 A disk is now disputed as long as any host has no log of this ledger. Looking for the same mistake showed a third host whose log knows neither side, as after a second restore of it alone.
 So one witness also suffices if the two accuse each other, or if the accused has the longer log: a disk that is merely old does neither. `tests/cluster/test_lost_disks.py` has both.
 The cost: one old disk beside one empty disk needs `resume --lose-history`, since two of three disks that voted are then gone.
+
+**The dispute hid whom a host waits for.** A disputed disk's host logged only that it could not vote, so a fault test failed once in CI, when a third host had had a second to note the old host's new life.
+A flawed member now names the silent hosts too. `an_old_disk_that_the_others_know_for_one...` stages that order for three and five hosts.

@@ -1,5 +1,8 @@
 """When hosts answer without the disks that they voted with, the logs that are left may lag, or be undone."""
 
+import json
+import shutil
+
 import pytest
 
 from elastic_cp.cluster.ledger import lines, resuming
@@ -12,6 +15,7 @@ from tests.cluster.test_ledger_seats import report
 from tests.cluster.test_machines import count_up
 from tests.cluster.test_restart_stories import report as plain
 from tests.cluster.test_resuming import resume
+from tests.cluster.waiting import eventually
 
 EMPTY = lines.Report(Standing(2, ""), None, False)
 
@@ -84,3 +88,30 @@ def test_resume_asks_before_it_goes_on_from_the_one_log_that_is_left(tmp_path):
             (tmp_path / f"{machine.name}-disk").rename(machine.data_dir)
         start(*unmounted)
         assert count_up(cluster) == 7
+
+
+@pytest.mark.parametrize("hosts", [3, 5])
+def test_an_old_disk_that_the_others_know_for_one_says_whom_it_waits_for(tmp_path, hosts):
+    def lives(machine):
+        standing = json.loads((machine.data_dir / "etcd/standing.json").read_text())
+        return len(standing["lives"] if machine is old else standing["lives_seen"].get(old.address, ()))
+
+    with Machines(tmp_path, count=hosts, ledgers=hosts, nodes=0) as cluster:
+        old, newest, lagging, *_ = cluster
+        eventually(lambda: lives(old) == 1)
+        old.kill()
+        shutil.copytree(old.data_dir, tmp_path / "backup")
+        old.start()
+        eventually(lambda: all(lives(machine) == 2 for machine in cluster))
+        lagging.kill()
+        assert count_up(cluster, 5) == 5
+        kill(newest, old)
+        old.wipe()
+        (tmp_path / "backup").rename(old.data_dir)
+        start(old, lagging, until="waiting")
+        eventually(
+            lambda: "cannot vote" in (last := old.log().splitlines()[-1]) and "may have a newer log" in last
+        )
+        start(newest)
+        assert count_up(cluster) == 6
+        cluster.wait_ready()

@@ -31,10 +31,11 @@ def mark(config: ClusterConfig, etcd: EtcdProcess) -> None:
     if whereabouts.holding(mounts, [folder]) != whereabouts.holding(mounts, [os.path.realpath(notes)]):
         with contextlib.suppress(OSError):
             files.make_folder(notes)
-    point = MountPoints(notes, [folder]).unmounted([folder])
-    if point and is_within(folder, point):
+    if points := [
+        each for each in MountPoints(notes, [folder]).unmounted([folder]) if is_within(folder, each)
+    ]:
         with contextlib.suppress(OSError):  # Then no founding can be stored either.
-            standing = msgspec.structs.replace(founding.fresh(is_blank=False), unmounted=point)
+            standing = msgspec.structs.replace(founding.fresh(is_blank=False), unmounted=points[0])
             founding.store(etcd.folder, standing)
 
 

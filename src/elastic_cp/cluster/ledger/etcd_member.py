@@ -376,11 +376,10 @@ class EtcdMember:
             )
         if len(sides) > 1:
             return "waiting for the operator, since the hosts hold different ledgers"
-        if mine.flaw:
-            return f"this member cannot vote: {mine.flaw.value}"
+        reasons = [f"this member cannot vote: {mine.flaw.value}"] if mine.flaw else []
         if silent := self._fellows.silent(reports):
-            return f"waiting for all the ledger hosts, since one may have a newer log{silent}"
-        return "waiting for the hosts with newer logs to serve"
+            reasons.append(f"waiting for all the ledger hosts, since one may have a newer log{silent}")
+        return "; ".join(reasons) or "waiting for the hosts with newer logs to serve"
 
     async def _join(self, serving: Reports, reports: Reports) -> list[LedgerHost]:
         """A new identity has cast no votes and acknowledged nothing, so it has nothing to forget."""
