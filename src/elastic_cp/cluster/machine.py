@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from elastic_cp import resources
+from elastic_cp.cluster import belonging
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger import bare_folder
 from elastic_cp.cluster.ledger.etcd_member import EtcdMember
@@ -104,10 +105,13 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions)
     elif (data_dir / "etcd").exists():
         log.warning("%s holds a ledger, but no ledger host's name leads to this machine", data_dir)
     plan = Plan(cluster_file=str(config.path), nodes=nodes, ends_with_launcher=True, restart=True)
+    belonging.require_own(config, data_dir)
     if etcd:
         bare_folder.mark(config, etcd)
     lock = await _claim(data_dir)
     try:
+        if nodes or (data_dir / belonging.NOTE).exists():
+            belonging.note_as_own(config, data_dir)
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
         if etcd:
             member = EtcdMember(config, etcd)

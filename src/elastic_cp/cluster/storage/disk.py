@@ -5,6 +5,7 @@ files/      what the protocol stores
 scratch/    files that are being written; emptied at each start
 node.log
 mount-points    where input disks have been seen
+owner.json      in a machine's first node: the cluster that it belongs to
 
 Starting again needs no free space, so a node on a full disk still serves its files and deletes old ones.
 A node never touches another folder that is put at its folder's path, such as a backup.

@@ -1,0 +1,75 @@
+"""A machine is refused on another cluster's data directory, and on none of its own cluster's."""
+
+import shutil
+
+import pytest
+
+from elastic_cp.cluster import belonging
+from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.setup import init
+from elastic_cp.errors import InputError
+from tests.cluster.machines import Machine, loopback_subnet
+from tests.cluster.waiting import eventually
+
+
+def cluster(folder, name, hosts, keys_of=None):
+    config = init(folder / f"{name}.json", hosts, [])
+    if keys_of:
+        shutil.copytree(keys_of.keys.folder, config.keys.folder, dirs_exist_ok=True)
+    return ClusterConfig.load(config.path)
+
+
+def with_a_job(data_dir):
+    (data_dir / "nodes/0/files/job").mkdir(parents=True)
+    return data_dir
+
+
+def contents(folder):
+    return {
+        path: (path.stat().st_mtime_ns, path.is_file() and path.read_bytes()) for path in folder.rglob("*")
+    }
+
+
+def test_a_machine_on_another_clusters_directory_ends_and_writes_nothing(tmp_path):
+    subnet = loopback_subnet()
+    theirs, ours = (cluster(tmp_path, f"c{host}", [f"{subnet}.{host}"]) for host in (1, 2))
+    machine = Machine(theirs, tmp_path, "m", f"{subnet}.3", 1, None, {})
+    try:
+        machine.start_by_command(theirs.path)
+        eventually(lambda: "the nodes are listening" in machine.log())
+        machine.kill()
+        machine.log_path.unlink()
+        before = contents(with_a_job(machine.data_dir))
+        machine.start_by_command(ours.path)
+        eventually(lambda: machine.process.poll() is not None or "listening" in machine.log())
+        assert machine.process.poll() == 2 and "belongs to another cluster" in machine.log()
+        assert contents(machine.data_dir) == before
+    finally:
+        machine.kill()
+
+
+def test_a_cluster_may_change_its_keys_and_then_its_hosts(tmp_path):
+    first = cluster(tmp_path, "first", ["a", "b", "c"])
+    new_keys = cluster(tmp_path, "keys", ["a", "b", "d"])
+    moved = cluster(tmp_path, "moved", ["x"], keys_of=new_keys)
+    data_dir = with_a_job(tmp_path / "data")  # With no note, as an earlier release left it.
+    for config in (first, new_keys, moved):
+        belonging.require_own(config, data_dir)
+        belonging.note_as_own(config, data_dir)
+    with pytest.raises(InputError, match="another cluster"):
+        belonging.require_own(first, data_dir)
+
+
+def test_a_directory_without_data_or_with_a_damaged_note_is_taken(tmp_path):
+    theirs, ours, data_dir = (
+        cluster(tmp_path, "a", ["a"]),
+        cluster(tmp_path, "b", ["a:7390"]),
+        tmp_path / "data",
+    )
+    belonging.note_as_own(theirs, data_dir)
+    belonging.require_own(ours, data_dir)
+    (data_dir / "etcd/member").mkdir(parents=True)
+    with pytest.raises(InputError, match="another cluster"):
+        belonging.require_own(ours, data_dir)
+    (data_dir / belonging.NOTE).write_bytes(b"\0\0")
+    belonging.require_own(ours, data_dir)
