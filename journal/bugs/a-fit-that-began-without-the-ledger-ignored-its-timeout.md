@@ -7,7 +7,7 @@ Cases: the sibling of a later find
 
 **Cause.** The submission has the ledger's fixed patience, and came before anything that counts the stall.
 
-**Fix.** `fit` first waits for an answer from the ledger, for as long as the option says, and then ends as stalled. The submission itself is not repeated, since that could queue a job twice. So an outage that begins in the middle of a submission or an upload still has only the fixed patience.
+**Fix.** `fit` first waits for an answer from the ledger, for as long as the option says, and then ends as stalled. The submission itself is not repeated, since that could queue a job twice. An outage [in the middle of a submission](an-outage-during-a-submission-ignored-the-timeout.md) was fixed later.
 
 **Test.** `tests/cli/test_fit_without_the_ledger.py`; both failed before the fix.
 

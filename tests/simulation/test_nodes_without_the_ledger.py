@@ -34,3 +34,25 @@ def test_a_stall_shows_within_5_seconds(job_is):
         await finished(world, job, within_s=120)
 
     play(story, World(0))
+
+
+@pytest.mark.parametrize("fault", ["stranded", "paused", "killed"])
+def test_one_look_at_a_queued_job_shows_that_nobody_leads(fault):
+    async def story(world):
+        await training(world, exchanges=60)
+        job = await users.submit(world)
+        await asyncio.sleep(1)
+        assert (await look_at(world.control, job))[1].state == "queued"
+        world.ledger.stranded.extend(world.places)
+        wakes = [place.pause() for place in world.places if fault == "paused"]
+        for place in {"stranded": [world.leader], "paused": [], "killed": world.places}[fault]:
+            place.kill()
+            wakes.append(place.start)
+        began = world.now
+        assert (await look_at(world.control, job))[1].state == "stalled"
+        assert world.now - began < (1 if fault == "killed" else 4)
+        world.ledger.stranded.clear()
+        for wake in wakes:
+            wake()
+
+    play(story, World(0))

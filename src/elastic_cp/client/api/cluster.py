@@ -117,12 +117,15 @@ class Cluster:
         *,
         warm_start: Result | Location | None = None,
         upload: bool | None = None,
+        stall_timeout: float | None = None,
         **options: Unpack[Options],
     ) -> Job:
         """Queues a fit of `data`, which is in any form that `fit` takes.
 
         Files are sent to the cluster if its nodes cannot see them, or if `upload` says so.
+        A ledger that is away gets `stall_timeout`, or 30 s.
         """
+        control = self._control if stall_timeout is None else self._control.with_stall_timeout(stall_timeout)
         earlier = warm_start if isinstance(warm_start, Result | None) else Result(warm_start)
         if earlier:
             rank, options = earlier.rank if rank is None else rank, warm.continued(earlier, options)
@@ -152,9 +155,9 @@ class Cluster:
                 notes=warm.notes_on(earlier) if earlier else {},
             )
             if not self.config.is_local:
-                self._run(self._control.until_assembled())
-            uploads = self._uploads(paths, True if paths_in(data) is None else upload)
-            return self._job(self._run(self._control.submit(spec, uploads, rows)))
+                self._run(control.until_assembled())
+            uploads = self._uploads(control, paths, True if paths_in(data) is None else upload)
+            return self._job(self._run(control.submit(spec, uploads, rows)))
 
     def job(self, id: str, *, stall_timeout: float | None = None) -> Job:
         """Raises InputError if there is no such job. A ledger that is away gets `stall_timeout`, or 30 s."""
@@ -168,7 +171,7 @@ class Cluster:
     def jobs(self) -> list[Status]:
         """Oldest first."""
         records = self._run(self._control.jobs())
-        return self._run(every(status_of(self._control, record) for record in records))
+        return self._run(every(status_of(self._control, record, insists=True) for record in records))
 
     def overview(self) -> tuple[list[Status], list[str]]:
         """The jobs that have not ended, oldest first, and notes on what needs the operator."""
@@ -240,19 +243,16 @@ class Cluster:
         from elastic_cp.protocol.access.summing import sum_on_nodes  # A fit's client need not import a node.
 
         if not self.config.is_local:
-            self._compared(paths).require_seen()
+            Comparison(self._control, self._run, paths).require_seen()
         return self._run(sum_on_nodes(self._control, paths, options, modes, by, clock))
 
     def _job(self, id: str) -> Job:
         return Job(id, self, self._control, self._bridge)
 
-    def _uploads(self, paths: list[str], upload: bool | None) -> list[InputFile]:
+    def _uploads(self, control: Control, paths: list[str], upload: bool | None) -> list[InputFile]:
         if upload is not None:
             return local_files(paths) if upload else []
         if self.config.is_local:
             check_present(paths)  # The nodes see what the client does, so a typo can be refused now.
             return []
-        return self._compared(paths).files_to_send(self.config.data_folders or ())
-
-    def _compared(self, paths: list[str]) -> Comparison:
-        return Comparison(self._control, self._run, paths)
+        return Comparison(control, self._run, paths).files_to_send(self.config.data_folders or ())

@@ -83,7 +83,9 @@ def fit(
             cluster.wait_for_nodes()
         else:
             cluster.wait_for_ledger(stall_timeout)
-        job = cluster.submit(data, ranks, warm_start=warm_start, upload=upload, **options)
+        job = cluster.submit(
+            data, ranks, warm_start=warm_start, upload=upload, stall_timeout=stall_timeout, **options
+        )
         try:
             result = job.finish(
                 out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status

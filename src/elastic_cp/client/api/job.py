@@ -23,13 +23,13 @@ from elastic_cp.client.status import JobFailed, OnStatus, Status
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.protocol.access import tracing
-from elastic_cp.protocol.access.control import PROGRESS_TIMEOUT_S, Control
+from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, PROGRESS_TIMEOUT_S, Control
 from elastic_cp.protocol.access.exporting import keep_connected
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
-from elastic_cp.protocol.core.tasks import both, every, first, now
+from elastic_cp.protocol.core.tasks import abandon, every, first, now
 from elastic_cp.protocol.jobs.messages import Progress
 
 _POLL_S = 0.25
@@ -246,20 +246,29 @@ async def look_at(control: Control, job: str, *, patient: bool = False) -> tuple
     """One deadline covers the ledger and the leader, since one paused machine can hold up both."""
     due_at = now() + PROGRESS_TIMEOUT_S
     record = await control.job(job)
-    return record, await status_of(control, record, patient=patient, timeout_s=due_at - now())
+    return record, await status_of(control, record, insists=True, patient=patient, timeout_s=due_at - now())
 
 
 async def look_at_unended(control: Control) -> tuple[list[Status], list[str]]:
     """With the same one deadline, and with the lines for the operator."""
     due_at = now() + PROGRESS_TIMEOUT_S
     records, notes = await unended_jobs(control)
-    return await every(status_of(control, record, timeout_s=due_at - now()) for record in records), notes
+    looks = (status_of(control, record, insists=True, timeout_s=due_at - now()) for record in records)
+    return await every(looks), notes
 
 
 async def status_of(
-    control: Control, record: JobRecord, *, patient: bool = False, timeout_s: float = PROGRESS_TIMEOUT_S
+    control: Control,
+    record: JobRecord,
+    *,
+    insists: bool = False,
+    patient: bool = False,
+    timeout_s: float = PROGRESS_TIMEOUT_S,
 ) -> Status:
-    """`patient` waits for silent nodes, to learn whether any is left to start a queued job."""
+    """For a queued job, `insists` waits for its coordinator, whose absence is then a stall.
+
+    `patient` waits for silent nodes, to learn whether any is left to start it.
+    """
     assert record.spec is not None
     saved = versions[-1] if (versions := record.versions) else None
     status = Status(
@@ -299,11 +308,16 @@ async def status_of(
     if record.ended:
         return status
     if record.state == "queued":
-        insists = patient and not record.uploading
-        down = _no_node_runs(control, None if patient else _ROLL_CALL_S)
-        is_down, progress = await both(down, _progress_in_queue(control, record.id, insists=insists))
+        insists = insists and not record.uploading
+        wait_s = PROGRESS_TIMEOUT_S if patient else max(timeout_s, ASK_TIMEOUT_S)
+        asking = asyncio.ensure_future(_progress_in_queue(control, record.id, wait_s, insists=insists))
+        try:
+            if await _no_node_runs(control, None if patient else _ROLL_CALL_S):
+                return replace(status, state="stalled", reason=_NO_NODES)
+            progress = await asking
+        finally:
+            abandon(asking)
         reason = progress.failure if progress else _NO_COORDINATOR if insists else None
-        reason = _NO_NODES if is_down else reason
         status = replace(status, queue_place=progress.queue_place if progress else None)
         return replace(status, state="stalled", reason=reason) if reason else status
     due_at = now() + timeout_s
@@ -330,10 +344,10 @@ async def status_of(
     return replace(status, state="stalled", reason=record.reason or _NO_COORDINATOR)
 
 
-async def _progress_in_queue(control: Control, job: str, *, insists: bool) -> Progress | None:
+async def _progress_in_queue(control: Control, job: str, wait_s: float, *, insists: bool) -> Progress | None:
     """A job that is new, or whose leader is being replaced, has no coordinator for a moment."""
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(PROGRESS_TIMEOUT_S if insists else _ROLL_CALL_S):
+        async with asyncio.timeout(wait_s if insists else _ROLL_CALL_S):
             while not (progress := await control.progress(job)) and insists:
                 if (record := await _undeleted(control, job)) is None or record.ended:
                     return Progress(epoch=0, phase="")  # It needs none any more, as the next look will show.

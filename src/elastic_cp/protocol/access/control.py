@@ -2,15 +2,16 @@
 
 import asyncio
 import contextlib
+import copy
 import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
-from typing import TypeVar
+from typing import Never, TypeVar
 
 from msgspec.structs import replace
 
 from elastic_cp import submissions
-from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.peers import ask
@@ -64,6 +65,12 @@ class Control:
         self.wall_clock = wall_clock
         self._lease: tuple[Lease | None, float] = None, 0.0
 
+    def with_stall_timeout(self, timeout_s: float) -> "Control":
+        """For one submission. An outage of the ledger that lasts this long ends it with Stalled."""
+        patient = copy.copy(self)
+        patient.registry = self.registry.with_stall_timeout(timeout_s)
+        return patient
+
     async def submit(
         self,
         spec: Spec,
@@ -94,13 +101,20 @@ class Control:
         submissions.begun(job)
         await self.registry.create_job(self._noted(record, "submitted"))
         if sending:
+            complete = None
             try:
-                await first(self._send_files(job, uploads, warm_start), self._show_life(job))
+                complete = await first(self._send_files(job, uploads, warm_start), self._show_life(job))
+                await self.registry.update_job(job, lambda record: complete(_existing(job, record)))
+            except Stalled:
+                if complete is None:  # It can never run, and the leader will delete it.
+                    submissions.undone(job)
+                raise
             except (ElasticError, OSError, asyncio.CancelledError):
                 await self.delete(job)
                 submissions.undone(job)
                 raise
-        await self.ask_leader(Nudge(job))
+        with contextlib.suppress(LedgerUnavailable):  # The job is queued, so the caller must learn its id.
+            await self.ask_leader(Nudge(job))
         return job
 
     async def job(self, job: str) -> JobRecord:
@@ -255,14 +269,15 @@ class Control:
         job: str,
         files: Sequence[InputFile],
         warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
-    ) -> None:
+    ) -> Callable[[JobRecord], JobRecord]:
+        """Returns the change that queues the job."""
         await self.ask_leader(Nudge(job))  # A node that starts from now on may have lost some of the files.
         uploader = Uploader(job, self.network, self.nodes)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
-        await self.update(job, lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm))
+        return lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm)
 
-    async def _show_life(self, job: str) -> None:
+    async def _show_life(self, job: str) -> Never:
         """The leader deletes an upload whose record stands still for HOLD_S."""
         while True:
             await asyncio.sleep(RENEW_HOLD_S)

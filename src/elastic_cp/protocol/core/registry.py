@@ -16,7 +16,7 @@ from typing import Any, Never, TypeAlias, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.core import bounds
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Roster
@@ -104,6 +104,9 @@ class Registry:
         self._slowest_s = self._slowest_until = 0.0
         self._may_write = False
         """Whether the lease has been seen not to be an earlier release's."""
+
+    def with_stall_timeout(self, timeout_s: float) -> "Registry":
+        return _Stalling(self._ledger, max(timeout_s, STALLED_AFTER_S), self._explain, self._on_stall)
 
     @property
     def slowness_s(self) -> float:
@@ -297,3 +300,17 @@ class Registry:
         if (took_s := now() - began) >= self.slowness_s:
             self._slowest_s, self._slowest_until = took_s, now() + SLOWNESS_REMEMBERED_S
         return answer
+
+
+class _Stalling(Registry):
+    """For one piece of work, which ends with the first outage that outlasts the patience."""
+
+    _stall: Stalled | None = None
+
+    async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        if self._stall is None:
+            try:
+                return await super()._insist(attempt)
+            except LedgerUnavailable as error:
+                self._stall = Stalled(str(error))
+        raise self._stall

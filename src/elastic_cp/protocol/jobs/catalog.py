@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Epoch, Refused
-from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, SUCCEEDED, Hold, JobRecord
+from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, RENEW_HOLD_S, SUCCEEDED, Hold, JobRecord
 from elastic_cp.protocol.core.registry import Registry, follows
 from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.jobs import messages as m
@@ -70,6 +70,8 @@ class Catalog:
         self._asked_about: set[str] = set()
         self._scanning = asyncio.Lock()
         self._heard_at = self._outage_until = now()
+        self._renewable_since = -math.inf
+        """By the members' clock, the end of the last outage in which clients may have missed a renewal."""
         self._scan_began_at = -math.inf
         """Of the last that ended."""
 
@@ -81,6 +83,8 @@ class Catalog:
         """It has shown that the lease is as this leader left it."""
         if now() - self._heard_at > OUTAGE_S:
             self._outage_until = now()
+        if now() - self._heard_at > RENEW_HOLD_S:
+            self._renewable_since = self._members.clock
         self._heard_at = now()
 
     async def retentions(self, request: Sweep) -> dict[str, Retention]:
@@ -99,7 +103,12 @@ class Catalog:
 
     def expired_holds(self, job: str) -> list[tuple[str, Hold]]:
         seen = self._holds_seen.get(job, {})
-        return [hold for hold, since in seen.items() if self._members.clock - since >= HOLD_S]
+        return [hold for hold, since in seen.items() if self._has_lapsed(since)]
+
+    def _has_lapsed(self, renewed_at: float) -> bool:
+        """No client can renew anything while the ledger is away."""
+        idle_s = self._members.clock - max(renewed_at, self._renewable_since)
+        return idle_s >= HOLD_S and now() - self._heard_at <= RENEW_HOLD_S
 
     def learn(self, record: JobRecord) -> bool:
         """Takes in a record that was just read or written. False if it is no news."""
@@ -159,7 +168,7 @@ class Catalog:
     def abandoned_uploads(self) -> list[str]:
         """Nobody may ever learn the id of a job whose client died while it sent the files."""
         uploading = (job for job, record in self.records.items() if record.uploading)
-        return [job for job in uploading if self._members.clock - self._written_at[job] >= HOLD_S]
+        return [job for job in uploading if self._has_lapsed(self._written_at[job])]
 
     async def delete_upload(self, job: str) -> None:
         if job not in self.abandoned_uploads():

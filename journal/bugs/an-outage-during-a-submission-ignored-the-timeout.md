@@ -1,0 +1,18 @@
+# An outage of the ledger in the middle of a submission ignored `--stall-timeout`
+
+Status: fixed.
+Cases: the rest of a later find
+
+**Found by** reading the fix for [a fit that begins without the ledger](a-fit-that-began-without-the-ledger-ignored-its-timeout.md), which left it open.
+
+**Cause.** Each call to the ledger had a fixed 30 s, and a submission cannot be repeated as a whole without queueing a job twice.
+
+**Fix.** Each single call can be repeated, so the submission gets a registry whose patience is the caller's timeout. Once that has run out, all its further calls fail at once, or the clean-up and each waiting copy would take the timeout again.
+A job whose files never all arrived is not offered for reattaching; the leader deletes it.
+
+**Two more faults on the way.** After an outage of over ten minutes, the leader deleted the upload as abandoned, although no client could have renewed it. Holds for exports had the same clock. Both now count from the end of any outage of over a minute.
+And a plain `submit` that lost the ledger just after queueing its job failed without naming it, for want of a nudge that the leader does not need.
+
+**Tests.** `tests/simulation/test_submitting_in_outages.py`.
+
+**Cost.** `Cluster.submit` has a new keyword. An abandoned upload stays for ten minutes after a long outage. The command `submit` has no such option, and keeps its 30 s.

@@ -1,0 +1,52 @@
+"""An outage of the ledger in the middle of a submission gets the caller's own timeout."""
+
+import asyncio
+
+import pytest
+
+from elastic_cp import submissions
+from elastic_cp.errors import Stalled
+from tests.simulation import users
+from tests.simulation.scenarios import finished, play, reply, written
+from tests.simulation.world import World
+
+MOMENTS = {"created": written(lambda record: record.uploading), "uploading": reply("Put")}
+
+
+async def submit_until_cut_off(world, moment, timeout_s):
+    usual, world.control = world.control, world.control.with_stall_timeout(timeout_s)
+    world.wires.delays.append(
+        lambda flight: flight.kind == "Put" and flight.caller.place is world.client and 2
+    )
+    sending = asyncio.create_task(users.submit(world, upload=True))
+    await world.when(MOMENTS[moment], lambda _: world.ledger.stranded.extend([world.client, *world.places]))
+    world.control = usual
+    return sending
+
+
+@pytest.mark.parametrize("outage_s", [200, 900])
+@pytest.mark.parametrize("moment", MOMENTS)
+def test_a_submission_waits_it_out(moment, outage_s):
+    async def story(world):
+        sending = await submit_until_cut_off(world, moment, 3600)
+        await asyncio.sleep(outage_s)
+        world.ledger.stranded[:] = [world.client]  # The leader is the first to get through.
+        await asyncio.sleep(10)
+        world.ledger.stranded.clear()
+        await finished(world, job := await sending)
+        assert list(world.records) == [job]
+
+    play(story, World(0))
+
+
+@pytest.mark.parametrize("moment", MOMENTS)
+def test_a_submission_ends_as_a_stall_and_advises_no_waiting_for_half_an_upload(moment):
+    async def story(world):
+        with submissions.collected() as advised:
+            sending, began = await submit_until_cut_off(world, moment, 8), world.now
+            with pytest.raises(Stalled):
+                await sending
+        assert 8 <= world.now - began < 12 and not advised
+        world.ledger.stranded.clear()
+
+    play(story, World(0))
