@@ -35,5 +35,7 @@ A read goes through the log at one member, and is repeated as a plain read at a 
 **Cost.** Each read and each swap takes one more request, which writes nothing; a swap's value comes back once. A client must reach two members, where one was enough. With one of three hosts down and a second damaged, the damaged keys are unavailable.
 On slow disks the second request is dear, probably because it waits for members that are in an fsync. An independent tester (model-run) timed one small job on a busy machine, once each, against b34adea:
 with 0.4, 0.8 and 1.4 s added to every fsync it took 41, 109 and 185 s, where it had taken 32, 47 and 74 s. Other changes since that release may share in this.
+At 1.4 s `status` also fails, where it had answered in 11 s, and in a second run on a busier machine the job had not ended after 220 s. A witness that reads without asking its leader would be safe for swaps, whose revision is fixed.
+For reads it must first be known to have applied the first member's entry, which takes two more requests. Neither was built.
 
 **What no comparison covers.** A lone ledger host has nobody to agree with. There only the values' own checksums apply.

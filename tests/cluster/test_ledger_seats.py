@@ -187,3 +187,9 @@ def test_members_that_are_only_slow_are_not_called_out_and_count_for_a_drain(tmp
         read = EtcdLedger.read
         monkeypatch.setattr(EtcdLedger, "read", read_slowly)
         eventually(lambda: uvloop.run(look()))
+
+
+def test_the_advice_blames_no_host_that_is_down_when_all_are_ready():
+    reports = dict.fromkeys("abc", report(("first",), [], Position(2, 5), votes=True))
+    said = "\n".join(operating._advice(reports, 3, "resume"))
+    assert "slow" in said and "down" not in said

@@ -106,6 +106,11 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
         mend = f"mend the data of {', '.join(names)}; or stop them to give it up, and ask again"
         return [mend] if names else []
     if not resuming.loses_history(reports, hosts):
+        if len(reports) == hosts and all(each.votes for each in reports.values()):
+            return [
+                "all hosts are ready, so their disks or their network may be slow",
+                f"if those are sound, go on with: {command}",
+            ]
         return [f"start any host that is down; or go on without those, with: {command}"]
     if 2 * len(empty := [name for name, each in sorted(reports.items()) if not each.log_end]) > hosts:
         return [
