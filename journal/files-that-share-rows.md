@@ -36,4 +36,4 @@ entries, through a last step after the reading.
 
 What the columns that are not fitted add, and the groups for exports that are sorted by card, are in [the bug's entry](bugs/shared-rows-counted-twice.md).
 
-**At full size,** all fixes together took the weekly fit on one machine from 31.8 s to 37.6 s at the median of three runs in turn, and the worst run from 34.0 to 39.4 ([method](../docs/performance.md#against-the-release-at-b34adea)). All of it is in the shuffle, 9.0 s to 14.5. We did not time this search apart from the readers' other new checks. The search was changed again after these runs.
+**At full size,** all fixes together took the weekly fit on one machine from 31.8 s to 37.6 s at the median of three runs in turn, and the worst run from 34.0 to 39.4. All of it is in the shuffle, 9.0 s to 14.5. We did not time this search apart from the readers' other new checks. The search was changed again after these runs. With the search in whole files, and on another seed, the medians were 29.3 s and 33.5 s, and the worst runs 33.6 and 39.3; on raw taps, whose landmarks have groups, 5.2 s and 5.3 s. The manual has those runs.
