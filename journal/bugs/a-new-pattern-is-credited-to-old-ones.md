@@ -25,6 +25,11 @@ and the client has those. `pages/misfit.py` adds up that excess in each mode. Th
 For twelve planted patterns (1,500 and 6,000 taps; at night, in the peak and at noon; of new cards and of old) no component's rise was listed. Eleven had moved one, and their excess was 96 to 99% of the truth.
 Of 24 real weeks of bike trips, three had a component that could not be told, all in or after weeks with holidays or storms.
 
+Independent testing of that fix (model-run) found two gaps.
+
+- A new line whose stops were in a hidden mode was given as an old pattern's +14%. Hidden modes now count too, since a sum names nobody. They may be drivers or vehicles, which take turns in any week, so such a mode is passed over if other labels have lost half as much. Taking the losses off the gains left a false remainder in a week that had grown.
+- After Labor Day the commuters' pattern was given -12%, though commuting rose by a fifth: counts that fit no pattern pull their bikes' other trips along. They had been allowed to explain only a rise, and now explain a fall too. So more falls cannot be told.
+
 **Still open.** `after` in result.json's `changes` includes those counts. Which component took them depends on each card's other taps, so only the nodes could take them out.
 A new pattern that adds under a quarter to every label is not noticed.
 

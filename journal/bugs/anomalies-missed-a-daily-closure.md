@@ -26,3 +26,18 @@ and the command took 1.9 s against 1.5 s in single runs on that week. Where the 
 
 With the hours summed, four baselines listed 19 ordinary days of July to October as unusual. The median was taken for each hour, and quiet hours' medians add up to less than their day's.
 `--by station,hour-of-week` had always had that fault. A day now has the median of its totals. Test: `the_median_of_quiet_weeks...`.
+
+## Three faults that a test of the fix found
+
+All are from independent testing (model-run).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Where people travel in parties, ordinary weeks listed up to 16 cells. b34adea listed at most one. | A run was scored as if each count were an event of its own. | The size of the lumps is measured on the hours that rose, to which no closure adds, and the counts are divided by it. |
+| `--by station,weekday,hour` gave "no anomalies" for the daily closure. | The hour was part of the label, so there were no runs. | The two modes are judged as the week's hours, and named apart again. |
+| Of the 20 busiest stations, shut together, 6 were listed. | The network's level in those hours was the closures' own loss. | Where over three are shut, it is that of the others. |
+
+Always taking the level of the open labels listed 14 cells for 10 in 25 ordinary weeks of bike trips. As it is, those weeks list as many cells as before and as many of 50 planted closures are found, in all three ways, with the earlier input and without.
+The tester's script for the third read the table, which has only 30 cells. With `--json` it found 6 of 20 stations before the fix, and 20 after.
+
+**Tests.** `parties_that_stay_at_home...`, `so_it_is_by_weekday_and_hour` and `so_are_all_of_a_line...`, which all failed first.

@@ -27,10 +27,18 @@ Labels now speak too: hashes, UUIDs, long numbers, over 20 numbered kinds, a wor
 
 The best sign, that each card has one label of the mode, was not built. A low-rank model does not show it, so the load would have to count it, and earlier results would lack it.
 
-**What it cannot see.** Short numbers or words under the name of a place, where no other mode is the same people; and people's dates that fill a calendar under a name such as `start_date`.
+## Dates in other spellings
+
+Independent testing of the fix (model-run) found 300 scattered dates of `hire_date` in the report and the stripped result, when they were written `31/01/1984`, were timestamps with a zone, or had one label `unknown`.
+The rule asked `calendar.days_of`, which answers only where every label is an ISO date. That is right for comparing by weekday, and wrong for hiding.
+Under the name of a time, labels are now read with the input's own spellings, and judged if most are dates. Where day and month can be swapped, a calendar under either order is one.
+`hour` and `starttime` became plain names for a time, so that a period's hours stay shown. Test: `dates_are_judged_alike_however_they_are_spelled`.
+
+**What it cannot see.** Short numbers or words under the name of a place, where no other mode is the same people; and people's dates that fill a calendar under a name such as `start_date`, or that are spelled so that only `--time-format` could read them.
 
 **Tests.** tests/cli/test_private_dates.py, and tests/client/test_privacy.py. Its other half keeps dates, times and stops' codes such as `de:08111:6115:1:1` from being taken for contacts.
 
 **Cost.** More modes are hidden by default, such as stop codes of nine digits or more that begin with 0, stops with UUIDs or codes of ten digits, over 20 numbered fares, and `Datum:date`. `--show-mode` and `--omit-mode` overrule that.
 
-What it cannot see is `test_cards_that_are_numbered_and_named_as_stations_are`, which is expected to fail.
+**Still open.** A year of cards' start dates and a year of trips' dates are the same labels under the same name. Only the fact that each card has one of them tells them apart, and no result records it.
+`test_cards_that_are_numbered_and_named_as_stations_are` and `test_peoples_dates_that_fill_a_calendar_under_a_plain_name_are_kept_back` are expected to fail, as is `test_so_are_scattered_dates_in_a_spelling_that_needs_a_format`.

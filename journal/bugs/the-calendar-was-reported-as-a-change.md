@@ -56,5 +56,22 @@ The rule for a weekday's only date first took the wet Sunday after Thanksgiving,
 **Cost.** The reader counts each batch's hours, where it only listed them; that was not timed. Between two months a component must change by a few points more than 5% to be listed: in seven of nine pairs of real months, one or more could not be told.
 A service that really ends three hours earlier on a period's last day is taken for a cut. So is a short last day, once, after a result of an earlier release.
 
-**Still open.** `changes` in result.json has the calendar's bias, as it has [a new pattern's](a-new-pattern-is-credited-to-old-ones.md). By reading, the report takes a day with a hole in the middle of a period for a whole one,
+## A third test
+
+Independent testing of those fixes (model-run) broke three, at equal rates. Each guess gave way to a recorded fact.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An export that ended on Sunday at noon listed a pattern at -29%, below the sentence that such changes are not listed. | The rough count took the cut day as 0 or as 1. Where that made the calendars equal, it explained nothing. | A result records each weekday's whole dates and all its dates (`weekday_bounds`). A fall must lie below the least that those allow, and a rise above the most. |
+| Twelve files of hourly counts had a cut day on three nodes, and none on one. | Neighbouring pieces that had seen the same were taken for one run of small files, and counted once. | Only a run's first piece carries what the run saw, and every piece counts. |
+| With `--value`, thirty late taps were again a second Sunday. | A date was weighed by its rows, and a table of counts has few. | It is weighed by the sizes of its values. Whether hours are empty by chance still goes by rows, since values may be cents. |
+
+**Tests.** tests/cli/test_uneven_days.py: `no_change_that_a_cut_has_made_is_listed`, `files_with_the_same_hours_each_count` and `late_taps_are_no_day_of_a_table_of_counts`. All failed first.
+
+**Cost.** Beside a cut fewer real changes are listed, and no rise if the earlier period has no whole date of one of this period's weekdays. The reader codes each batch's hours and sums its values by them; that was not timed.
+
+**Still open.** `changes` in result.json has the calendar's bias, as it has [a new pattern's](a-new-pattern-is-credited-to-old-ones.md).
+With one pattern of Mondays and Tuesdays and one of Tuesdays, a second Monday takes the second pattern from 2,000 to 0, though its day is as it was. The nodes would have to scale the earlier rows of days to the new calendar before they divide.
+`test_another_calendar_moves_no_taps_between_the_earlier_patterns`, in tests/cli/test_what_changed.py, is expected to fail.
+By reading, the report takes a day with a hole in the middle of a period for a whole one,
 and `anomalies` counts the last night of a format 1 fortnight as a day where that result's input cannot be read. A test that was written to show false anomalies from that found none, and is kept.

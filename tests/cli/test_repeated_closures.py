@@ -45,6 +45,11 @@ def test_it_is_listed_where_days_and_hours_are_two_modes(cluster, tmp_path):
     result = fitted(cluster, tmp_path, ["card", "station", "time:weekday", "time:hour"])
     found = anomalies(result, ROWS[~mornings(5)], ["station", "weekday"])
     assert {tuple(each.labels.values()) for each in found} == {(HUB, day) for day in range(5)}
+    found = anomalies(result, ROWS[~mornings(5)], ["hour", "station", "weekday"])
+    assert {(each.labels["station"], each.labels["weekday"]) for each in found} == {
+        (HUB, d) for d in range(5)
+    }
+    assert {each.labels["hour"] for each in found} <= {7, 8, 9}
 
 
 def test_a_daily_crowd_and_a_daily_move_are_listed(result):
@@ -79,6 +84,46 @@ def test_a_daily_closure_that_no_hour_and_no_day_tells_is_listed(tmp_path):
     result = exact_model(tmp_path, rates)
     rates[7, IS_MORNING] = 0
     assert stations(anomalies(result, week(rates, 0), HOURLY)) == {"S7"}
+
+
+def test_so_are_all_of_a_line_that_has_most_of_those_hours(cluster, tmp_path):
+    rates = np.tile(np.where(IS_MORNING, 0.6, 3.0), (len(STATIONS), 1))
+    rates[:12, IS_MORNING] = 5
+    week(rates, 1).to_pandas().to_parquet(tmp_path / "earlier.parquet")
+    result = fit(tmp_path / "earlier.parquet", 1, modes=HOURLY, value="count", cluster=cluster)
+    rates[:12, IS_MORNING] = 0
+    assert stations(anomalies(result, week(rates, 0), HOURLY)) == set(STATIONS[:12])
+
+
+def test_so_it_is_by_weekday_and_hour(tmp_path):
+    rates = np.where(np.isin(np.arange(24), [7, 8, 9]), 4.0, 0.5)
+    labels = {"station": STATIONS, "weekday": list(range(7)), "hour": list(range(24))}
+    factors = [np.full((40, 1), 1 / 40), np.full((7, 1), 1 / 7), rates[:, None] / rates.sum()]
+    result = write_result(tmp_path, labels, factors, [280 * float(rates.sum())])
+    rates = np.tile(rates, (40, 7))
+    rates[7, IS_MORNING] = 0
+    rows = week(rates, 0).to_pandas()
+    rows["weekday"], rows["hour"] = divmod(rows["hour-of-week"], 24)
+    found = anomalies(result, rows[[*labels, "count"]], list(labels))
+    assert stations(found) == {"S7"} and {each.labels["hour"] for each in found} <= {7, 8, 9}
+
+
+def parties(seed):
+    """Of mean size 3, at stops that are quiet."""
+    random = np.random.default_rng(seed)
+    hours = random.choice(168, 7000, p=RATES.sum(axis=0) / RATES.sum())
+    columns = {"station": random.choice(STATIONS, 7000), "hour-of-week": hours}
+    return pd.DataFrame(columns | {"count": random.geometric(1 / 3, 7000)})
+
+
+@pytest.mark.parametrize("is_shut", [False, True])
+def test_parties_that_stay_at_home_are_no_closure(cluster, tmp_path, is_shut):
+    parties(0).to_parquet(tmp_path / "earlier.parquet")
+    result = fit(tmp_path / "earlier.parquet", 1, modes=HOURLY, value="count", cluster=cluster)
+    for rows in map(parties, range(1, 5)):
+        is_lost = is_shut & (rows["station"] == "S7") & (rows["hour-of-week"] % 24 < 12)
+        with warnings.catch_warnings(action="ignore"):
+            assert stations(anomalies(result, rows[~is_lost], ["station"])) == ({"S7"} if is_shut else set())
 
 
 def test_a_daily_move_that_a_model_alone_cannot_judge_is_not_passed_in_silence(tmp_path):

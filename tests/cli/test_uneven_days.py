@@ -152,3 +152,24 @@ def test_weekdays_without_a_0_keep_their_numbers(cluster):
     halved = rows[(rows["weekday"] > 1) | (rows.index % 2 == 0)]
     text = text_of(warm(cluster, rows, halved, ["card", "station", "weekday"]))
     assert re.search(r"weekday 1 has [\d,]+ fewer", text) and not re.search("Monday|Tuesday", text)
+
+
+@pytest.mark.parametrize("hours", [(168, 156), (156, 168), (168, 176), (176, 168), (336, 324)])
+def test_no_change_that_a_cut_has_made_is_listed(cluster, tmp_path, hours):
+    result = warm(cluster, period(MONDAY, hours[0]), period(MONDAY + 2 * WEEK, hours[1], 1))
+    for opening in map(what_changed, (result, result.strip(tmp_path / "stripped"))):
+        assert NOT_COMPARED in opening and not re.search(r"(?<!input) has [\d,]+ (more|fewer)", opening)
+
+
+def test_files_with_the_same_hours_each_count(tmp_path):
+    hours = pd.date_range(MONDAY, periods=180, freq="h")
+    for station in range(12):
+        pd.DataFrame({"station": f"S{station}", "time": hours}).to_parquet(tmp_path / f"{station}.parquet")
+    assert fit(tmp_path, 1, modes=["station", "time:hour-of-week"], nodes=1).summary.has_partial_days
+
+
+def test_late_taps_are_no_day_of_a_table_of_counts(cluster):
+    rows = with_late_taps(60)
+    counts = rows.groupby(["station", rows["time"].dt.floor("h")]).size().reset_index(name="taps")
+    result = fit(counts, 1, modes=["station", "time:hour-of-week"], value="taps", cluster=cluster)
+    assert result.summary.weekdays == [1] * 7

@@ -9,6 +9,7 @@ import pytest
 
 from elastic_cp import Result, assign, fit
 from tests.cli.travellers import BY_HOUR, MONDAY, later, taps, text_of, what_changed
+from tests.client.handmade import write_result
 
 DATES = {
     "typed": lambda time: time.dt.date,
@@ -154,6 +155,25 @@ def test_a_new_patterns_taps_are_not_credited_to_an_earlier_one(cluster):
     new = rows[:6000].assign(card=1000 + np.arange(6000) % 100, station="Stop 00", time=nights)
     changes = warm(cluster, taps(), pd.concat([rows, new])).summary.changes
     assert changes and all(each.after == pytest.approx(each.before, rel=0.05) for each in changes)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier patterns keep the earlier calendar")
+def test_another_calendar_moves_no_taps_between_the_earlier_patterns(cluster, tmp_path):
+    """One pattern has Mondays and Tuesdays alike, and the other only Tuesdays. The earlier result is exact.
+
+    The input repeats its days, the Monday twice. The division's one optimum leaves the second one nothing.
+    """
+    labels = {"card": [f"C{number}" for number in range(20)], "weekday": [0, 1]}
+    factors = [np.full((20, 2), 1 / 20), np.array([[0.5, 0], [0.5, 1]])]
+    options = {"rank": 2, "loss": "poisson", "method": "elastic", "modes": ["card", "time:weekday"]}
+    days = pd.date_range(MONDAY, periods=15)
+    known = {"options": options, "total": 6000.0, "dates": list(days[:2].date), "dated_by": "weekday"}
+    earlier = write_result(tmp_path, labels, factors, [4000.0, 2000.0], **known)
+    counts = {7: 100, 8: 200, 14: 100}
+    rows = [(card, days[day], count) for card in labels["card"] for day, count in counts.items()]
+    result = fit(pd.DataFrame(rows, columns=["card", "time", "count"]), warm_start=earlier, cluster=cluster)
+    first, second = result.summary.changes
+    assert [first.after, second.after] == pytest.approx([6000, 2000], rel=0.05)
 
 
 def test_the_calendar_is_allowed_for_where_the_dates_are_kept_back(cluster):

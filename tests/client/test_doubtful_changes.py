@@ -66,3 +66,21 @@ def test_an_earlier_counts_noise_is_scaled_with_it(tmp_path, share, is_listed):
     stations = STATIONS + np.array([[0.01 - share], [0], [share - 0.01]])
     opening = what_changed(warm(tmp_path, [260_000, 260_000], stations, weekdays=[13] * 7))
     assert ("Zoo has" in opening) == is_listed
+
+
+def test_a_new_pattern_is_noticed_in_a_mode_that_is_hidden(tmp_path):
+    stations = STATIONS * BEFORE + [[0, 0], [0, 0], [6000, 0]]
+    text = text_of(warm(tmp_path, [26_000, 20_000], stations / stations.sum(axis=0)), hide=["station"])
+    assert "The change of c0 cannot be told" in text and "Zoo" not in text
+
+
+def test_hidden_labels_that_take_turns_are_no_new_pattern(tmp_path):
+    text = text_of(warm(tmp_path, [26_000, 20_000], STATIONS[::-1]), hide=["station"])
+    assert "in its earlier pattern, has 6,000" in text and "fit none" not in text
+
+
+def test_nor_is_a_fall_shown_that_a_new_pattern_may_have_made(tmp_path):
+    times = TIMES / TIMES.sum(axis=0) * BEFORE
+    times[HOURS % 24 == 2, 0] = 6000 / 7
+    result = warm(tmp_path, [29_000, 17_000], times=times, weights=[26_000, 20_000])
+    assert "The change of c0, c1 cannot be told" in what_changed(result)

@@ -52,6 +52,7 @@ def test_so_are_such_labels_that_were_not_read_as_times(tmp_path, written):
         ("Zeitstempel", ["hour-of-week"], range(7)),
         ("Zeitstempel", ["date", "hour"], range(31)),
         ("started_at", ["date"], [-1800, *range(365)]),
+        ("starttime", ["date"], range(365)),
         ("time", ["weekday"], [-1800, 0, 1, 2, 4, 5, 6, 900]),
         ("tpep_pickup_datetime", ["date"], [day for day in range(365) if day % 7 < 5 and day % 50]),
         ("month", ["date"], [round(30.4 * month) for month in range(36)]),
@@ -93,3 +94,41 @@ def test_cards_that_are_numbered_and_named_as_stations_are(tmp_path):
 def test_inspect_shows_no_card_where_there_are_more_stops_than_cards():
     rows = pa.table({"card": numbered("P{}", 5) * 8, "station": numbered("S{}", 40)})
     assert [mode.busiest for mode in inspect(rows, 2, modes=["card", "station"]).modes] == [(), ()]
+
+
+SPELLINGS = {
+    "slashes": lambda days: [f"{day:%d/%m/%Y}" for day in days],
+    "american": lambda days: [f"{day.month}/{day.day}/{day.year} 12:00:00 AM" for day in days],
+    "words": lambda days: [f"{day:%d %B %Y}" for day in days],
+    "one unknown": lambda days: ["unknown", *map(str, days)],
+    "with a zone": lambda days: [
+        datetime.datetime(*day.timetuple()[:3], tzinfo=datetime.UTC) for day in days
+    ],
+    "with a clock": lambda days: [f"{day} 09:30" for day in days],
+}
+
+
+@pytest.mark.parametrize("spelling", SPELLINGS)
+@pytest.mark.parametrize("are_peoples", [True, False])
+def test_dates_are_judged_alike_however_they_are_spelled(tmp_path, spelling, are_peoples):
+    labels = SPELLINGS[spelling](SCATTERED if are_peoples else dates(range(60)))
+    assert ("1975" in shared(result_with(tmp_path, {"hire_date": labels} | STOPS), tmp_path)) != are_peoples
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a result does not say who has which date")
+def test_peoples_dates_that_fill_a_calendar_under_a_plain_name_are_kept_back(tmp_path):
+    """Each of 3,000 cards began on one of these days."""
+    labels = {"card": numbered("A{}", 3000), "start_date": dates(range(300))} | STOPS
+    assert "start_date" in result_with(tmp_path, labels).hidden_modes()
+
+
+@pytest.mark.parametrize("mode", ["hour", "time", "peak_period"])
+def test_a_periods_hours_are_shown_as_timestamps_too(tmp_path, mode):
+    hours = [datetime.datetime(2025, 3, 3) + datetime.timedelta(hours=hour) for hour in range(336)]
+    assert result_with(tmp_path, {mode: hours} | STOPS).hidden_modes() == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="labels that cannot be read are not judged")
+def test_so_are_scattered_dates_in_a_spelling_that_needs_a_format(tmp_path):
+    labels = [f"{day.year}年{day.month}月{day.day}日" for day in SCATTERED]
+    assert "hire_date" in result_with(tmp_path, {"hire_date": labels} | STOPS).hidden_modes()

@@ -31,7 +31,7 @@ _DAYTIME = sum(1 << hour for hour in range(5, HOURS_A_DAY))
 _LEAST_HOURS_CUT, _LEAST_ROWS_CUT = 3, 50
 """The rows are those that the hours would have had, at the day's own rate."""
 _STRAY, _PART = 0.05, (0.2, 0.8)
-"""Of the rows of a weekday's other dates."""
+"""Of the amounts of a weekday's other dates."""
 _DATE = re.compile(r"(\d{4}-\d\d-\d\d|(19|20)\d{6})([ T]00:00:00(\.0+)?)?")
 _WEEKDAYS = {name[:end].lower(): number for number, name in enumerate(DAY_NAMES) for end in (3, None)}
 
@@ -45,6 +45,8 @@ class Day(NamedTuple):
     hours: int
     """A bit for every hour that has rows."""
     rows: int
+    amount: float
+    """The sum of the sizes of their values, so that a table of counts weighs what its single events would."""
 
 
 DayHours = tuple[tuple[int, Day], ...]
@@ -54,6 +56,8 @@ WeekdayHours = tuple[tuple[int, int], ...]
 
 The second are those of a weekday's only date that lie beyond the input's end, and that like days all have.
 """
+WeekdayBounds = tuple[tuple[int, int], ...]
+"""From Monday: how many dates are whole, and how many there are with those that are cut."""
 
 
 def days_of(labels: pa.Array) -> Array | None:
@@ -81,8 +85,8 @@ def weekdays_of(days: Array) -> Array:
 def joined_hours(days: Iterable[tuple[int, Day]]) -> DayHours:
     joined: dict[int, Day] = {}
     for day, own in days:
-        known = joined.get(day, Day(0, 0))
-        joined[day] = Day(known.hours | own.hours, known.rows + own.rows)
+        known = joined.get(day, Day(0, 0, 0))
+        joined[day] = Day(known.hours | own.hours, known.rows + own.rows, known.amount + own.amount)
     return tuple(sorted(joined.items()))
 
 
@@ -95,7 +99,7 @@ def slight_days(days: DayHours) -> tuple[int, ...]:
     if not days:
         return ()
     kept, lengths = _without_strays(days), dict[int, list[int]]()
-    for day, (hours, _) in kept:
+    for day, (hours, *_) in kept:
         lengths.setdefault(_weekday(day), []).extend([hours.bit_count()] * hours.bit_count())
     usual = {weekday: statistics.median_high(own or [0]) for weekday, own in lengths.items()}
     whole = {day for day, own in kept if 3 * own.hours.bit_count() > usual[_weekday(day)]}
@@ -108,13 +112,13 @@ def partial_days(days: DayHours) -> tuple[int, ...]:
     """The first and the last, if the input has only a part of them, so that they count as neither 0 nor 1.
 
     Beyond the cut, such a day lacks hours that its weekday's other dates all have. They are of the daytime,
-    and so are some of its own; or else it has a fair part of their rows, as with night service.
+    and so are some of its own; or else it has a fair part of their amount, as with night service.
     """
     partial = []
     for day, own, beyond in _ends(days):
         others = _others(days, day)[0]
-        lacking, usual = _in_all(others) & beyond, min((each.rows for each in others), default=0)
-        is_part = _PART[0] * usual < own.rows < _PART[1] * usual
+        lacking, usual = _in_all(others) & beyond, min((each.amount for each in others), default=0)
+        is_part = _PART[0] * usual < own.amount < _PART[1] * usual
         if _is_a_cut(own, lacking if is_part else lacking & _DAYTIME * _has_daytime(own)):
             partial.append(day)
     return tuple(partial)
@@ -124,7 +128,7 @@ def weekday_hours(days: DayHours) -> WeekdayHours:
     slight, found = set(slight_days(days)), []
     lacking = {}
     for day, end, beyond in _ends(days):
-        hours = beyond & _DAYTIME & _in_all(_others(days, day)[1] or [Day(_DAYTIME, 0)])
+        hours = beyond & _DAYTIME & _in_all(_others(days, day)[1] or [Day(_DAYTIME, 0, 0)])
         lacking[day] = hours if _has_daytime(end) and _is_a_cut(end, hours) else 0
     for weekday in range(DAYS_A_WEEK if days else 0):
         own = {day: each for day, each in days if _weekday(day) == weekday and day not in slight}
@@ -132,21 +136,30 @@ def weekday_hours(days: DayHours) -> WeekdayHours:
     return tuple(found)
 
 
-def is_cut(own: WeekdayHours, other: WeekdayHours) -> bool:
-    """Within its only date of a weekday. Short service looks the same, unless `other` period has none."""
+def weekday_bounds(days: Iterable[int], slight: Iterable[int], partial: Iterable[int]) -> WeekdayBounds:
+    counted = set(days).difference(slight)
+    whole, touched = (
+        list(map(_weekday, own)) for own in (counted.difference(partial), counted.union(partial))
+    )
+    return tuple((whole.count(day), touched.count(day)) for day in range(DAYS_A_WEEK if touched else 0))
+
+
+def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
+    """Within their only date. Short service looks the same, unless the `other` period has none."""
     usual = [hours for hours, _ in other] or [_DAYTIME] * DAYS_A_WEEK
-    pairs = zip(own, usual, strict=False)
-    return any((lacking & hours).bit_count() >= _LEAST_HOURS_CUT for (_, lacking), hours in pairs)
+    return [
+        day for day, (_, lacking) in enumerate(own) if (lacking & usual[day]).bit_count() >= _LEAST_HOURS_CUT
+    ]
 
 
 def _without_strays(days: DayHours) -> DayHours:
     """Late rows and reset clocks make dates before and after the period. A holiday lies within it."""
-    most = [0] * DAYS_A_WEEK
+    most = [0.0] * DAYS_A_WEEK
     for day, own in days:
-        most[_weekday(day)] = max(most[_weekday(day)], own.rows)
-    first, *_, last = [day for day, own in days if own.rows >= _STRAY * max(most)] * 2
+        most[_weekday(day)] = max(most[_weekday(day)], own.amount)
+    first, *_, last = [day for day, own in days if own.amount >= _STRAY * max(most)] * 2
     return tuple(
-        (day, own) for day, own in days if first <= day <= last or own.rows >= _STRAY * most[_weekday(day)]
+        (day, own) for day, own in days if first <= day <= last or own.amount >= _STRAY * most[_weekday(day)]
     )
 
 
@@ -191,7 +204,7 @@ def _weekday(day: int) -> int:
 
 
 def _ends_complete(days: DayHours) -> bool:
-    (first, (opening, _)), (last, (closing, _)) = days[0], days[-1]
+    (first, (opening, *_)), (last, (closing, *_)) = days[0], days[-1]
     return opening != closing and closing < 2 * (opening & -opening) and not (last - first) % DAYS_A_WEEK
 
 

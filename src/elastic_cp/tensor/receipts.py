@@ -23,7 +23,7 @@ class Stretch(msgspec.Struct, frozen=True, array_like=True):
     dropped: int | None = None
     """For the piece's last stretch: the rows dropped from the whole piece."""
     seen: Seen = NOTHING_SEEN
-    """Likewise, as in `Batch`. Each piece of a run of small files has those of all."""
+    """Likewise, as in `Batch`. The first piece of a run of small files has those of all."""
 
 
 class Receipts(msgspec.Struct):
@@ -52,14 +52,13 @@ class Receipts(msgspec.Struct):
             return False
         if not all(map(self._is_next, stretches)):
             raise ValueError("a chunk overlaps an earlier one, or leaves a gap after it")
-        last = NOTHING_SEEN
         for each in stretches:
             self.rows += each.stop - each.start
             self.begun[each.piece] = each.stop
             if each.dropped is not None:
                 self.dropped += each.dropped
-                if each.seen != last:  # A run's rows by day count once.
-                    self.seen, last = self.seen | each.seen, each.seen
+                if each.seen != NOTHING_SEEN:
+                    self.seen |= each.seen
                 self.whole[each.piece // 8] |= 1 << each.piece % 8
                 del self.begun[each.piece]
         return True

@@ -3,6 +3,7 @@
 Rules:
 - A closure is a run of hours of one day, of all working days or of the weekend, and is scored as a whole.
   So it is found where no one hour tells, and where its day's total hardly moves.
+- Counts come in lumps, as where people travel in parties. A closure must have lost enough of those.
 - What the whole network lacks in some hour is no label's closure.
 - Where many labels' hours open too, only a closure that is larger than theirs counts.
 - A closure is never a habit. Against a model alone, it counts as far as its label's total bears it out.
@@ -17,6 +18,7 @@ from elastic_cp.client.anomalies.scores import (
     CLOSED,
     LEAST_SCORE,
     LEAST_TELLING_COUNT,
+    TAIL,
     like_days,
     plain_scores,
     scores,
@@ -31,20 +33,25 @@ _MEDIAN_DEVIATION = 0.6745
 """Of a normal variable's size."""
 
 
-def closures(seen: Array, expected: Array, days: Array) -> tuple[Array, Array]:
+def lump_size(seen: Array, expected: Array) -> float:
+    """The variance of two counts of an hour, over Poisson's. Only rises tell, so no closure adds to it."""
+    has_counts = seen + expected > 0
+    now, before = seen[has_counts], expected[has_counts]
+    squares = np.sort(np.maximum(now - before, 0) ** 2 / (now + before))
+    kept = squares[: int(TAIL * len(squares))]
+    return max(1.0, 2 * float(kept.mean())) if len(kept) else 1.0
+
+
+def closures(seen: Array, expected: Array, days: Array, lump: float) -> tuple[Array, Array]:
     """A score for the worst hour of each of `days` in a closure, and what that day lost by it. Else 0."""
-    expected = _at_the_networks_level(seen, expected)
     found, lost = np.zeros((2, *seen.shape))
     for group in _groups(days):
-        now, before = seen[:, group].sum(axis=1), expected[:, group].sum(axis=1)
-        is_shut = now <= CLOSED * before
-        runs = (is_shut & ~np.pad(is_shut, [(0, 0), (1, 0)])[:, :-1]).cumsum().reshape(now.shape) * is_shut
-        sums = (np.bincount(runs.ravel(), (each * is_shut).ravel()) for each in (now, before))
-        own = plain_scores(*sums) / np.sqrt(2)  # The earlier sum is as noisy, and a fit has that noise too.
-        runs *= (own >= LEAST_SCORE)[runs]
+        now, before = seen[:, group], expected[:, group]
+        before = _at_the_networks_level(now, before, is_open=_runs(now, before, lump)[0][:, None] == 0)
+        runs, own = _runs(now, before, lump)
         for label in np.flatnonzero(runs.any(axis=1)):
             for run in set(runs[label].tolist()) - {0}:
-                gaps = (expected[label, group] - seen[label, group]) * (runs[label] == run)
+                gaps = (before[label] - now[label]) * (runs[label] == run)
                 by_day = gaps.sum(axis=1)
                 has_lost = by_day >= by_day.mean() / 4
                 cells = label, group[has_lost], gaps.argmax(axis=1)[has_lost]
@@ -53,9 +60,9 @@ def closures(seen: Array, expected: Array, days: Array) -> tuple[Array, Array]:
     return found, lost
 
 
-def ordinary_score(seen: Array, expected: Array, days: Array) -> float:
+def ordinary_score(seen: Array, expected: Array, days: Array, lump: float) -> float:
     """What closures reach in any week. The openings tell, which are the closures with the periods swapped."""
-    openings = closures(expected, seen, days)[0].max(axis=(1, 2))
+    openings = closures(expected, seen, days, lump)[0].max(axis=(1, 2))
     return _beyond_the_spared(openings) if np.count_nonzero(openings) > MOST_OPENINGS else 0.0
 
 
@@ -90,6 +97,16 @@ def after_a_holiday(seen: Array, scaled: Array, day: int) -> tuple[Array, Array]
     return scores(seen[:, day], usual) * is_shut, usual
 
 
+def _runs(seen: Array, expected: Array, lump: float) -> tuple[Array, Array]:
+    """For all the days together: by label and hour, the number of its closure or 0; and each one's score."""
+    now, before = seen.sum(axis=1), expected.sum(axis=1)
+    is_shut = now <= CLOSED * before
+    runs = (is_shut & ~np.pad(is_shut, [(0, 0), (1, 0)])[:, :-1]).cumsum().reshape(now.shape) * is_shut
+    sums = (np.bincount(runs.ravel(), (each * is_shut).ravel()) / lump for each in (now, before))
+    own = plain_scores(*sums) / np.sqrt(2)  # The earlier sum is as noisy, and a fit has that noise too.
+    return runs * (own >= LEAST_SCORE)[runs], own
+
+
 def _beyond_the_spared(scores: Array) -> float:
     return float(np.sort(scores)[-SPARED - 1]) if len(scores) > SPARED else 0.0
 
@@ -99,6 +116,9 @@ def _groups(days: Array) -> Iterator[Array]:
     yield from (days[each] for each in like_days(days) if len(each) > 1)
 
 
-def _at_the_networks_level(seen: Array, expected: Array) -> Array:
-    now, before = seen.sum(axis=0), expected.sum(axis=0)
+def _at_the_networks_level(seen: Array, expected: Array, is_open: Array) -> Array:
+    """Where a whole line is shut it is that of the other labels, if they have enough to tell."""
+    is_a_line = ((~is_open).sum(axis=0) > SPARED) & ((expected * is_open).sum(axis=0) >= LEAST_TELLING_COUNT)
+    tells = is_open | ~is_a_line
+    now, before = (seen * tells).sum(axis=0), (expected * tells).sum(axis=0)
     return np.asarray(expected * np.divide(now, before, out=np.ones_like(now), where=now < before))

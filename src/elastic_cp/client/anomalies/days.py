@@ -60,7 +60,7 @@ class Timeline:
     def by_weekday(self) -> list[dict[int, Array]]:
         """A slight day is part of its weekday's first, as the night after a week that began at dawn is."""
         days = tuple(
-            (day, calendar.Day(sum(1 << int(hour) for hour in np.flatnonzero(own)), round(own.sum())))
+            (day, calendar.Day(sum(1 << int(h) for h in np.flatnonzero(own)), round(own.sum()), own.sum()))
             for day, own in self.days.items()
         )
         slight = set(calendar.slight_days(days))

@@ -15,7 +15,7 @@ from elastic_cp.client.anomalies.scores import CLOSED, LEAST_DAY_SCORE
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import DAY_NAMES, HOURS_A_WEEK, named_weekdays
+from elastic_cp.tensor.calendar import DAY_NAMES, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
 from elastic_cp.tensor.margins import Margin
 
 
@@ -71,8 +71,11 @@ def findings(
     ]
     _name_the_doubts(judged)
     names, columns = [*asked.modes, asked.time], [*(a.labels for a in axes), _times(asked, results[0], now)]
+    if asked.hour:
+        names, columns = [*names, asked.hour], [*columns, range(HOURS_A_DAY)]
     for cell in map(tuple, np.argwhere(judged.scores)):
-        own = {name: column[row] for name, column, row in zip(names, columns, cell, strict=True)}
+        rows = (*cell[:-1], *divmod(cell[-1], HOURS_A_DAY)) if asked.hour else cell
+        own = {name: column[row] for name, column, row in zip(names, columns, rows, strict=True)}
         figures = (float(each[cell]) for each in (judged.seen, judged.expected, judged.scores))
         anomalies.append(Anomaly({name: own[name] for name in asked.by}, *figures))
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)

@@ -12,7 +12,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.client.anomalies.closures import after_a_holiday, are_borne_out, closures, ordinary_score
+from elastic_cp.client.anomalies.closures import (
+    after_a_holiday,
+    are_borne_out,
+    closures,
+    lump_size,
+    ordinary_score,
+)
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.anomalies.scores import (
     DAYS,
@@ -65,8 +71,9 @@ def judge(
     shut, lost, ordinary = np.zeros_like(seen), np.zeros_like(seen), 0.0
     if shape and seen.shape[2] > 1:
         days = np.flatnonzero(is_compared & is_ordinary)
-        shut, lost = closures(seen, expected, days)
-        ordinary = ordinary_score(seen, expected, days) if is_counted else 0.0
+        lump = lump_size(seen[:, days], scaled[:, days])
+        shut, lost = closures(seen, expected, days, lump)
+        ordinary = ordinary_score(seen, expected, days, lump) if is_counted else 0.0
     shut = as_asked(shut, np.max)
     shut *= (shut >= least) & (asked.is_by_hour | (-gaps >= as_asked(lost) / 2))
     is_common, shut = (shut > 0) & (shut <= ordinary), shut * (shut > ordinary)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import mode_of_days, time_of
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_WEEK
+from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK
 from elastic_cp.tensor.margins import MOST_CELLS, Clock, check_size
 
 WEEKDAY = "weekday"
@@ -26,6 +26,8 @@ class Question:
     So are hours, since a closure of a few is lost in its day's total.
     """
     is_by_hour: bool = False
+    hour: str | None = None
+    """The name in `by` for the day's hours, where it and `time` make the week's hours together."""
 
     def check(self, result: ResultFolder) -> None:
         summary = result.summary
@@ -38,7 +40,7 @@ class Question:
                 f"{result.location} was fitted with --ridge, which shrinks its counts; "
                 "anomalies need a fit without"
             )
-        for mode in [*self.modes, *([self.clock.days] if self.clock else [])]:
+        for mode in [*self.modes, *filter(None, [self.hour]), *([self.clock.days] if self.clock else [])]:
             result.files(mode)
 
 
@@ -57,14 +59,31 @@ def question(result: ResultFolder, by: Sequence[str]) -> Question:
     if not days or not (kind := time_of(result, days)):
         check_size(sizes)
         return Question(list(by), modes, None, None)
-    is_by_hour = time == days and kind == "hour-of-week"
+    hours = next((mode for mode in result.exported_modes if time_of(result, mode) == "hour"), None)
+    hour = None
+    if (
+        time
+        and kind != "hour-of-week"
+        and hours in modes
+        and len(modes) > 1
+        and _is_of_one_day(result, hours)
+    ):
+        others = [mode for mode in modes if mode != hours]
+        own = [size for mode, size in zip(modes, sizes, strict=True) if mode != hours]
+        if HOURS_A_WEEK * math.prod(own) <= MOST_CELLS:
+            hour, modes, sizes = hours, others, own
+    is_by_hour = bool(hour) or (time == days and kind == "hour-of-week")
     slots = HOURS_A_WEEK if is_by_hour else DAYS_A_WEEK
     if not time and 2 * slots * math.prod(sizes) > MOST_CELLS:  # With room for new labels.
         slots = 1
     check_size([*sizes, slots] if slots > 1 else sizes)
-    hours = next((mode for mode in result.exported_modes if time_of(result, mode) == "hour"), None)
     has_hours = kind == "hour-of-week" or (hours is not None and hours not in modes)
     if has_hours and modes and 4 * HOURS_A_WEEK * math.prod(sizes) <= MOST_CELLS:
         slots = HOURS_A_WEEK
     clock = Clock(tuple(modes), days, kind, None if kind == "hour-of-week" else hours, slots)
-    return Question(list(by), modes, time, clock, is_by_hour)
+    return Question(list(by), modes, time, clock, is_by_hour, hour)
+
+
+def _is_of_one_day(result: ResultFolder, hours: str) -> bool:
+    """A service day's 25 is another label than 1."""
+    return bool(max(result.labels(hours).to_pylist()) < HOURS_A_DAY)

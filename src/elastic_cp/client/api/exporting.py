@@ -38,7 +38,7 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord, Manifest
-from elastic_cp.tensor.calendar import EPOCH
+from elastic_cp.tensor.calendar import EPOCH, weekday_bounds
 from elastic_cp.version import __version__
 
 
@@ -217,6 +217,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
         has_partial_days=bool(layout.partial_days),
         weekday_hours=layout.weekday_hours,
+        weekday_bounds=weekday_bounds(layout.days, layout.slight_days, layout.partial_days),
         spread={
             mode: Spread.of(
                 [norms.sums[c] for c in exported.order], [norms.squares[c] for c in exported.order]

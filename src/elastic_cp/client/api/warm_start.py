@@ -107,7 +107,7 @@ def notes_on(earlier: ResultFolder) -> dict[str, str]:
     period = dates[:1] + dates[-1:]
     origin = Origin(earlier.location, *summary.identity, summary.weights, period, summary.has_counts)
     origin = replace(origin, total=summary.total, weekdays=summary.weekdays, may_be_cut=summary.may_be_cut)
-    origin = replace(origin, weekday_hours=summary.weekday_hours)
+    origin = replace(origin, weekday_hours=summary.weekday_hours, weekday_bounds=summary.weekday_bounds)
     return {_NOTE: msgspec.json.encode(origin).decode()}
 
 

@@ -11,7 +11,7 @@ import numpy as np
 
 from elastic_cp.client.pages import misfit
 from elastic_cp.client.pages.coverage import period
-from elastic_cp.client.pages.periods import Periods, periods
+from elastic_cp.client.pages.periods import Periods, extremes, periods
 from elastic_cp.client.results.comparison import Comparison, compare
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import mode_of_days, named, plural
@@ -90,16 +90,28 @@ def changes(result: ResultFolder, shown: Summary, compared: Sequence[Comparison]
     found = _changes(result, origin, compared, periods(result, shown))
     if found.periods.are_countable:
         return found
-    return _borne_out(found, _changes(result, origin, compared, periods(result, shown, roughly=True)))
+    least, most = (
+        _changes(result, origin, compared, own) if own else None for own in extremes(result, shown)
+    )
+    return _borne_out(found, least, most)
 
 
-def _borne_out(plain: Changes, rough: Changes) -> Changes:
-    """The plain changes that a rough count of the days does not explain. The others get no all-clear."""
+def _borne_out(plain: Changes, least: Changes | None, most: Changes | None) -> Changes:
+    """The falls below the least that the calendar can give, and the rises above the most.
+
+    The other changes get no all-clear.
+    """
 
     def key(group: Group, change: Change) -> tuple[str | bool, str, bool]:
         return group.of_components or group.heading, change.name, change.by > 0
 
-    real = {key(group, each) for group in rough.groups for each in group.changes}
+    real = {
+        key(group, each)
+        for bound, is_a_rise in ((least, False), (most, True))
+        for group in (bound.groups if bound else [])
+        for each in group.changes
+        if (each.by > 0) == is_a_rise
+    }
     groups = [replace(g, changes=[each for each in g.changes if key(g, each) in real]) for g in plain.groups]
     lost = [
         each.name for g in plain.groups if g.of_components for each in g.changes if key(g, each) not in real
@@ -108,7 +120,7 @@ def _borne_out(plain: Changes, rough: Changes) -> Changes:
         plain,
         by_component={name: by for name, by in plain.by_component.items() if name not in lost},
         doubtful=sorted([*plain.doubtful, *lost]),
-        unexplained=min(plain.unexplained, rough.unexplained),
+        unexplained=min(plain.unexplained, most.unexplained if most else 0.0),
         groups=[each for each in groups if each.changes],
         compared=plain.compared if groups == plain.groups else [],
     )
@@ -169,12 +181,20 @@ def _capital(noun: str) -> str:
 def _doubts(
     result: ResultFolder, compared: Sequence[Comparison], days: Periods, counted: list[Change]
 ) -> tuple[list[str], float]:
+    """Hidden modes tell too, since a sum names nobody. They may be people or vehicles, which take turns."""
+    shown = {each.mode for each in compared}
+    hidden = [own for mode in result.exported_modes if mode not in shown and (own := compare(result, mode))]
     of_days, (before, after) = mode_of_days(result), np.array([(c.before, c.now) for c in counted]).T
-    new = misfit.unexplained(compared, of_days, days, (result.weights, before, after))
+    counts = result.weights, before, after
+    new = max(
+        misfit.unexplained(compared, of_days, days, counts, take_turns=False),
+        misfit.unexplained(hidden, of_days, days, counts, take_turns=True),
+    )
     shifts = misfit.calendar_shifts(compare(result, of_days) if of_days else None, days, result.rank) * before
     doubtful = []
     for each, shift in zip(counted, shifts, strict=True):
-        least = np.clip(each.before, each.now - shift - misfit.HIDDEN_PART * new, each.now + shift)
+        doubt = shift + misfit.HIDDEN_PART * new
+        least = np.clip(each.before, each.now - doubt, each.now + doubt)
         if each.matters and not replace(each, now=float(least)).matters:
             doubtful.append(each.name)
     return doubtful, new

@@ -1,7 +1,8 @@
 """How far a count in an earlier pattern may be from what that pattern really had.
 
 The nodes divide every count among the earlier patterns, held fixed. That misleads in two ways:
-- A new pattern's counts go to those most like it. They show as labels with more than the patterns explain.
+- A new pattern's counts go to those most like it, and pull their cards' other counts along, so a pattern may
+  gain or lose. They show as labels with more than the patterns explain.
 - Under another calendar a pattern's days have other shares, so counts pass between patterns.
 """
 
@@ -21,9 +22,17 @@ HIDDEN_PART = 2
 
 
 def unexplained(
-    compared: Sequence[Comparison], of_days: str | None, days: Periods, counts: tuple[Array, Array, Array]
+    compared: Sequence[Comparison],
+    of_days: str | None,
+    days: Periods,
+    counts: tuple[Array, Array, Array],
+    *,
+    take_turns: bool,
 ) -> float:
-    """The least that a new pattern has. `counts`: the weights, and the earlier patterns' then and now."""
+    """The least that a new pattern has. `counts`: the weights, and the earlier patterns' then and now.
+
+    Where labels may `take_turns`, a mode tells nothing if some have lost half of what others have gained.
+    """
     weights, before, after = counts
     excesses = [0.0]
     for mode in compared:
@@ -43,7 +52,10 @@ def unexplained(
             most = np.maximum(*usual)  # On a holiday the other days have more than the patterns explain.
             noise = np.sqrt(now + most * max(1, after.sum() / before.sum(), *days.now / days.before))
             is_excess = now - most > np.maximum(LEAST_EXCESS * most, LEAST_DEVIATIONS * noise)
-            excesses.append((now - most)[is_excess].sum())
+            excess, losses = (now - most)[is_excess].sum(), np.minimum(*usual) - now
+            lost = losses[losses > np.maximum(LEAST_EXCESS * most, LEAST_DEVIATIONS * noise)].sum()
+            if not take_turns or lost < excess / 2:
+                excesses.append(excess)
     return float(max(excesses))
 
 

@@ -1,6 +1,7 @@
 """How many Mondays, Tuesdays and so on a warm result's two periods had, and what follows from that alone."""
 
 import datetime
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,7 +9,7 @@ import numpy as np
 from elastic_cp.client.results.comparison import Comparison, compare
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
-from elastic_cp.client.results.summary import Summary, count_weekdays, may_end_within_a_day
+from elastic_cp.client.results.summary import Origin, Summary, count_weekdays, may_end_within_a_day
 from elastic_cp.model.block import Array
 from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
@@ -33,21 +34,14 @@ class Periods:
         return bool(self.unequal) and self.growth is not None
 
 
-def periods(result: ResultFolder, shown: Summary, *, roughly: bool = False) -> Periods:
-    """`shown` lacks the dates that are kept back. They still count if they are those of the mode of days.
-
-    With `roughly`, a part of a day counts as a whole one or as none.
-    """
-    mode = mode_of_days(result)
-    is_own = bool(mode and has_the_dates(result, mode))
-    summary = result.summary if is_own else shown
-    origin = summary.warm_start
-    assert origin is not None
-    if not roughly and (
+def periods(result: ResultFolder, shown: Summary) -> Periods:
+    """`shown` lacks the dates that are kept back. They still count if they are those of the mode of days."""
+    mode, is_own, summary, origin = _records(result, shown)
+    if (
         summary.may_be_cut
         or origin.may_be_cut
-        or calendar.is_cut(summary.weekday_hours, origin.weekday_hours)
-        or calendar.is_cut(origin.weekday_hours, summary.weekday_hours)
+        or calendar.cut_weekdays(summary.weekday_hours, origin.weekday_hours)
+        or calendar.cut_weekdays(origin.weekday_hours, summary.weekday_hours)
         or (not origin.weekdays and may_end_within_a_day(origin.dates))
     ):
         return Periods(np.ones(DAYS_A_WEEK), np.ones(DAYS_A_WEEK), None, are_countable=False)
@@ -57,14 +51,63 @@ def periods(result: ResultFolder, shown: Summary, *, roughly: bool = False) -> P
         counts, is_own = (_dated(compared, compared.now), _dated(compared, compared.before)), True
     known = np.array([each or [0] * DAYS_A_WEEK for each in counts])
     now, before = np.where(known.all(axis=0), known, 1)
-    growth = None
-    if is_own and compared and (hours := compared.hours()) is not None:
-        growth = _mean_by(compared.before, (now / before)[hours // HOURS_A_DAY % DAYS_A_WEEK])
-    elif is_own and mode and not compared:  # The long mode's earlier rows are not kept.
-        time = time_of(result, mode)
-        if time and (hours := calendar.hours_of(result.labels(mode), time)) is not None:
-            growth = 1 / _mean_by(result.matrix(mode), (before / now)[hours // HOURS_A_DAY % DAYS_A_WEEK])
-    return Periods(now, before, growth)
+    return Periods(now, before, _growth(result, mode, now / before) if mode and is_own else None)
+
+
+def extremes(result: ResultFolder, shown: Summary) -> tuple[Periods | None, Periods | None]:
+    """Beside a cut: the least that the calendar can give, and the most. None where there is no such bound."""
+    mode, is_own, summary, origin = _records(result, shown)
+    now = _bounds(summary, summary.weekdays, origin)
+    before = _bounds(origin, origin.weekdays or _spanned(origin.dates), summary)
+    if now is None or before is None:
+        return None, None
+
+    def under(now: Array, before: Array, pick: Callable[[Array], float]) -> Periods:
+        ratios = np.divide(now, before, out=np.ones(DAYS_A_WEEK), where=before > 0)
+        growth = _growth(result, mode, ratios) if mode and is_own else None
+        if growth is None:
+            ratios, growth = np.full(DAYS_A_WEEK, pick(ratios)), np.full(result.rank, pick(ratios))
+        return Periods(ratios, np.ones(DAYS_A_WEEK), growth)
+
+    has_a_most = not ((now[1] > 0) & (before[0] == 0)).any()
+    return under(now[0], before[1], np.min), under(now[1], before[0], np.max) if has_a_most else None
+
+
+def _records(result: ResultFolder, shown: Summary) -> tuple[str | None, bool, Summary, Origin]:
+    """The mode of days, whether the dates are its own, and what is known of the two periods."""
+    mode = mode_of_days(result)
+    is_own = bool(mode and has_the_dates(result, mode))
+    summary = result.summary if is_own else shown
+    assert summary.warm_start is not None
+    return mode, is_own, summary, summary.warm_start
+
+
+def _bounds(own: Summary | Origin, counts: list[int], other: Summary | Origin) -> Array | None:
+    """By weekday, the whole dates and all dates. Where no cut was recorded, one may be at either end."""
+    if own.weekday_bounds:
+        bounds = np.transpose(own.weekday_bounds)
+    elif counts:
+        bounds = np.array([counts, counts])
+        if own.may_be_cut or may_end_within_a_day(own.dates):
+            ends = [min(own.dates).weekday(), max(own.dates).weekday()] if own.dates else range(DAYS_A_WEEK)
+            np.subtract.at(bounds[0], list(ends), 1)
+    else:
+        return None
+    bounds[0, calendar.cut_weekdays(own.weekday_hours, other.weekday_hours)] = 0
+    return np.asarray(bounds.clip(0))
+
+
+def _growth(result: ResultFolder, mode: str, ratios: Array) -> Array | None:
+    """By component, from `ratios` by weekday."""
+    if compared := compare(result, mode):
+        hours = compared.hours()
+        return (
+            None if hours is None else _mean_by(compared.before, ratios[hours // HOURS_A_DAY % DAYS_A_WEEK])
+        )
+    time = time_of(result, mode)  # The long mode's earlier rows are not kept.
+    if not (time and ratios.all()) or (hours := calendar.hours_of(result.labels(mode), time)) is None:
+        return None
+    return 1 / _mean_by(result.matrix(mode), 1 / ratios[hours // HOURS_A_DAY % DAYS_A_WEEK])
 
 
 def _mean_by(rows: Array, values: Array) -> Array:

@@ -13,7 +13,8 @@ _EVENTS = """tap taps trip journey ride travel service operating business transa
     alighting departure arrival pickup dropoff entry exit validation checkin checkout hire rental register
     order sale sales purchase invoice visit click log logged reading measured observed flight calendar"""
 _PLAIN_TIMES = """time times timestamp stamp ts dt datetime date dates day week month quarter year period t
-    when at on of local utc start started end ended begin stop in out id key"""
+    hour hr minute when at on of local utc start started end ended begin stop in out id key
+    starttime stoptime endtime"""
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_a-zA-Z]+")
 
 

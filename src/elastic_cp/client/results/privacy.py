@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from elastic_cp.client.results.dates import spell_peoples_dates
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people, words_of
 from elastic_cp.tensor.arrays import is_text
@@ -71,6 +72,8 @@ def why_hidden(result: ResultFolder, mode: str) -> str | None:
         if (days := days_of(labels)) is not None or part:
             if days is None or result.summary.may_be_peoples_dates(mode, days.tolist()):
                 return "they may be people's dates"
+        elif is_among(mode, TIMES) and spell_peoples_dates(mode, labels):
+            return "they may be people's dates"
         elif _look_like_ids(mode, labels):
             return "they may stand for people"
     return "they may stand for people" if _is_a_twin_of_people(result, mode) else None

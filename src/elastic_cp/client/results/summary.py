@@ -16,7 +16,7 @@ from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
-from elastic_cp.tensor.calendar import TIMES, Time, WeekdayHours
+from elastic_cp.tensor.calendar import TIMES, Time, WeekdayBounds, WeekdayHours
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.source import InputOptions
 
@@ -113,6 +113,7 @@ class Origin(msgspec.Struct, frozen=True):
     may_be_cut: bool = False
     """It may have had only a part of some day, so that `weekdays` is not certain."""
     weekday_hours: WeekdayHours = ()
+    weekday_bounds: WeekdayBounds = ()
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -179,6 +180,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     has_partial_days: bool = False
     weekday_counts: list[int] = []
     weekday_hours: WeekdayHours = ()
+    weekday_bounds: WeekdayBounds = ()
     unused_labels: dict[str, list[int]] = {}
     spread: dict[str, Spread] = {}
     similarities: list[float] = []
@@ -247,7 +249,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         if not any(may_give(mode) and is_private(mode) for mode in self.modes):
             return self
         origin = self.warm_start and replace(
-            self.warm_start, dates=[], weekdays=[], may_be_cut=False, weekday_hours=()
+            self.warm_start, dates=[], weekdays=[], may_be_cut=False, weekday_hours=(), weekday_bounds=()
         )
         return replace(
             self,
@@ -256,6 +258,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             has_partial_days=False,
             weekday_counts=[],
             weekday_hours=(),
+            weekday_bounds=(),
             warm_start=origin,
         )
 
@@ -276,6 +279,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
                 summary,
                 weekday_counts=self.weekdays,
                 weekday_hours=self.weekday_hours,
+                weekday_bounds=self.weekday_bounds,
                 has_partial_days=self.may_be_cut,
                 warm_start=origin,
             )

@@ -234,7 +234,8 @@ class _Bundle:
                 break
             if (run := self._runs.pop(order.number, None)) and (joined := self._read_joined(run)):
                 for each, kept, dropped in zip(run, joined.rows, joined.dropped, strict=True):
-                    stretches[each.number] = Stretch(each.number, 0, kept, dropped, joined.batch.seen)
+                    seen = joined.batch.seen if each is run[0] else NOTHING_SEEN
+                    stretches[each.number] = Stretch(each.number, 0, kept, dropped, seen)
                 del self._unread[-len(run) :]
                 yield joined.batch
                 self.rows += len(joined.batch.values)

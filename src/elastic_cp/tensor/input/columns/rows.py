@@ -79,7 +79,6 @@ class _Rows:
         self._count = len(next(iter(self._columns.values())))
         self._kept: np.ndarray | None = None
         self._wary = options.reader_edition >= 5
-        self._hours: DayHours = ()
         self._seconds: dict[str, np.ndarray] = {}
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
@@ -103,9 +102,11 @@ class _Rows:
         dropped = rows_read - self._count, self._kept
         if not self._count:
             return Batch(_no_labels(schema), np.empty(0), *dropped, Seen(lists=lists))
-        self._hours = ()  # Only those of the rows that are kept.
         labels = list(map(self._labels, schema.modes))
         values = self._values(schema.value, first_bad)
+        hours: DayHours = ()
+        if dated := next((mode for mode in schema.modes if mode.time_part and not mode.undated), None):
+            hours = hours_in(self._seconds[dated.name], None if schema.value is None else values)
         signs = (
             signs_in(mode, own)
             for mode, own in zip(schema.modes, labels, strict=True)
@@ -114,7 +115,7 @@ class _Rows:
             and not (mode.time_part or mode.as_hex or options.exact_labels)
         )
         return Batch(
-            labels, values, *dropped, Seen(self._hours, lists, frozenset(filter(None, signs))), self._seconds
+            labels, values, *dropped, Seen(hours, lists, frozenset(filter(None, signs))), self._seconds
         )
 
     def kept_of(self, chunk: Chunk, names: Sequence[str]) -> dict[str, pa.Array]:
@@ -194,8 +195,6 @@ class _Rows:
                     column = with_clock(column, self._columns[mode.clock_column])
                 seconds = local_seconds(column, mode.time_part, mode.date_order, self._options)
                 self._seconds[mode.name] = seconds
-                if not self._hours and not mode.undated:
-                    self._hours = hours_in(seconds)
                 return time_labels(seconds, mode.time_part)
             if self._wary and mode.as_hex and not is_bytes(self._table.types[self._table.find(mode.source)]):
                 return cells.hex_digits(column)

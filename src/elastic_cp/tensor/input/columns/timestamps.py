@@ -87,10 +87,16 @@ def local_seconds(column: pa.Array, part: str, order: DateOrder | None, options:
     return seconds
 
 
-def hours_in(seconds: np.ndarray) -> DayHours:
-    found = pc.value_counts(as_arrow(seconds // _HOUR_S))
-    pairs = zip(found.field("values").to_pylist(), found.field("counts").to_pylist(), strict=True)
-    return joined_hours((hour // 24, Day(1 << hour % 24, rows)) for hour, rows in pairs)
+def hours_in(seconds: np.ndarray, amounts: np.ndarray | None) -> DayHours:
+    """Without `amounts`, each row counts 1."""
+    coded = as_arrow(seconds // _HOUR_S).dictionary_encode()
+    rows = sums = np.bincount(codes := as_numpy(coded.indices))
+    if amounts is not None:
+        sums = np.bincount(codes, np.abs(amounts, dtype=np.float64))
+    found = zip(coded.dictionary.to_pylist(), rows.tolist(), sums.tolist(), strict=True)
+    return joined_hours(
+        (hour // 24, Day(1 << hour % 24, count, float(amount))) for hour, count, amount in found
+    )
 
 
 def time_labels(seconds: np.ndarray, part: str) -> pa.Array:
