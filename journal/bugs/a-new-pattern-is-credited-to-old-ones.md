@@ -28,7 +28,7 @@ Of 24 real weeks of bike trips, three had a component that could not be told, al
 Independent testing of that fix (model-run) found two gaps.
 
 - A new line whose stops were in a hidden mode was given as an old pattern's +14%. Hidden modes now count too, since a sum names nobody. They may be drivers or vehicles, which take turns in any week, so such a mode is passed over if other labels have lost half as much. Taking the losses off the gains left a false remainder in a week that had grown.
-- After Labor Day the commuters' pattern was given -12%, though commuting rose by a fifth: counts that fit no pattern pull their bikes' other trips along. They had been allowed to explain only a rise, and now explain a fall too. So more falls cannot be told.
+- After Labor Day the commuters' pattern was given -12%, though commuting rose by a fifth: counts that fit no pattern pull their bikes' other trips along. They had been allowed to explain only a rise, and now explain a fall of their own size too: 752 stood against a fall of 402. That bound rests on this one case; twice the size withheld a true fall of two thirds in tests/client/test_report.py. More falls now cannot be told.
 
 **Still open.** `after` in result.json's `changes` includes those counts. Which component took them depends on each card's other taps, so only the nodes could take them out.
 A new pattern that adds under a quarter to every label is not noticed.

@@ -76,7 +76,7 @@ def test_a_new_pattern_is_noticed_in_a_mode_that_is_hidden(tmp_path):
 
 def test_hidden_labels_that_take_turns_are_no_new_pattern(tmp_path):
     text = text_of(warm(tmp_path, [26_000, 20_000], STATIONS[::-1]), hide=["station"])
-    assert "in its earlier pattern, has 6,000" in text and "fit none" not in text
+    assert "has 6,000 more taps (+30%)" in text and "fit none" not in text
 
 
 def test_nor_is_a_fall_shown_that_a_new_pattern_may_have_made(tmp_path):

@@ -193,8 +193,7 @@ def _doubts(
     shifts = misfit.calendar_shifts(compare(result, of_days) if of_days else None, days, result.rank) * before
     doubtful = []
     for each, shift in zip(counted, shifts, strict=True):
-        doubt = shift + misfit.HIDDEN_PART * new
-        least = np.clip(each.before, each.now - doubt, each.now + doubt)
+        least = np.clip(each.before, each.now - shift - misfit.HIDDEN_PART * new, each.now + shift + new)
         if each.matters and not replace(each, now=float(least)).matters:
             doubtful.append(each.name)
     return doubtful, new
