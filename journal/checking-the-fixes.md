@@ -14,7 +14,24 @@ Each group of fixes in [bugs/](bugs/README.md) went to a new tester, a model tha
 | Figures and stuck jobs | `anomalies` missed a daily closure, and with `--cluster` waited behind stalled jobs without end. The new counting of days invented changes for fortnights, part days and short Sundays. `subscriber_since` survived `strip`. | Ordinary months and text dates; no false cells; five forms of birth dates; five of seven disks full; a frozen leader's disk; an even split, 4 of 4 | Nodes that are set aside; lost large replies; skewed clocks; a ledger without its majority |
 | The second fixes of the input and the fits | The cure for false overlaps let a re-exported copy count twice. One slice of outliers made `huber` lose all patterns, and mixed units left it short. Three corners of `--missing`, quotes and zones. | Shared folders; row numbers; `bernoulli-odds`; faint tables | The giant slice; the disk estimate |
 
-The fixes of all these finds have had their finders' scripts run again. Only those in the last row have had a new tester too.
+The fixes of all these finds have had their finders' scripts run again. Three new testers then took the whole product at `5accb6d`, for 40 to 50 minutes each, and found 27 bugs. About ten were new since `b34adea`.
+
+| Part | Broken | Held | Not tried |
+|---|---|---|---|
+| The core under faults | A job failed when the only machines with its folder were down or drained. Exports and uploads had fixed times. `wait` ignored its timeout if it began in an outage. All nodes were `up` after `forget` while copies were missing. | Five recorded runs with 151 faults and 999 recomputed exports; twins; nodes that are set aside; full and frozen disks; the timers of the queue | Over 9 machines; reads that hang; real kills for memory |
+| The operator's tools | `etcd/` on a mount point never joined anew. A replaced host took its old id. An old disk won a plain `resume`. A hung member counted for "safe to stop". A stale library failed every job. | 25 minutes of random stories on three and five hosts; backups under load; foreign disks; new keys; the upgrade with running jobs and the weekly script | systemd; other users than root; NAT; wrong clocks; etcd 3.5 |
+| Clients and connectors | Five faults of the calendar; UUIDs and dates in lists; overlapping counts by the hour; a found order of dates; sound CSV files refused | Zero bytes; rare types; 20 time formats; 60 forms in memory; `predict`; `assign`; throttling | Old results as baselines; parts; racing exports; lakes but Databricks |
+
+Their fixes, and those of the bugs that had stayed open, went to new testers in turn.
+
+| Group | Broken | Held | Not tried |
+|---|---|---|---|
+| Input | An unmounted disk behind a link; a mount point that a glob could not reach; a trip's id hid an overlap; further spellings of a header and of listed dates | Reordered copies of real trips; 150 sound files with line breaks; `forget` | Names in S3; real rewrites |
+| The ledger | An old disk still won beside an empty host. A root client locked the owner out. Slow disks cost 2 to 2.5 times as much, and were called members that are out. | 406 submissions beside paused SQLite writers; 736 beside faults of etcd; the upgrade | A damaged database; hung members in a drain |
+| Figures | Parties of travellers passed for closures. Closures were missed by weekday and hour, or at many stations. Cut days depended on the number of nodes. People's dates in other spellings. | One station's closure; outages after a holiday; whole weeks and months against pandas | `anomalies --cluster`; closures across midnight |
+| The fits | The cure for giant slices left ordinary Poisson fits 17% short, and that for `huber` sparse ones 4 to 9%. A rank without a figure lost unfairly. | Faint tables; `beta`; `verify` on about 60 untouched results | `gaussian`'s search; tampering |
+| Jobs and commands | A late mount hid a silent machine's files. A machine that joined later was taken to have the input. A briefly full disk failed a job. A frozen upload ignored its timeout. | 23 known cases; sums behind stalls; memory of stalled jobs; 11 forms of upload | A broken install; keys that cannot delete |
+| Time limits and memory | A stopped fold spoilt the predictive fit. A rank without a figure won. `poisson-log` with a ridge converged far above a constant. A later rank got no search. | The limit on 60,000 labels; the estimate on two new cases | Faults; replicated grids; several ranks' memory |
 
 ## Changed tests
 
@@ -27,6 +44,11 @@ The second readers found the changed tests and adapted scripts that they read as
 - The test that days of one timetable are not taken for copies was made weaker, from 800 equal entries to 250, and the earlier one was right. Files that begin with 256 equal entries are refused, as in `b34adea`, because the rule that let them pass also let a re-exported copy count twice. That is a trade-off, not a corrected test.
 - The adapted script for retiring a drained slot removes the slot's folder itself: the manual was changed there, not the product. The script for the weekly rerun only prints, so its status proves nothing.
 - In the adapted script for late S3 requests, one case no longer tests anything, since its request is never sent. A stricter script, in which every write is late, stands in for it.
+- A small dense table's test asked for a `predictive_fit` within 0.02, and now for none, with a reason. That is a narrower promise.
+- The rule that `07` is new beside `7` in `assign` was reversed on purpose, since a row must not depend on other cards.
+- The simulator's check of the chosen rank was relaxed for jobs past their limit. Its second reader tightened it again.
+- One recorded peak of memory rose from 1.02 to 1.19 GB with the larger sample of the signed search. Only its author measured that.
+- The test of `status` without the ledger asked for an error within 5 s, and now for the stall to be shown, which is the promise.
 - The script that replaces hosts in turn passes only with the manual's new steps. One that goes by `alive` alone is not protected.
 
 ## The recorded check
@@ -37,6 +59,7 @@ The project's long fault test broke no promise at `bb1f286`, in one run of `--no
 
 ## What we take from it
 
+- An expected failure that passes by chance fails the whole suite, and [one did](bugs/a-wrong-bit-in-one-database-split-the-ledger.md). It has to be staged by construction. Two more tests failed once each on a loaded machine, and both showed a fault of the product.
 - A case that passes shows one form. Most finds were the next form of the same cause.
 - A new guard is a new guess. Most of the new faults were refusals of ordinary input, or a rule that inferred from sizes or spellings what could have been recorded.
 - Many tests were written after their fix and then run on the earlier source, not first as expected failures. A few were never run that way: the last three of `test_repair.py`, `test_replacing.py`, the local cluster's full disk, and some of the exports' tests.
