@@ -14,6 +14,7 @@ from elastic_cp.model.losses import PoissonLog
 from elastic_cp.model.solvers.arithmetic import all_but_each, row_chances
 from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.newton import NewtonSteps, Term
+from elastic_cp.model.solvers.steps import NO_VALUE
 
 LARGEST_SLICE_CHANGE = 2.0
 """Of the model at any cell that a slice's step looks at."""
@@ -23,11 +24,14 @@ EXTREME_SHARE = 0.3
 """The share of draws that go to the components' extremes. The rest follow the margins."""
 LARGEST_SLOPE = 1000.0
 """In mean values: what one drawn cell may add to the gradient of a row that many slices share."""
+LEVEL_ROUNDS = 3
+"""With a ridge, the best way to spread a level over the components depends on that level."""
 
 
 class LogLinkSteps(NewtonSteps):
     """For a block that lists all its cells."""
 
+    _loss: PoissonLog
     pace = 0.5
     momentum = 0.0
     change_per_pass = 4.0
@@ -53,15 +57,40 @@ class LogLinkSteps(NewtonSteps):
         return moves
 
     def _level_rows(self, chunk: Chunk) -> Array:
-        """Rows that give each slice about its mean value everywhere. Rows of zeros would give it 1."""
-        levels = self._loss.model_for(chunk.nonzeros.per_slice(chunk.x) + 0.1) - math.log(
-            math.prod(map(len, self.others))
-        )
+        """Rows that give each slice about its best constant everywhere. Rows of zeros would give it 1."""
+        constant, rates = self._level(chunk)
+        levels = self._loss.model_for(rates) - math.log(math.prod(map(len, self.others)))
+        return np.asarray(levels[:, None] * constant, np.float32)
+
+    def _level(self, chunk: Chunk) -> tuple[Array, Array]:
+        """Rows whose model is about 1 everywhere, and the sum of each slice's rates at their best multiple.
+
+        That is its count, unless a ridge pulls the rates toward 1.
+        """
+        counts, hessian = chunk.nonzeros.per_slice(chunk.x) + 0.1, self._slice_hessian
         means = [
             np.average(other, axis=0, weights=self._row_weights(n)) for n, other in enumerate(self.others)
         ]
-        constant = self._slice_hessian.solve(np.prod(means, axis=0)[None], np.ones(1, np.float32))
-        return np.asarray(levels[:, None] * constant, np.float32)
+        mean = np.prod(means, axis=0)[None]
+        if not self._ridge:
+            return hessian.solve(mean, np.ones(1, np.float32)), counts
+        at_zero = math.prod(map(len, self.others)) / self._loss.unit
+        rates = np.full(len(counts), at_zero)
+        for _ in range(LEVEL_ROUNDS):
+            constant = hessian.solve(np.ones((len(counts), 1)) * mean, rates)
+            constant /= (constant * mean).sum(axis=1, keepdims=True) + 1e-300
+            bend = np.square(constant) @ hessian.penalty + 1e-100
+            # The level m is best where at_zero * exp(m) + bend * m is the count.
+            rates = bend * _wright_omega(np.log(at_zero / bend) + counts / bend)
+        return constant, rates
+
+    def _surplus(self, chunk: Chunk) -> Array:
+        """By how much a ridge keeps each slice's rates, and so its curvature, above its count."""
+        if not self._ridge:
+            return NO_VALUE
+        return np.asarray(
+            np.maximum(self._level(chunk)[1] - chunk.nonzeros.per_slice(chunk.x), 0), np.float32
+        )
 
     def _step_lengths(
         self, best: Array, terms: Sequence[Term], changes: Sequence[Array], step: float
@@ -118,7 +147,8 @@ class SampledLogLinkSteps(LogLinkSteps):
         return np.hstack([np.full((len(rows), 1), 1 - EXTREME_SHARE, np.float32), reach])
 
     def _slice_curvatures(self, chunk: Chunk, terms: Sequence[Term]) -> Array:
-        return np.asarray(chunk.nonzeros.per_slice(chunk.x) + self._mean_value * (self._mean_entries + 1) / 4)
+        counts = chunk.nonzeros.per_slice(chunk.x) + self._mean_value * (self._mean_entries + 1) / 4
+        return np.asarray(counts + self._surplus(chunk))
 
     def _step_lengths(
         self, best: Array, terms: Sequence[Term], changes: Sequence[Array], step: float
@@ -138,3 +168,11 @@ class SampledLogLinkSteps(LogLinkSteps):
     def _row_weights(self, mode: int) -> Array:
         """Quiet rows count for more than their data, which makes their noisy steps shorter."""
         return np.asarray(self._chances[mode] + 1 / len(self._chances[mode]))
+
+
+def _wright_omega(z: Array) -> Array:
+    """The w for which w + log(w) is z, by Newton's method on its logarithm, from above."""
+    u = np.log(np.maximum(z, 1))
+    for _ in range(5):
+        u -= (np.exp(u) + u - z) / (np.exp(u) + 1)
+    return np.asarray(np.exp(u))

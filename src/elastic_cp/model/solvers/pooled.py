@@ -11,7 +11,6 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.losses import PoissonLog
 from elastic_cp.model.solvers.absent import Sampler
 from elastic_cp.model.solvers.arithmetic import row_dots
 from elastic_cp.model.solvers.cells import Cells
@@ -45,7 +44,7 @@ New rows are too far off to mind a small pool's noise, which would spoil trained
 JOLT = 4.0
 """A slice whose last move changed its model this many times as much as the median's has no momentum."""
 HOT = 10.0
-"""A slice that costs this many times its count is moved toward a level row, by `COOLING` at a time."""
+"""A slice that costs this many times its best level row is moved toward that, by `COOLING` at a time."""
 COOLING = 0.15
 MOST_COOLINGS = 20
 UNSEEN_ROWS = 0.05
@@ -55,7 +54,6 @@ LARGEST_ODDS_COST = 4.0
 
 
 class PooledLogLinkSteps(SampledLogLinkSteps):
-    _loss: PoissonLog
     pace = 1.0
     momentum = 0.9
     fine_step = LEAST_STEP
@@ -103,7 +101,8 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         tiles = [
             (pool, tile) for pool, run in zip(self._pools, runs, strict=True) for tile in pool.tiles(run)
         ]
-        counts = self._counts(chunk, chunk.x)
+        surplus = self._surplus(chunk)
+        counts = self._counts(chunk, chunk.x) + surplus
 
         costs, gradient = np.empty_like(counts), np.empty_like(rows)
         for pool, hot in tiles:
@@ -121,7 +120,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         rest = penalty * rows - chunk.nonzeros.sum_into_slices(chunk.x, self.others)
         if self.tilts:
             rest += self.tilts[0][chunk.first : chunk.first + len(rows)]
-        move = max(step, LEAST_STEP) * self._slice_move(chunk, rows, gradient + rest)
+        move = max(step, LEAST_STEP) * self._slice_move(chunk, rows, gradient + rest, surplus)
         # The nonzeros understate the curvature of a slice whose rates are too high.
         move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
         return self._backtracked(tiles, rows, move, costs, row_dots(rest - penalty * move / 2, move))
@@ -147,7 +146,7 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
         drawn, stands_for = sampler.draw(guide, np.array([min(draws, MOST_POOL_NUMBERS // rows.shape[1])]))
         return Pool(drawn, stands_for, self.others, self._loss, _of_shortest(chunk.nonzeros, run))
 
-    def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array) -> Array:
+    def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array, surplus: Array) -> Array:
         nonzeros, hessian, weights = chunk.nonzeros, self._slice_hessian, chunk.x
         if self._loss.binary:
             weights = 1 - self._loss.derivative(NO_VALUE, nonzeros.predict(rows, self.others))
@@ -155,10 +154,14 @@ class PooledLogLinkSteps(SampledLogLinkSteps):
 
         def times_hessian(move: Array) -> Array:
             own = nonzeros.sum_into_slices(weights * nonzeros.predict(move, self.others), self.others)
-            return np.asarray(own + hessian.times(move, self.slice_prior * curvatures))
+            return np.asarray(own + hessian.times(move, self.slice_prior * curvatures + surplus))
 
         return conjugate_gradients(
-            times_hessian, lambda rest: hessian.solve(rest, curvatures), gradient, ITERATIONS, row_dots
+            times_hessian,
+            lambda rest: hessian.solve(rest, curvatures + surplus),
+            gradient,
+            ITERATIONS,
+            row_dots,
         )
 
     def _backtracked(
