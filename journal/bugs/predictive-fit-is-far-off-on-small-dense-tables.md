@@ -11,7 +11,7 @@ From the project's own measurements (`experiments/predictive_truth.py`). The fig
 - A missing cell is harder to predict than a second draw of it.
 - Under `bernoulli-odds`, `predict_smoothed` took its prior and its margins from the weights, which near-certain cells blow up. It predicted far worse than the model that the nodes scored.
 
-**Fix.** The last two are corrected. Each estimate has an error, and above 0.02 there is no figure, and the result says why. A rank without one wins only by a cautious bound.
+**Fix.** The last two are corrected. Each estimate has an error, and above 0.02 there is no figure, and the result says why. A rank without one first competed by a cautious bound, which [chose badly](a-rank-without-a-figure-paid-its-whole-error.md).
 [The journal](../predictive-fit.md#a-figure-only-where-it-is-known) has the numbers for each change.
 
 **What failed.** We first blamed the stand-in's short training. With 300 exchanges in place of 20, the errors under `bernoulli-odds` went from 0.95 and 0.53 to 0.80 and 0.46, and the change was not kept.

@@ -24,13 +24,13 @@ def test_a_small_dense_table_at_twice_its_rank_has_no_figure_and_says_why(cluste
     assert result.summary.no_predictive_fit in text_of(result)
 
 
-def test_without_figures_the_safest_rank_is_kept_and_the_command_says_so(cluster, tmp_path):
+def test_without_figures_a_rank_that_fits_noise_loses_and_the_command_warns(cluster, tmp_path):
     seen, _ = draws(np.random.default_rng(22), "gaussian", (30, 10, 8), 1.0)
     path, out = tmp_path / "table.tns", tmp_path / "out"
     np.savetxt(path, np.column_stack([np.argwhere(seen) + 1, seen.ravel()]), "%d %d %d %.6f")
     options = ("--loss", "gaussian", "--rank", "3,24", "--cluster", cluster.config.path)
     said = run("fit", path, "--out", out, *options).stdout
-    assert "no predictive fit: " in said and "the safest was kept" in said
+    assert "no predictive fit: " in said and "kept may not be the best" in said
     assert "Rank 3, shown here" in text_of(Result(out))
 
 

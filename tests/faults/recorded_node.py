@@ -202,7 +202,7 @@ def summary_of(job):
         fields = ("version", "epoch", "step", "sequences", "repeats", "objective")
         fields += ("rank", "outcome")
         latest = {field: getattr(manifest, field) for field in fields}
-        latest["predictive_fit"] = manifest.predicts_at_least
+        latest["predictive_fit"] = manifest.merit
         latest |= {"loss": manifest.score.loss, "files": files(manifest.shards)}
     labels = files(job.layout.dictionaries) if job.layout else {}
     return retention_of(job) | {

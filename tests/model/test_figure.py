@@ -20,7 +20,8 @@ def of(*estimates, fit=0.4):
 
 def test_more_folds_give_a_figure_where_one_does_not():
     fold = Estimate(0.3, 0.015**2)
-    assert of(fold) == (None, pytest.approx(0.268)) and of(*[fold] * 4) == (pytest.approx(0.3), None)
+    assert of(fold) == (None, pytest.approx(0.268), pytest.approx(0.3))
+    assert of(*[fold] * 4) == (pytest.approx(0.3), None, None)
 
 
 @pytest.mark.parametrize("spoiled", [{"noise": 0.015**2}, {"doubt": 0.03}, {"gain": math.nan}])
@@ -34,7 +35,7 @@ def test_a_stand_in_that_fits_otherwise_does_not_speak_for_the_version(fit):
 
 
 def test_the_floor_is_given_only_where_it_is_sure():
-    assert of(Estimate(-3.0, 0.1**2)).value == -1 and of(Estimate(-3.0, 2.0**2)) == (None, -1)
+    assert of(Estimate(-3.0, 0.1**2)).value == -1 and of(Estimate(-3.0, 2.0**2)) == (None, -1, -1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one in twenty is beyond two standard errors")

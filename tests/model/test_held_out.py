@@ -10,7 +10,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.training.replica import make_replica
 from tests.model.inprocess import Job, Partitioned
-from tests.model.planted import events
+from tests.model.planted import events, full
 from tests.model.second_draw import draws
 
 
@@ -63,3 +63,42 @@ def test_a_fit_afresh_that_is_out_of_time_ends_with_one_short_fold(monkeypatch):
     term = held_out.gain_afresh(problem, 0, tensor.blocks[0], bounds, True, lambda: True)
     assert np.isfinite(term.estimates).all() and len(term.estimates) == 1 and len(plans) <= 3
     assert len(held_out.gain_afresh(problem, 0, tensor.blocks[0], bounds, True, bool).estimates) == 4
+
+
+def test_a_later_fold_that_the_time_limit_cuts_short_is_not_counted(monkeypatch):
+    seen, _ = draws(np.random.default_rng(0), "poisson", (300, 40, 30), 0.012)
+    tensor, begun = partitioned(seen), []
+    monkeypatch.setattr(held_out, "fitted", lambda *given: begun.append(given) or afresh.fitted(*given))
+    problem, bounds = tensor.problem(Settings(rank=4)), Baseline(1.0, 0.0)
+    term = held_out.gain_afresh(problem, 0, tensor.blocks[0], bounds, True, lambda: len(begun) > 1)
+    assert len(begun) == 2 and len(term.estimates) == 1
+
+
+def figure_and_truth_of_a_faint_table(seed, rank):
+    random, shape = np.random.default_rng(seed), (200, 24, 14)
+    means = full([random.lognormal(0, 1.5, (n, 1)) * random.lognormal(0, 0.25, (n, 3)) for n in shape])
+    seen = random.poisson(means := means * 150 / means.mean())
+    job = Job(tensor := partitioned(seen), Settings(rank=rank), entry_s=1e-7).run()
+    block, factors = (tensor.blocks[0], tensor.block_margins(0)), job.factors()
+    bounds = baseline(job.problem, 0, *block)
+    sums = np.array([rows.sum(axis=0, dtype=float) for rows in factors])
+    term = held_out.held_out(job.problem, *block, job.read(0), held_out.HoldingOut(sums, bounds, False))
+    given = figure(bounds, job.replicas[0].score(job.read(0)).loss, [term]).value
+    null = np.einsum("i,j,k->ijk", *(seen.sum(axis=at) / seen.sum() for at in ((1, 2), (0, 2), (0, 1))))
+    null = null * seen.sum()
+    model = 0.97 * full([rows.astype(float) for rows in factors]) + 0.03 * null
+    truth = np.nansum(null - model + means * np.log(model / null)) / (bounds.null - bounds.saturated)
+    return given, truth
+
+
+SPARE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="spare components gain more than is seen"
+)
+
+
+@pytest.mark.parametrize("rank", [3, pytest.param(12, marks=SPARE)])
+def test_a_faint_table_has_no_wrong_figure(rank):
+    """The fits run on a counted clock, and one wrong figure of the four is enough."""
+    for seed in (3, 2, 1, 206):
+        given, truth = figure_and_truth_of_a_faint_table(seed, rank)
+        assert given is None or given == pytest.approx(truth, abs=0.02)

@@ -59,7 +59,12 @@ def numerics(witness, spend):
 
 
 def held_out(problem, *_):
-    return HeldOut((Estimate(predictive_fit(problem.settings.seed, problem.settings.rank), 0.0),))
+    seed, rank = problem.settings.seed, problem.settings.rank
+    return HeldOut((Estimate(predictive_fit(seed, rank), 0.0, doubt=predictive_error(rank)),))
+
+
+def predictive_error(rank):
+    return 0.0
 
 
 def predictive_fit(seed, rank):

@@ -134,4 +134,4 @@ def _show_ranks(summary: "Summary") -> None:
     ]
     answer_table(("RANK", "FIT", "PREDICTIVE", "STABILITY", ""), rows)
     if any(each.predictive_fit is None for each in summary.ranks):
-        answer("note: not every rank has a predictive fit, so the safest was kept, which may not be the best")
+        answer("note: not every rank has a predictive fit, so the one that was kept may not be the best")

@@ -13,6 +13,7 @@ import xxhash
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.train.owner import Shard
+from elastic_cp.protocol.train.predicting import GRACE_S
 from elastic_cp.tensor.dictionary import Dictionary
 from tests.simulation import counting, inputs
 from tests.simulation.checkers.center import LABELS, MARKS, ORIGIN
@@ -251,7 +252,15 @@ class RecordChecker:
             self._complain(f"P3: rank {manifest.rank} has a version after its final one")
         elif manifest.outcome and manifest.rank not in finals:
             finals[manifest.rank] = manifest
+            self._check_figure(record, manifest)
             self._check_finish(record, manifest.outcome)
+
+    def _check_figure(self, record, final):
+        limit_s = record.spec.time_limit_s
+        has_waited = limit_s is not None and sum(record.seconds.values()) >= limit_s + GRACE_S - 0.01
+        is_rough = final.least_predictive_fit is not None and counting.predictive_error(final.rank) > 0.02
+        if final.predictive_fit is None and not (has_waited or is_rough):
+            self._complain(f"P4: rank {final.rank} ends without a predictive fit, with time left to wait")
 
     def _check_choice(self, record):
         finals, last = self._finals[record.id, record.run], record.manifests[-1]
@@ -259,12 +268,12 @@ class RecordChecker:
             return self._complain(
                 f"P4: the job is {record.state}, and has fitted only ranks {sorted(finals)}"
             )
-        measured = [rank for rank in record.ranks if finals[rank].predictive_fit is not None]
-        limit_s = record.spec.time_limit_s
-        is_late = limit_s is not None and sum(record.seconds.values()) > limit_s
-        # Only a job that is out of time may choose without every rank's figure.
-        rivals = (measured or record.ranks[:1]) if is_late else record.ranks
-        best = max(rivals, key=lambda rank: counting.predictive_fit(record.spec.settings.seed, rank))
+        merits = {
+            rank: counting.predictive_fit(record.spec.settings.seed, rank)
+            for rank in record.ranks
+            if (finals[rank].predictive_fit, finals[rank].least_predictive_fit) != (None, None)
+        }
+        best = max(merits, key=merits.get, default=record.ranks[0])
         if last.shards.path != finals[best].shards.path:
             self._complain(f"P4: the job ends on rank {last.rank}, not on the final version of rank {best}")
         if record.state == "converged" and any(each.outcome != "converged" for each in finals.values()):

@@ -34,6 +34,8 @@ class Figure(NamedTuple):
     """Between -1 and `fit`, and 0 with nothing to explain."""
     least: float | None = None
     """Where there is no value: the estimate less its error. It is too rough to be shown."""
+    rough: float | None = None
+    """Where there is no value: the estimate itself, which is still the best that ranks can be compared by."""
 
 
 def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
@@ -52,6 +54,6 @@ def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
         unlike = abs(np.mean(fits) - lacked * optimism / 2 - fit) - SAME_FIT
         error += OTHER_OPTIMUM * optimism + max(unlike, 0.0)
     if not np.isfinite(share + error):
-        return Figure(None, -1.0)
+        return Figure(None, -1.0, -1.0)
     low, value, high = np.clip([min(share, most) - error, share, share + error], -1.0, most).tolist()
-    return Figure(value) if max(value - low, high - value) <= MOST_ERROR else Figure(None, low)
+    return Figure(value) if max(value - low, high - value) <= MOST_ERROR else Figure(None, low, value)

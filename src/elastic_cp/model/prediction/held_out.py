@@ -93,7 +93,10 @@ def gain_afresh(
         if not held.x.size:
             continue
         with np.errstate(all="ignore"):
-            found.append(_as_share(gain(problem, tensor, held, partial(fit, number)), baseline))
+            estimate = gain(problem, tensor, held, partial(fit, number))
+            if found and stopped():  # Only the first fold's fit is held against the job's.
+                break
+            found.append(_as_share(estimate, baseline))
             fits = fits or [fit_of(problem, *latest)]
     return HeldOut(tuple(found), lacked=1 / splitting.folds_of(tensor), fit=fits[0] if fits else None)
 

@@ -211,6 +211,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     predictive_fit: float | None = None
     least_predictive_fit: float | None = None
     """A cautious bound, where the held-out entries do not give a figure."""
+    rough_predictive_fit: float | None = None
+    """The estimate itself then, for the choice of a rank alone."""
     repeats: int | None = None
     """The earlier version whose rows this one has, if the fit has gone back to it."""
     undone_exchanges: float = 0.0
@@ -226,8 +228,13 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def predicts_at_least(self) -> float:
-        """What ranks are compared by, so that one without a figure wins only where it is clearly better."""
         return (self.least_predictive_fit if self.predictive_fit is None else self.predictive_fit) or 0.0
+
+    @property
+    def merit(self) -> float:
+        """What ranks are compared by. One that was never measured is below any that was."""
+        measured = self.rough_predictive_fit if self.predictive_fit is None else self.predictive_fit
+        return -2.0 if measured is None else measured
 
     @property
     def exchanges(self) -> float:
@@ -380,7 +387,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """The smallest whose fit has not ended, or else the smallest of those that predict best."""
         finals = self.finals
         waiting = [rank for rank in self.ranks if rank not in finals]
-        return waiting[0] if waiting else max(finals, key=lambda r: (finals[r].predicts_at_least, -r))
+        return waiting[0] if waiting else max(finals, key=lambda r: (finals[r].merit, -r))
 
     @property
     def latest(self) -> Manifest | None:

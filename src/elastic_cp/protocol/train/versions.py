@@ -163,6 +163,7 @@ class Versions:
             objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
             predictive_fit=predicted.value,
             least_predictive_fit=predicted.least,
+            rough_predictive_fit=predicted.rough,
             undone_exchanges=latest.undone_exchanges if latest else 0.0,
             stability=(latest or found).stability,
         )
