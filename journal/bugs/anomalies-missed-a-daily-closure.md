@@ -1,6 +1,6 @@
 # `anomalies` said "no anomalies" when a station was shut at the same hours of every working day
 
-Status: fixed.
+Status: open in part.
 Cases: none; `daily_closure`, of the last test of the analyst's figures.
 
 **Found by** independent testing of the analyst's figures (model-run). The release before misses it too.
@@ -41,3 +41,6 @@ Always taking the level of the open labels listed 14 cells for 10 in 25 ordinary
 The tester's script for the third read the table, which has only 30 cells. With `--json` it found 6 of 20 stations before the fix, and 20 after.
 
 **Tests.** `parties_that_stay_at_home...`, `so_it_is_by_weekday_and_hour` and `so_are_all_of_a_line...`, which all failed first.
+
+**Still open.** At a station too quiet for one day to tell, a closure on two to four working days is missed without a word: the open day fills the sum of all five. The same tester saw it with 54 of a station's 166 trips.
+Summing every choice of days would find it, but was not tried, since each further sum is another chance of a false cell. `so_is_one_that_spares_a_working_day` is expected to fail for four days.
