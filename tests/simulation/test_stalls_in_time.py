@@ -98,7 +98,7 @@ def test_the_status_of_the_cluster_waits_for_a_paused_coordinator_only_once(seed
         job, client = await training(world, exchanges=60), object.__new__(Cluster)
         client._control, client.config = Control(*world.ports(world.client)), SimpleNamespace(is_local=True)
         places = await silence(world, "all", "pause")
-        async with asyncio.timeout(LIMIT_S):
+        async with asyncio.timeout(LIMIT_S - 1.1):  # The command takes about a second to start.
             nodes, (status,), _ = await client._survey()
         assert status.state == "stalled" and not any(node.alive for node in nodes)
         mend(world, places, "pause")

@@ -180,15 +180,18 @@ class Control:
 
     async def nodes(self) -> list[NodeStatus]:
         """As the leader sees them. While there is none, each node of the roster is asked itself."""
+        began = now()
         if (listed := await self.ask_leader(ListNodes())) is not None:
             return listed
+        # A silent leader is waited for here a second time, and both must fit one deadline.
+        probe_s = min(ASK_TIMEOUT_S, PROGRESS_TIMEOUT_S - min(now() - began, ASK_TIMEOUT_S))
         roster = await self.registry.roster()
         members = [roster.members[node] for node in sorted(roster.members)]
         turns = asyncio.Semaphore(PROBES_AT_ONCE)
 
         async def probe(member: Member) -> Member | None:
             async with turns:
-                return await ask(self.network, member.address, Probe(), ASK_TIMEOUT_S)
+                return await ask(self.network, member.address, Probe(), probe_s)
 
         def status(member: Member, answer: Member | None) -> NodeStatus:
             """The node may have started again since a leader last heard it."""
