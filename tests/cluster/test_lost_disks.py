@@ -10,7 +10,7 @@ from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.founding import Standing
 from elastic_cp.errors import ElasticError
 from tests.cluster.machines import Machines
-from tests.cluster.test_ledger_disks import kill, start
+from tests.cluster.test_ledger_disks import advice, kill, start
 from tests.cluster.test_ledger_seats import report
 from tests.cluster.test_machines import count_up
 from tests.cluster.test_restart_stories import report as plain
@@ -79,7 +79,8 @@ def test_resume_asks_before_it_goes_on_from_the_one_log_that_is_left(tmp_path):
         kill(*unmounted)
         for machine in unmounted:
             machine.data_dir.rename(f"{machine.data_dir}-disk")
-        start(*cluster, until="waiting")
+        start(*cluster, until="starting")
+        eventually(lambda: "have no log" in (said := advice(cluster)) and "no answer" not in said)
         with pytest.raises(ElasticError, match=r"(?s)have no log.*--lose-history"):
             resume(cluster)
         kill(*unmounted)
