@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.exchange import Score, Verdict
 from elastic_cp.model.prediction.figure import figure
+from elastic_cp.model.scoring.objective import CLEARLY_WORSE, is_clearly_short
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
@@ -47,8 +48,6 @@ SAME_REST = 0.005
 NOISE_IN_STANDARD_ERRORS = 2.0
 MOST_SECOND_TRIES = 2
 """Counted with the setbacks. After so many, a fit that rests clearly below its best is stopped."""
-CLEARLY_BELOW_NULL = 0.01
-"""Of the fit. Without a ridge, a result that is so much worse than the null model has not converged."""
 
 FINAL_STATES: dict[Verdict, State] = {Verdict.CONVERGED: "converged", Verdict.STOPPED: "stopped"}
 
@@ -237,14 +236,12 @@ class Versions:
         noise = NOISE_IN_STANDARD_ERRORS * math.sqrt(best.score.variance + manifest.score.variance)
         deviance = self._layout.baseline.null - self._layout.baseline.saturated
         return (
-            _objective(manifest) - _objective(best)
-            > SAME_REST * max(gain, CLEARLY_BELOW_NULL * deviance) + noise
+            _objective(manifest) - _objective(best) > SAME_REST * max(gain, CLEARLY_WORSE * deviance) + noise
         )
 
     async def _commit(self, manifest: Manifest, final: State | None = None) -> None:
-        writer, loss = self._view.writer, manifest.score.loss
-        fit = self._layout.baseline.fit(loss)
-        if final and fit < -CLEARLY_BELOW_NULL and not self._layout.problem.settings.ridge:
+        writer, layout = self._view.writer, self._layout
+        if final and is_clearly_short(layout.problem, layout.baseline, manifest.score, _objective(manifest)):
             final = "stopped"
 
         def change(record: JobRecord) -> JobRecord:
