@@ -35,3 +35,12 @@ async def test_an_upload_may_take_any_time(world):
     for place in world.places:
         place.node._handlers[Put] = place.node._store.put
     await finished(world, job)
+
+
+@scenario()
+async def test_a_holder_whose_disk_hangs_does_not_keep_an_export_waiting(world):
+    record = await finished(world, job := await users.submit(world, warm=True))
+    first = min(record.warm_start.rows.files[0].holders)
+    wake = world.place(first).platter.hang()
+    await asyncio.wait_for(users.export(world, job), 200)
+    wake()

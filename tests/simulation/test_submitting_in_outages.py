@@ -7,7 +7,7 @@ import pytest
 from elastic_cp import submissions
 from elastic_cp.errors import Stalled
 from tests.simulation import users
-from tests.simulation.scenarios import finished, play, reply, written
+from tests.simulation.scenarios import finished, followers, play, reply, written
 from tests.simulation.world import World
 
 MOMENTS = {"created": written(lambda record: record.uploading), "uploading": reply("Put")}
@@ -50,3 +50,28 @@ def test_a_submission_ends_as_a_stall_and_advises_no_waiting_for_half_an_upload(
         world.ledger.stranded.clear()
 
     play(story, World(0))
+
+
+@pytest.mark.parametrize("timeout_s", [8, 3600])
+def test_an_upload_waits_as_long_for_a_second_machine(timeout_s):
+    async def story(world):
+        usual, world.control = world.control, world.control.with_stall_timeout(timeout_s)
+        world.wires.delays.append(
+            lambda flight: flight.kind == "Put" and flight.caller.place is world.client and 2
+        )
+        sending = asyncio.create_task(users.submit(world, upload=True))
+        await world.when(reply("Put"))
+        world.control, away = usual, followers(world)
+        for place in away:
+            place.kill()
+        await asyncio.wait([sending], timeout=400 if timeout_s > 400 else 25)
+        has_ended = sending.done()
+        for place in away:
+            place.start()
+        if timeout_s > 400:
+            await finished(world, await sending)
+        else:
+            assert has_ended and isinstance(sending.exception(), Stalled)
+            assert all(record.deleted for record in world.records.values())
+
+    play(story, World(0, 3))

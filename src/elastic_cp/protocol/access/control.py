@@ -63,12 +63,14 @@ class Control:
         self.network = network
         self.registry = Registry(ledger, LEDGER_PATIENCE_S, explain, on_stall)
         self.wall_clock = wall_clock
+        self._stall_timeout_s: float | None = None
         self._lease: tuple[Lease | None, float] = None, 0.0
 
     def with_stall_timeout(self, timeout_s: float) -> "Control":
-        """For one submission. An outage of the ledger that lasts this long ends it with Stalled."""
+        """For one submission. It raises Stalled after so long without the ledger, or a second machine."""
         patient = copy.copy(self)
         patient.registry = self.registry.with_stall_timeout(timeout_s)
+        patient._stall_timeout_s = timeout_s
         return patient
 
     async def submit(
@@ -106,7 +108,9 @@ class Control:
                 complete = await first(self._send_files(job, uploads, warm_start), self._show_life(job))
                 await self.registry.update_job(job, lambda record: complete(_existing(job, record)))
             except Stalled:
-                if complete is None:  # It can never run, and the leader will delete it.
+                if complete is None:  # It can never run. If the ledger is away, the leader deletes it later.
+                    with contextlib.suppress(Stalled):
+                        await self.delete(job)
                     submissions.undone(job)
                 raise
             except (ElasticError, OSError, asyncio.CancelledError):
@@ -275,7 +279,7 @@ class Control:
     ) -> Callable[[JobRecord], JobRecord]:
         """Returns the change that queues the job."""
         await self.ask_leader(Nudge(job))  # A node that starts from now on may have lost some of the files.
-        uploader = Uploader(job, self.network, self.nodes)
+        uploader = Uploader(job, self.network, self.nodes, self._stall_timeout_s)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
         return lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm)

@@ -6,7 +6,7 @@ import zlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 
-from elastic_cp.errors import ElasticError
+from elastic_cp.errors import ElasticError, Stalled
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Network, Refused, Unreachable
@@ -22,7 +22,7 @@ from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile
 
 ABSENCE_S = 300.0
-"""How long a file waits for two machines that can keep it."""
+"""How long a file waits for two machines that can keep it, unless the caller has a timeout."""
 BYTES_A_TURN = 4 << 20
 """Small files stay together, since a job depends on every node that reads for it."""
 
@@ -30,7 +30,14 @@ BYTES_A_TURN = 4 << 20
 class Uploader:
     """Puts each file on two machines, taking the nodes in turn. It outlasts their restarts."""
 
-    def __init__(self, job: str, network: Network, nodes: Callable[[], Awaitable[list[NodeStatus]]]) -> None:
+    def __init__(
+        self,
+        job: str,
+        network: Network,
+        nodes: Callable[[], Awaitable[list[NodeStatus]]],
+        stall_timeout_s: float | None = None,
+    ) -> None:
+        self._stall_timeout_s = stall_timeout_s
         self._network, self._ask_for_nodes = network, nodes
         self._nodes: list[NodeStatus] = []
         self._asked_at = -math.inf
@@ -57,17 +64,17 @@ class Uploader:
         if not await self._presumed_alive() and not self._sent_any:
             raise ElasticError("no node of the cluster is running")
         having: list[Member] = []
+        patience_s = ABSENCE_S if (timeout_s := self._stall_timeout_s) is None else timeout_s
         while True:
             no_room: set[str] = set()
             try:
                 holders = await self._put(name, checksum, data, turn, no_room, having)
             except Refused as refusal:
-                give_up_at, turn = min(give_up_at, now() + ABSENCE_S), turn + 1
+                give_up_at, turn = min(give_up_at, now() + patience_s), turn + 1
                 others = {node.member.machine for node in self._nodes if not node.drained} - no_room
                 if len(others) < SAVED_AT_COPIES or now() > give_up_at:
-                    raise ElasticError(
-                        f"the cluster could not keep a file on two machines ({refusal})"
-                    ) from None
+                    kind = ElasticError if timeout_s is None or len(others) < SAVED_AT_COPIES else Stalled
+                    raise kind(f"the cluster could not keep a file on two machines ({refusal})") from None
             else:
                 self._sent_any = True
                 return Stored(checksum, len(data), holders)

@@ -236,7 +236,9 @@ def _as_named(schema: Schema | None, own: Sequence[InputFile], sources: Sequence
     if schema is None:
         return None
     names = {file.path: source.file.path for file, source in zip(own, sources, strict=True)}
-    return replace(schema, landmarks=tuple(replace(mark, path=names[mark.path]) for mark in schema.landmarks))
+    landmarks = tuple(replace(mark, path=names[mark.path]) for mark in schema.landmarks)
+    doubt = schema.doubt and schema.doubt.replace(own[0].path, names[own[0].path])  # A run has none.
+    return replace(schema, landmarks=landmarks, doubt=doubt)
 
 
 def _is_sound(path: str, stored: Stored) -> bool:
