@@ -17,7 +17,10 @@ Cases: a lead
 | The ledger hosts | A backup can be restored on others. |
 | A token in the ledger | A machine must start while the ledger is away. A ledger that is founded anew, or restored from an earlier release's backup, would get a new token and lock out its own machines. |
 
+**The first fix locked out the right cluster**, as independent testing (model-run) found. A ledger host without nodes wrote no note, so one start with another cluster's file claimed its directory.
+Every machine now writes one. A directory with a ledger and no note is not claimed by a machine that is no ledger host.
+
 **Tests.** `tests/cluster/test_belonging.py`.
 
-**Cost and limits.** A directory that this release has never run on has no note, and is taken. New keys on the same ledger hosts and ports cannot be told from replaced keys, so they count as the same cluster.
+**Cost and limits.** A directory that this release has never run on has no note, and is taken; if by the wrong cluster, the right one is told which file to remove. New keys on the same ledger hosts and ports cannot be told from replaced keys, so they count as the same cluster.
 A machine that missed both new keys and a move of all ledger hosts is refused; the message names the file to remove.

@@ -48,6 +48,29 @@ def test_a_machine_on_another_clusters_directory_ends_and_writes_nothing(tmp_pat
         machine.kill()
 
 
+@pytest.mark.parametrize("has_note", [True, False])
+def test_a_wrong_start_does_not_take_the_directory_of_a_ledger_host_without_nodes(tmp_path, has_note):
+    subnet = loopback_subnet()
+    own, other = (cluster(tmp_path, f"c{host}", [f"{subnet}.{host}"]) for host in (1, 2))
+    machine = Machine(own, tmp_path, "m", f"{subnet}.1", 0, None, {})
+
+    def status_of_start(config, nodes, until):
+        machine.nodes = nodes
+        machine.log_path.unlink(missing_ok=True)
+        machine.start_by_command(config.path)
+        try:
+            eventually(lambda: machine.process.poll() is not None or until in machine.log())
+            return machine.process.poll()
+        finally:
+            machine.kill()
+
+    assert status_of_start(own, 0, "this member serves") is None
+    if not has_note:  # As an earlier release left it.
+        (machine.data_dir / belonging.NOTE).unlink(missing_ok=True)
+    assert status_of_start(other, 1, "listening") == (2 if has_note else None)
+    assert status_of_start(own, 0, "a ledger member on") is None
+
+
 def test_a_cluster_may_change_its_keys_and_then_its_hosts(tmp_path):
     first = cluster(tmp_path, "first", ["a", "b", "c"])
     new_keys = cluster(tmp_path, "keys", ["a", "b", "d"])

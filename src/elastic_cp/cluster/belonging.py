@@ -4,7 +4,7 @@ A cluster keeps its ledger hosts when its keys are replaced, and its keys when i
 So a directory is a stranger's if it shares neither. The ledger is not asked: it may be away, or have gone
 back. A directory without a note, as earlier releases left it, or without any data, goes to whoever starts it.
 
-The note lies in the first node's folder, so that a backup takes it along. A ledger member has its own check.
+The note lies in the first node's folder, even without nodes, so that a backup takes it along.
 """
 
 import contextlib
@@ -19,7 +19,8 @@ from elastic_cp.errors import InputError
 
 FORMAT = 1
 NOTE = "nodes/0/owner.json"
-_DATA = "nodes/*/files/*", "etcd/member"
+_LEDGER = "etcd/member"
+_DATA = "nodes/*/files/*", _LEDGER
 
 
 class Owner(msgspec.Struct, frozen=True):
@@ -37,13 +38,16 @@ def require_own(config: ClusterConfig, data_dir: Path) -> None:
         raise InputError(
             f"{data_dir} belongs to another cluster, with other keys and its ledger on "
             f"{', '.join(noted.ledger_hosts)}; start this machine on its own directory, or an empty one. "
-            f"Only if this cluster is that one, with both changed, remove {data_dir / NOTE}"
+            "If it is this cluster's after all, since both were changed or it was once started with the "
+            f"wrong cluster file, remove {data_dir / NOTE}"
         )
 
 
-def note_as_own(config: ClusterConfig, data_dir: Path) -> None:
+def note_as_own(config: ClusterConfig, data_dir: Path, *, is_ledger_host: bool = True) -> None:
     """The caller holds the directory's lock. A disk that is full or has failed does not stop the machine."""
-    if _noted(data_dir) != (mine := _owner(config)):
+    if (noted := _noted(data_dir)) is None and not is_ledger_host and (data_dir / _LEDGER).exists():
+        return  # That ledger may be another cluster's, which must still be able to start.
+    if noted != (mine := _owner(config)):
         with contextlib.suppress(OSError):
             files.make_folder((path := data_dir / NOTE).parent)
             files.write_durably(path, json_files.encode(mine))

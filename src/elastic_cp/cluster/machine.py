@@ -110,8 +110,7 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions)
         bare_folder.mark(config, etcd)
     lock = await _claim(data_dir)
     try:
-        if nodes or (data_dir / belonging.NOTE).exists():
-            belonging.note_as_own(config, data_dir)
+        belonging.note_as_own(config, data_dir, is_ledger_host=etcd is not None)
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
         if etcd:
             member = EtcdMember(config, etcd)
