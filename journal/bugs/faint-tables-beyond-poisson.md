@@ -25,6 +25,8 @@ Cases: fits-12 (other forms)
 
 **What failed.** Capping each giant alone left ten of them at 0.33. Capping by the median slice, with no gate, took two thirds of the weight out of a tensor with Pareto sizes, and `test_samples_are_unbiased_however_uneven_the_slices` caught that; so did a gate of 6. With a gate of 30, ten slices with 20 times the others stayed at 0.45.
 
+**The giants' fix had a bug of its own**, found by an independent test (model-run). Three busy slices with 15 to 50 times the others' counts and patterns of their own were scaled down too. The search then spent a low rank on the light slices, and the fit said "converged" up to 17% below b34adea. The gate asked how heavy the giants were, and not what they had to explain. Now they are scaled only if their deviance from the margins' product is at most a sixteenth of the other slices' (`search/giants.py`), which bounds what the scaling can hide. Giants with more keep their weight, as at b34adea. On the real programs, at 50 times and rank 4, three tensors went from 0.636, 0.658 and 0.722 to 0.735, 0.792 and 0.726, which is what plain EM reaches. The test is `test_busy_slices_keep_patterns_of_their_own`. Sending giants whole, and judging trials at the true weights, were not tried: the first multiplies the sample, and the second would judge by the pieces' noise. It costs one walk over a block's nonzeros for each excerpt, only where heavy slices outweigh the rest twelvefold.
+
 **Open.** From about 1e8 times the others' counts, a giant still hides their patterns, and the fit says "converged" at 0.2 to 0.4 of 0.59. EM's float32 rounding of the giant is probably the cause; that is inferred. `test_giant_slices_hide_no_pattern` is expected to fail for that size.
 
 **Tests.** tests/model/test_faint_tables.py and tests/model/test_extreme_weights.py. The suite has the kinds `table, fainter` and `giant of 1,000 times`.

@@ -100,7 +100,7 @@ class Partitioned:
 
 def sample(tensor, problem, alike, cuts):
     def excerpt(cut):
-        margins = tensor.block_margins(cut.block)[tensor.slice_mode]
+        margins = tensor.block_margins(cut.block)
         return cut, samples.excerpt(problem, tensor.blocks[cut.block], margins, cut)
 
     layer_sizes = [[len(rows) for rows in layers] for layers in tensor.rows]

@@ -6,7 +6,7 @@ import pytest
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
-from tests.model.planted import events, fitted, full
+from tests.model.planted import events, fitted, full, partitioned
 from tests.model.test_magnitudes import fit_of
 
 TOO_LARGE = pytest.mark.xfail(strict=True, reason="EM's float32 rounding of the giant outweighs the others")
@@ -25,6 +25,24 @@ def test_giant_slices_hide_no_pattern(giants, counts, seed):
     data = random.poisson(means).astype(float)
     job = fitted(data, (2, 1, 1), most_exchanges=100, rank=7)
     assert job.verdict is Verdict.CONVERGED and job.fit() > 0.99 * fit_of(job, data, means)
+
+
+@pytest.mark.parametrize("grid", [(2, 1, 1), (1, 2, 1)])
+@pytest.mark.parametrize(("times", "seed"), [(50, 1), (50, 2), (1000, 2)])
+def test_busy_slices_keep_patterns_of_their_own(times, seed, grid):
+    random = np.random.default_rng(seed)
+    factors = [random.gamma(0.15, 1, (size, 5)) for size in (1500, 30, 24)]
+    means = full([rows / rows.sum(axis=0) for rows in factors]) * (4e4 / 5)
+    busy = [random.dirichlet(np.ones(4), 3), *(random.dirichlet([0.5] * size, 4).T for size in (30, 24))]
+    means[:3] = full(busy) * (4e4 * times / 3)
+    data = random.poisson(means).astype(float)
+    # The busy slices' four patterns alone, with the other slices spread evenly over them.
+    own = np.repeat(data.sum(axis=(1, 2))[:, None] / 4, 4, axis=1)
+    own[:3] = busy[0] * (4e4 * times / 3)
+    start = [each / each.sum(axis=0) for each in (own, *busy[1:])]
+    known = Job(partitioned(data, grid), Settings(rank=4), earlier=start, entry_s=1e-5, searchers=0).run(30)
+    job = fitted(data, grid, most_exchanges=100, rank=4)
+    assert job.verdict is Verdict.CONVERGED and job.fit() > 0.99 * known.fit()
 
 
 def eight_modes(cells):

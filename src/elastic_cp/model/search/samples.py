@@ -2,7 +2,7 @@
 
 A slice's values are scaled so that it counts as much as in the tensor, on average over samples. The heavier
 it is, the likelier it comes. Under the losses for counts, a very heavy one comes in pieces, among the rest.
-Only giants that would drown the rest count for less than they should.
+Only giants that would drown the rest count for less than they should (`giants.py`).
 """
 
 import math
@@ -14,6 +14,7 @@ import numpy as np
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.losses import loss_named, loss_of
 from elastic_cp.model.problem import Problem, Settings, Totals
+from elastic_cp.model.search.giants import giants_weights
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 
 TRAINING = (16, 2_000_000, 6_000_000)
@@ -31,11 +32,6 @@ ALIKE = 1.25
 """Hashed blocks are fair samples, unless one has this many times the mean block's entries or weight."""
 PIECE, HEAVY = 2, 16
 """In mean slices: the most that a visit should stand for, and the weight from which a slice is cut up."""
-DROWNING, GIANTS = 12, 2
-"""Where the heavy slices outweigh the others by the first, the noise of their pieces would hide all the
-others' patterns. They are then scaled down to the second."""
-LEAST_GIANT = 1 / 16
-"""Of the others' weight. No slice is scaled to less."""
 VISITS = 64
 """Its pieces are larger if there would be more."""
 
@@ -132,8 +128,9 @@ def counting_cuts(problem: Problem, alike: bool, blocks: Sequence[int]) -> list[
     ]
 
 
-def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
-    """`margins` are the slice mode's. Nothing else decides which slices come, how often, and where."""
+def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: Cut) -> Sample:
+    """Nothing but the slice mode's margins decides which slices come, how often, and where."""
+    margins = all_margins[problem.slice_mode]
     if cut.leading:
         count = math.ceil(cut.part * len(margins))
         return Sample(run_of_slices(block, 0, count), np.ones(count), _middles(margins[:count]))
@@ -153,8 +150,6 @@ def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
     by_weight, times = np.argsort(grades, kind="stable"), np.zeros(len(rates), np.int64)
     times[by_weight] = np.diff(np.floor(np.cumsum(rates[by_weight]) + random.random()), prepend=0)
     weights = cut.part / np.where(rates < 1, rates + 1e-30, np.maximum(times, 1))
-    if heavy.any():
-        weights[heavy] *= _giants_weights(problem, margins, heavy)
 
     slices = np.repeat(np.arange(len(times)), times)
     phases = (_runs(np.zeros_like(times), times) + random.random(len(times))[slices]) / times[slices]
@@ -162,6 +157,8 @@ def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
     order = np.argsort(places, kind="stable")
     slices, phases, places = slices[order], phases[order], places[order]
 
+    if heavy.any():
+        weights[heavy] *= giants_weights(problem, block, all_margins, heavy)
     taken, scales, parted = lengths[slices], weights[slices], heavy[slices]
     gaps = (margins / pieces)[slices[parted]]
     events, taken[parted] = _events(block, slices[parted], gaps, phases[parted])
@@ -172,15 +169,6 @@ def excerpt(problem: Problem, block: Block, margins: Array, cut: Cut) -> Sample:
     values[is_event] = 1
     taken_block = _block(block, block.sizes, taken, block.indices.take(entries, axis=0), values)
     return Sample(taken_block, np.sqrt(scales) if loss.signed else scales, places)
-
-
-def _giants_weights(problem: Problem, margins: Array, heavy: Array) -> Array:
-    """For the `heavy` slices. Training gives them their full weight again."""
-    light = margins[~heavy]
-    others = problem.shape[problem.slice_mode] * float(light.sum()) / len(margins)
-    if not 0 < DROWNING * others < problem.totals.absolute:
-        return np.ones(1)
-    return np.clip(LEAST_GIANT * others / margins[heavy], GIANTS * others / problem.totals.absolute, 1)
 
 
 def _events(block: Block, slices: Array, gaps: Array, phases: Array) -> tuple[Array, Array]:
