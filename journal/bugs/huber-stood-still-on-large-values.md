@@ -34,7 +34,13 @@ With 15% of scattered outliers, 2 of 24 tensors lose a pattern under each of the
 
 The median of a slice failed at 40% of outliers, since some slices then have more than half. The quartile itself, not times four, smoothed too little to leave a poor start: 3 of 6 tensors with 30 to 40% lost a pattern. Leverage by component, not by label, lets one spiked component give a single cell a quarter of the say.
 
-**Open.** A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. `test_huber_keeps_its_patterns_beside_a_slice_of_outliers[0]` is expected to fail.
+**Raising hurt scattered counts**, as an independent test (model-run) found. On half of the real trips `huber:0.25` ended 4 to 9% below b34adea, after 305 to over 2,000 exchanges. Slices of plain 1s got a threshold of 16 `δ`, so the fit left the search's model for the squares' optimum, which is worse than zeros under the user's loss, and came back by small, noisy steps. Where zeros are sampled, a slice whose lower quartile is below 64 `δ` is now not raised (`NEAR`). On the real programs seeds 0 to 3 end at 0.0450, 0.0471, 0.0443 and 0.0435 after 72 to 548 exchanges, against 0.0432, 0.0446, 0.0416 and 0.0415 before, and 0.0452, 0.0467, 0.0452 and 0.0453 at b34adea. The rest looks like scatter among optima: in one process, seven seeds have a mean of 0.0448 (0.0437 to 0.0457), and b34adea 0.0449 (0.0425 to 0.0464). Not weighing the closed form gave 0.0452, but after half as many exchanges again. The test is `test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum`.
+
+The limit is a trade-off. Sparse blocks that the model fits closely take 25, 95 and 200 exchanges unraised at 7, 27 and 53 `δ`, where raised they take 13, and reach the same fit. At 106 `δ` they have not converged after 300, and at 265 they are 15% short.
+
+**Open.** Scattered counts of 64 `δ` or more are still raised. Raised at 50 `δ`, the real trips had 0.010 after 846 exchanges, against 0.024 unraised, and 0.018 at b34adea after 268. The size that matters is probably the model's at the nonzeros, not the values'; that was not built. The same test is expected to fail at a `δ` of 0.005.
+
+A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. `test_huber_keeps_its_patterns_beside_a_slice_of_outliers[0]` is expected to fail.
 
 **Test.** `test_huber_fits_values_far_above_its_threshold` in tests/model/test_magnitudes.py: sampled and listed, up to 1e30, and rows in mixed units. The others are in tests/model/test_huber_sizes.py.
 

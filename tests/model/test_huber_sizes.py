@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
+from elastic_cp.model.problem import Settings
 from tests.model.counts import cosines
-from tests.model.planted import fitted, full
+from tests.model.inprocess import Job, Partitioned
+from tests.model.planted import events, fitted, full
 from tests.model.test_magnitudes import assert_as_good_as_planted, boxes, fit_of
 
 
@@ -61,3 +63,17 @@ def test_huber_fits_a_sparse_tensor_with_shared_labels_in_a_large_unit(labels):
     means[:, :, random.choice(means.shape[2], labels, replace=False)] *= 1e6
     data = means * random.normal(1, 0.1, means.shape)
     assert_as_good_as_planted(data, means, (2, 1, 1), loss="huber", rank=4)
+
+
+FAR = pytest.mark.xfail(strict=True, reason="thresholds are raised to values that the model will never reach")
+
+
+@pytest.mark.parametrize("threshold", [0.25, 0.1, 0.02, pytest.param(0.005, marks=FAR)])
+def test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum(threshold):
+    """Under the user's loss, that optimum is worse than a model of zeros."""
+    cells, values = events((300, 40, 60), [1000] * 20, spread=0.3)
+    tensor = Partitioned(cells, values, (300, 40, 60), (2, 1, 1))
+    job = Job(tensor, Settings(rank=4, loss=f"huber:{threshold}"), entry_s=1e-5, searchers=2)
+    while job.exchanges < 16:
+        job.step()
+        assert job.fit() > -0.005

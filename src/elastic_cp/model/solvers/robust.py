@@ -21,7 +21,7 @@ class _Smoothed(NewtonSteps):
         self, loss: Huber, ridge: float, block: Block, blocks: int, random: np.random.Generator, unit: float
     ) -> None:
         super().__init__(loss, ridge, block, blocks, random)
-        self._own, self._thresholds = loss.parameter, Thresholds(loss.parameter, block, unit)
+        self._own, self._thresholds = loss.parameter, Thresholds(loss.parameter, block, unit, self.noisy)
 
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)

@@ -20,6 +20,9 @@ from elastic_cp.model.solvers.chunks import Chunk, Chunker
 
 QUANTILE = 1 / 4
 """A slice's size is this quantile of its magnitudes, over this. Outliers must be most of it to move that."""
+NEAR = 256
+"""A size below so many thresholds is within the steps' own reach. Where zeros are sampled it raises nothing:
+the fit would leave the search's model for that of the squares, and noisy steps may not find the way back."""
 POWER = 2
 """Of the controller's step, which is halved at a plateau."""
 REFIT_FALL = 0.6
@@ -27,10 +30,11 @@ REFIT_FALL = 0.6
 
 
 class Thresholds:
-    def __init__(self, own: float, block: Block, unit: float) -> None:
-        """`own` is the user's threshold, for values that have been divided by `unit`."""
+    def __init__(self, own: float, block: Block, unit: float, sampled: bool) -> None:
+        """`own` is the user's threshold, for values divided by `unit`. `sampled` is said of the zeros."""
         self._least, self._slices = own * QUANTILE, len(block.starts) - 1
         largest = max(float(block.values.max(initial=0)), -float(block.values.min(initial=0)))
+        self._near = NEAR if sampled else 1
         self._largest = largest / unit / self._least
         """Of the slices' sizes, in thresholds. Until they are measured, that of the values."""
         self._doublings = np.zeros(self._slices, np.uint8)
@@ -77,5 +81,6 @@ class Thresholds:
             width = int(sizes.max(initial=0)) + 1
             places = np.repeat(np.arange(count) * width, np.diff(cells.starts)) + sizes
             below = np.bincount(places, says, count * width).reshape(count, width).cumsum(axis=1)
-            self._doublings[run] = (below < QUANTILE * below[:, -1:]).sum(axis=1)
+            doublings = (below < QUANTILE * below[:, -1:]).sum(axis=1)
+            self._doublings[run] = np.where(doublings < math.log2(self._near), 0, doublings)
         self._largest, self._is_stale = 2.0 ** int(self._doublings.max(initial=0)), False
