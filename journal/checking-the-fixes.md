@@ -14,7 +14,7 @@ Each group of fixes in [bugs/](bugs/README.md) went to a new tester, a model tha
 | Figures and stuck jobs | `anomalies` missed a daily closure, and with `--cluster` waited behind stalled jobs without end. The new counting of days invented changes for fortnights, part days and short Sundays. `subscriber_since` survived `strip`. | Ordinary months and text dates; no false cells; five forms of birth dates; five of seven disks full; a frozen leader's disk; an even split, 4 of 4 | Nodes that are set aside; lost large replies; skewed clocks; a ledger without its majority |
 | The second fixes of the input and the fits | The cure for false overlaps let a re-exported copy count twice. One slice of outliers made `huber` lose all patterns, and mixed units left it short. Three corners of `--missing`, quotes and zones. | Shared folders; row numbers; `bernoulli-odds`; faint tables | The giant slice; the disk estimate |
 
-The fixes of all these finds have had their finders' scripts run again. Three new testers then took the whole product at `5accb6d`, for 40 to 50 minutes each, and found 27 bugs. About ten were new since `b34adea`.
+The fixes of all these finds have had their finders' scripts run again. Three new testers then took the whole product at `5accb6d`, for 40 to 50 minutes each, and found 27 bugs. The testers showed eight to be new since `b34adea`.
 
 | Part | Broken | Held | Not tried |
 |---|---|---|---|
