@@ -1,6 +1,6 @@
 # Ledger hosts whose disks were not mounted founded a new ledger
 
-Status: open. It is fixed wherever the mount point can be known.
+Status: open. It is fixed where the mount point is known, and has no file in it.
 Cases: none
 
 **Found by** independent testing of the operator's tools (model-run), as a lead from reading the code.
@@ -17,7 +17,14 @@ The finding is stored in the bare folder, because at the next start that is no l
 **Not taken.** Waiting for the disk before starting at all: one host of three would then keep the ledger from starting, where today it joins empty.
 A mark that says "founded": it would end the documented fresh start by emptying the data directories. The note holds the mount point instead, so an emptied disk still begins anew.
 
-**What is left.** A disk that is not in `/etc/fstab`, where the cluster file's folder is read-only too, or a data directory that was moved away. The host then has no byte that differs from a first start,
+**The first fix was short,** as an independent tester (model-run) showed with real mounts.
+
+- The machine started over only for a mount point that it had missed. At a third late boot, or with a stray file in the bare folder, it had missed none, so the disk was mounted over a running etcd. That went on voting from hidden files,
+  while the host noted its new life, by path, beside the disk's old log. No witness then accused that log, and a plain `resume` lost a converged job. Now any change of the mounts that hold `etcd/` makes the machine start over, and nothing is noted after one.
+- The finding reached the member only through a file, so it was lost where the bare folder cannot be written. The member now asks too.
+- The remedy for a disk that is gone was to remove the folder, which systemd makes again. It is now to put a file in it.
+
+**What is left.** A mount point with a stray file in it; a disk that is not in `/etc/fstab`, where the cluster file's folder is read-only too, or a data directory that was moved away. The host then has no byte that differs from a first start,
 so the only fix is that no ledger is ever founded without a command. That would break the documented setup, and was not built.
 
 **Test.** `tests/cluster/test_unmounted_ledger.py`. The rest is its one expected failure, which waits for the log line that either outcome writes.

@@ -14,3 +14,5 @@ A process counts only if the folder's path leads to the same folder in its conta
 **Test.** `tests/cluster/test_stopping.py`: both kinds of copy, `up`, and that a copy's nodes and a reader of a lock are left alone.
 
 **Cost.** `up` and `down` look at the first 256 open files of each process. Copying over a running ledger can still damage it, so the manual still says never to.
+
+**A regression.** The first form compared paths as text, so `down` through a bind mount of the folder failed, as an independent tester (model-run) found. It now compares the folders' devices and inodes. Test: `...through_a_bind_mount...`.

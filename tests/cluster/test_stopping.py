@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+import sys
 
 import msgspec
 import psutil
@@ -75,3 +76,16 @@ def test_down_leaves_a_copys_nodes_and_a_reader_of_a_lock_alone(tmp_path):
     finally:
         for each in (folder, copy):
             local.down(each)
+
+
+def test_down_stops_the_nodes_through_a_bind_mount_of_their_folder(tmp_path):
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
+        pytest.skip("a mount needs root")
+    local.up(folder := tmp_path / "cluster", 2)
+    (other := tmp_path / "other").mkdir()
+    script = 'mount --bind "$1" "$2" && "$0" -m elastic_cp cluster down "$2"'
+    try:
+        subprocess.run(["unshare", "--mount", "sh", "-c", script, sys.executable, folder, other], check=True)
+        assert not local.running(folder)
+    finally:
+        local.down(folder)

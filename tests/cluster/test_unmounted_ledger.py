@@ -1,12 +1,19 @@
 """Ledger hosts that start without their disks found no second ledger."""
 
 import os
+import re
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from elastic_cp.cluster.ledger import founding
+from elastic_cp.cluster.ledger.member_folder import MemberFolder
+from elastic_cp.tensor.input import whereabouts
 from tests.cluster.machines import Machines
 from tests.cluster.test_ledger_disks import advice, kill, start
 from tests.cluster.test_machines import count_up
+from tests.cluster.waiting import eventually
 
 MOUNTS_IN_FILES = """
 from pathlib import Path
@@ -58,10 +65,7 @@ def test_hosts_wait_for_their_disks_and_go_on_once_those_are_mounted(machines, t
             start(*cluster, until="the ledger")
             assert not any("found" in machine.log() for machine in cluster)
         assert f"{cluster[0].data_dir} is not mounted" in advice(cluster)
-        for machine in cluster:
-            machine.data_dir.rename(f"{machine.data_dir}-hidden")
-            os.rename(f"{machine.data_dir}-disk", machine.data_dir)
-        list_mounts(tmp_path, cluster)
+        mount(cluster)
         assert count_up(cluster) == 2
 
 
@@ -77,6 +81,63 @@ def test_an_emptied_disk_begins_anew_and_so_does_a_mount_point_that_was_removed(
         cluster[0].wipe()
         if is_mounted:
             cluster[0].data_dir.mkdir()
+        start(*cluster)
+        assert count_up(cluster) == 1
+
+
+def mount(cluster):
+    for machine in cluster:
+        machine.data_dir.rename(f"{machine.data_dir}-hidden")
+        os.rename(f"{machine.data_dir}-disk", machine.data_dir)
+    list_mounts(cluster.path.parent, cluster)
+
+
+def test_a_host_starts_over_for_a_disk_that_it_did_not_miss(machines):
+    with machines(1) as cluster:
+        count_up(cluster, 3)
+        unmount(cluster)
+        (cluster[0].data_dir / "a stray file").touch()
+        start(*cluster, until="this member serves")
+        cluster[0].pause()  # These tables, unlike a mount, change only after the folder has.
+        mount(cluster)
+        cluster[0].resume()
+        eventually(lambda: cluster[0].log().count("this member serves") == 2)
+        assert count_up(cluster) == 4
+
+
+def test_nothing_is_noted_on_a_disk_that_was_mounted_over_the_folder(tmp_path, monkeypatch):
+    monkeypatch.setattr(whereabouts, "_MOUNTS", tmp_path / "mounts")
+    folder = MemberFolder(tmp_path / "etcd", "https://host:1")
+    (tmp_path / "mounts").write_text(f"2 1 8:2 / {tmp_path} rw - xfs /dev/sdb rw\n")
+    folder.note_lives("host", {})
+    assert not founding.load(tmp_path / "etcd").lives
+
+
+def test_a_disk_is_missed_where_that_cannot_be_written_down(machines, tmp_path):
+    cluster = machines(1)
+    cluster[0].data_dir.mkdir()
+    (cluster[0].data_dir / "etcd").symlink_to((disk := tmp_path / "disk") / "ledger")
+    (disk / "ledger").mkdir(parents=True)
+    list_mounts(tmp_path, [SimpleNamespace(data_dir=disk)])
+    with cluster:
+        count_up(cluster)
+        kill(*cluster)
+        (disk / "ledger").rename(tmp_path / "away")
+        list_mounts(tmp_path, [])
+        start(*cluster, until=f"{disk} is not mounted")
+        (tmp_path / "away").rename(disk / "ledger")
+        list_mounts(tmp_path, [SimpleNamespace(data_dir=disk)])
+        assert count_up(cluster) == 2
+
+
+def test_the_remedy_for_a_disk_that_is_gone_works_where_the_folder_must_stay(machines):
+    with machines(1) as cluster:
+        unmount(cluster)
+        start(*cluster, until="`touch ")
+        kill(*cluster)
+        cluster[0].wipe()
+        cluster[0].data_dir.mkdir()
+        Path(re.search("`touch (.*)`", cluster[0].log())[1]).touch()
         start(*cluster)
         assert count_up(cluster) == 1
 

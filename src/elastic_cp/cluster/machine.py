@@ -112,12 +112,8 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions)
     try:
         belonging.note_as_own(config, data_dir, is_ledger_host=etcd is not None)
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
-        if etcd:
-            member = EtcdMember(config, etcd)
-            work = [member.run(), bare_folder.until_mounted(member.unmounted)]
-        else:
-            work = [_until_ledger_host(config, options)]
-        await _until_one_ends(*work, *([_keep_nodes(plan, options.entry)] if nodes else []))
+        member = EtcdMember(config, etcd).run() if etcd else _until_ledger_host(config, options)
+        await _until_one_ends(member, *([_keep_nodes(plan, options.entry)] if nodes else []))
     finally:
         os.close(lock)
 

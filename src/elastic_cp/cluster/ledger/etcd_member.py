@@ -19,7 +19,16 @@ from typing import Any
 import msgspec
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.ledger import comparing, etcd_log, founding, lines, resuming, succession, vetting
+from elastic_cp.cluster.ledger import (
+    bare_folder,
+    comparing,
+    etcd_log,
+    founding,
+    lines,
+    resuming,
+    succession,
+    vetting,
+)
 from elastic_cp.cluster.ledger.etcd_database import Writes
 from elastic_cp.cluster.ledger.etcd_ledger import PROBE_S
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
@@ -79,9 +88,24 @@ class EtcdMember:
             self._listeners = [sockets.listen(each, etcd.host.founding_port) for each in etcd.addresses]
         except OSError as error:
             raise InputError(f"this machine cannot serve the ledger: {error}") from error
-        self.unmounted = self._folder.standing.unmounted
+        if point := bare_folder.missing(config, etcd):  # The finding could not be stored.
+            self._folder.standing = bare_folder.standing_under(point)
+        self._unmounted = self._folder.standing.unmounted
 
     async def run(self) -> None:
+        """Returns if the folder comes to lie on another disk. etcd would go on with the hidden files."""
+        serving = asyncio.create_task(self._serve())
+        try:
+            while not serving.done() and not self._folder.has_changed_disks():
+                await asyncio.wait([serving], timeout=LOOK_EVERY_S)
+        finally:
+            serving.cancel()
+            await asyncio.wait([serving])
+        if not serving.cancelled():
+            serving.result()
+        log.warning("%s lies on another disk now, so this machine starts over", self._etcd.folder)
+
+    async def _serve(self) -> None:
         await asyncio.to_thread(self._folder.inspect)
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self._network.close)
@@ -330,10 +354,11 @@ class EtcdMember:
 
     def _why_not_joining(self, reports: Reports) -> str:
         silent = self._fellows.silent(reports)
-        if self.unmounted:
+        if self._unmounted:
             return (
-                f"waiting for the ledger's disk, since {self.unmounted} is not mounted; mount it;"
-                " only if it is gone for good, stop this host, remove that folder, and start again"
+                f"waiting for the ledger's disk, since {self._unmounted} is not mounted; mount it;"
+                " only if it is gone for good, stop this host, empty that folder,"
+                f" run `touch {self._unmounted}/no-disk`, and start again"
             )
         if bare := [name for name, each in reports.items() if each.standing.unmounted and not each.log_end]:
             return f"waiting for the ledger's disks on {', '.join(sorted(bare))}{silent}"

@@ -19,6 +19,7 @@ import msgspec
 from elastic_cp.cluster.ledger import etcd_database, etcd_log, founding
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.cluster.storage import files
+from elastic_cp.tensor.input import whereabouts
 
 ROOM_BYTES = 128 << 20
 """etcd takes 64 MB at once for a file of its log, keeps the next one ready, and ends if it cannot."""
@@ -31,11 +32,16 @@ def _unused(path: Path) -> Path:
     return next(each for each in itertools.chain([path], numbered) if not os.path.lexists(each))
 
 
+def disks_of(folder: Path) -> whereabouts.Disks:
+    return whereabouts.holding(tuple(whereabouts.mounts().items()), [os.path.realpath(folder)])
+
+
 class MemberFolder:
     def __init__(self, path: Path, peer_url: str) -> None:
         self.path = path
         self.next = path / "next"
         self._peer_url = peer_url
+        self._disks = disks_of(path)
         self._finish_next()
         self.standing = founding.load(path)
         self.flaw: Flaw | None = None
@@ -55,6 +61,10 @@ class MemberFolder:
             log.warning("the ledger's folder has gone back while this machine ran")
             self.standing, self._life = founding.load(self.path), secrets.token_hex(8)
         return self._committed >= seen and not self.flaw
+
+    def has_changed_disks(self) -> bool:
+        """Whether one has been mounted over the folder, or taken from under it."""
+        return disks_of(self.path) != self._disks
 
     def has_room(self) -> bool:
         database = sum(path.stat().st_size for path in self.path.glob("member/snap/db"))
@@ -101,6 +111,8 @@ class MemberFolder:
 
     def amend(self, **changes: Any) -> None:
         if (standing := msgspec.structs.replace(self.standing, **changes)) != self.standing:
+            if self.has_changed_disks():  # Its log would pass for the one that has voted meanwhile.
+                raise OSError(errno.ESTALE, "another disk has taken its place", str(self.path))
             founding.store(self.path, standing)
             self.standing = standing
 

@@ -19,18 +19,25 @@ _READ_AND_WRITE = stat.S_IRUSR | stat.S_IWUSR
 
 def find(folder: Path) -> dict[int, bool]:
     """By process id, whether its lock file has been removed, so that it keeps no other node out."""
-    folder, found = folder.resolve(), {}
-    parent, linked = os.path.realpath(folder / "nodes"), set(map(os.path.realpath, folder.glob("nodes/*")))
+    parent, found = _identity(folder / "nodes"), {}
+    ours = set(map(_identity, folder.glob("nodes/*"))) - {None}
     for pid in {int(each.name) for each in Path("/proc").glob("[0-9]*")} - {os.getpid()}:
         with contextlib.suppress(OSError):
             for name in _open_locks(pid):
-                place = os.path.dirname(name)
-                is_ours = os.path.dirname(place) == parent or place in linked
-                # In another container the same path may lead elsewhere.
-                if is_ours and os.path.samefile(f"/proc/{pid}/root{folder}", folder):
+                # Two paths may lead to one folder, and in another container one path may lead elsewhere.
+                place = Path(f"/proc/{pid}/root{name}").parent
+                if _identity(place) in ours or (parent and _identity(place.parent) == parent):
                     found[pid] = name.endswith(_REMOVED)
                     break
     return found
+
+
+def _identity(folder: Path) -> tuple[int, int] | None:
+    try:
+        status = folder.stat()
+    except OSError:
+        return None
+    return status.st_dev, status.st_ino
 
 
 def _open_locks(pid: int) -> Iterator[str]:
