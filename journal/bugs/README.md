@@ -10,10 +10,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 |---|---|
 | [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
 | [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
-| [A lone ledger host whose disk is not mounted founds a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
+| [Ledger hosts whose disks were not mounted founded a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
 | [`changes` credits a new pattern's counts to the earlier components](a-new-pattern-is-credited-to-old-ones.md) |  |
 | [A short `--time-limit` gives a far worse fit under `poisson-log`](a-short-limit-halves-a-log-links-fit.md) | fits-20 |
-| [A host with a wrong bit in its database passes it to all, if the ledger resumes from it](an-heir-passes-a-wrong-bit-to-all.md) |  |
+| [`anomalies` said "no anomalies" when a station was shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |
 | [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
 | [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
@@ -24,6 +24,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17 |
 | [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
 | [A month with one Monday fewer was reported as "Monday has 18% fewer taps"](the-calendar-was-reported-as-a-change.md) | pages-3 |
+| [With several ranks and a time limit, the first rank can leave the later ones no time](the-first-rank-takes-the-whole-time-limit.md) |  |
 
 ## No fix exists
 
@@ -38,6 +39,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [Disks that were full for a moment, before the first version, failed a job as too large](a-briefly-full-disk-failed-a-job-as-too-large.md) |  |
+| [A broken connection began an uploaded file anew](a-broken-connection-began-an-upload-anew.md) |  |
 | [An `on_status` that asked the cluster anything hung the export, and so did closing a Cluster under another thread](a-callback-hung-the-export.md) | clients-6 |
 | [After a local cluster was restored, an open client worked on the ledger that had been moved aside](a-client-wrote-to-a-local-ledger-that-was-moved-aside.md) |  |
 | [A clone of a ledger host voted under the original's id](a-clone-of-a-ledger-host-voted-under-its-id.md) | operator-13 |
@@ -56,11 +59,13 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A job failed as bad input while the machines that mount its folder were down](a-job-failed-while-its-folders-machines-were-down.md) |  |
 | [A job failed as bad input when only its own share of the machines lacked a file](a-jobs-share-was-taken-for-all-machines.md) |  |
 | [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
+| [A request that landed late opened an export to object storage again](a-late-request-opened-an-export-again.md) |  |
 | [One S3 request that landed late destroyed or mixed results, and the export ended with 0](a-late-s3-request-destroyed-results.md) | clients-1 |
 | [A late trial gathered samples after its search had ended, and met an internal error](a-late-trial-gathered-samples-after-its-search.md) |  |
 | [A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back](a-leader-outlived-a-ledger-that-went-back.md) | restore-4, operator-9, history-8 |
 | [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) | operator-11 |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
+| [A machine that was started on another cluster's data directory joined this one](a-machine-joined-on-another-clusters-directory.md) |  |
 | [Nothing showed a ledger member that was out while the others served](a-member-that-was-out-went-unreported.md) |  |
 | [A stall of a moment let a later large job take the place of one that was running](a-moments-stall-reordered-the-queue.md) |  |
 | [A node that was away at a scrub kept its damaged copies for 12 more hours](a-node-that-was-away-missed-its-scrub.md) |  |
@@ -69,14 +74,18 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A process that was paused within a write held up a local cluster](a-paused-writer-holds-up-a-local-cluster.md) |  |
 | [With `https_proxy` set, the ledger never served](a-proxy-setting-stopped-the-ledger.md) |  |
 | [With all nodes down, a queued job was not shown as `stalled`](a-queued-job-without-nodes-was-not-stalled.md) |  |
+| [A rank without a predictive fit paid its whole error, and one that was never measured counted as 0](a-rank-without-a-figure-paid-its-whole-error.md) |  |
+| [A refusal named the node's copy of an uploaded file](a-refusal-named-the-nodes-copy-of-an-upload.md) |  |
 | [A replaced ledger host took its old member id, never served, and blocked every later replacement](a-replaced-host-took-its-old-id.md) |  |
 | [A restarted job was held to all of its earlier epochs](a-restart-kept-its-fruitless-epochs.md) |  |
 | [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
+| [With a ridge, a log link on sparse data "converged" at several times a constant model's objective](a-ridge-collapsed-a-sparse-log-link.md) |  |
 | [A rolling restart failed an upload](a-rolling-restart-failed-an-upload.md) | storage-8 |
 | [A small warm-started job never said `loaded`](a-small-warm-job-never-said-loaded.md) | history-11 |
 | [A native library that was built from older sources was loaded](a-stale-native-library-was-loaded.md) |  |
 | [The wait of a stalled job counted against `--time-limit`](a-stall-used-up-the-time-limit.md) |  |
 | [A stalled job kept its blocks in memory that was promised to others](a-stalled-jobs-blocks-were-not-counted.md) |  |
+| [A fold that the time limit cut short was averaged into `predictive_fit`](a-stopped-fold-spoiled-the-predictive-fit.md) |  |
 | [A sum left out the machines that a new leader had not yet heard of](a-sum-trusted-a-new-leaders-list-of-nodes.md) |  |
 | [`anomalies --cluster` waits silently and without end behind stalled jobs](a-sum-waited-behind-stalled-jobs.md) |  |
 | [A `fit` that was suspended took its own sleep for a stall, and an export gave up on the ledger after 30 s](a-suspended-client-threw-its-fit-away.md) |  |
@@ -92,16 +101,17 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
 | [A dead disk or an unreadable folder listed as "no files"](an-error-of-the-disk-listed-as-no-files.md) | storage-1, restore-5, input-16 |
 | [A split in which no side had half of the nodes changed leaders for ever](an-even-split-changed-leaders-for-ever.md) |  |
+| [A host with a wrong bit in its database passed it to all, if the ledger resumed from it](an-heir-passes-a-wrong-bit-to-all.md) |  |
 | [An early interrupt left a job with neither its id nor advice, and a closed terminal gave status 1](an-interrupt-left-a-job-unnamed.md) | clients-23 |
 | [An interrupted export to S3 left the cards' rows in open uploads](an-interrupted-s3-export-left-cards.md) | clients-7 |
 | [A refusal that quoted a name which is not UTF-8 wedged the job](an-odd-file-name-wedged-the-coordinator.md) | design-4 |
 | [A disk from before a restore won a plain `resume`, and the jobs since the restore were lost](an-old-disk-won-a-plain-resume.md) |  |
 | [An open result answered from its replacement, and a command with another job's result](an-open-result-answered-from-its-replacement.md) | clients-2, clients-19, clients-22 |
+| [An outage of the ledger in the middle of a submission ignored `--stall-timeout`](an-outage-during-a-submission-ignored-the-timeout.md) |  |
 | [A silent machine's own disk passed for the folder that the others mount from a server](an-own-disk-passed-for-the-servers-folder.md) |  |
 | [A disk that was not mounted passed for a machine without input](an-unmounted-disk-passed-for-no-input.md) |  |
 | [`anomalies --since` filtered by another column than `fit` did](anomalies-filtered-by-another-column.md) | analyst-11 |
 | [`anomalies` listed a hundred cells that had not changed](anomalies-listed-the-models-own-errors.md) | analyst-13 |
-| [`anomalies` said "no anomalies" when a station was shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |
 | [Against one earlier week, `anomalies` missed outages on the day of that week's holiday](anomalies-misses-outages-after-a-holiday.md) |  |
 | [`anomalies` judged partial days, passed over missing ones, and listed every new date](anomalies-passed-over-missing-days.md) | analyst-2, analyst-9, analyst-16, analyst-17, analyst-5 |
 | [`assign` without input gave the rows of a `beta` fit as counts](assign-gave-a-beta-fits-rows-as-counts.md) |  |
@@ -117,6 +127,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`delete` left column names in the ledger, and file names if it was interrupted or raced the listing](delete-left-names-in-the-ledger.md) | restore-14 |
 | [Nearly full disks refused a job, and small disks accepted one that could never end](disks-were-judged-by-what-was-free.md) | storage-18, storage-6 |
 | [`link/../name` was read as another file than the one that every other program opens](dotdot-after-a-link-read-another-file.md) | clients-20 |
+| [`cluster down` left the nodes running after a backup was copied into their folder](down-left-nodes-whose-locks-were-overwritten.md) |  |
 | [Each try on full disks restarted the clock of `--stall-timeout`](each-try-restarted-the-stall-timeout.md) | history-7 |
 | [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
 | [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
@@ -142,6 +153,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`to_ktensor` shifted the indices of a FROSTT file in which one was unused](ktensor-shifts-indices.md) |  |
 | [A link that lost only large packets held a job for minutes, with no stall shown](large-replies-were-lost-with-no-stall.md) |  |
 | [A loaded job failed because the holders of a block were late](late-holders-failed-a-loaded-job.md) | storage-17 |
+| [Machines that joined after a listing were taken to have its files, so their real holders could go](later-machines-were-taken-to-have-the-input.md) |  |
 | [Values and ridges inside their documented range failed the job](legal-magnitudes-failed.md) | fits-5 |
 | [`fit` ignored a `--leave-out` list that came from a pipe or a generator](list-from-a-pipe-ignored.md) | input-9 |
 | [A `--leave-out` list in another case matched only in part, and `inspect` accepted one that matched nothing](list-matched-in-part.md) | input-25, input-15 |
@@ -179,6 +191,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`result.json` was synced by a descriptor that need not see the write's error](result-json-was-synced-by-another-descriptor.md) |  |
 | [`cluster resume` set the sound logs aside for an heir that could not start](resume-gave-up-sound-logs-for-an-heir-that-could-not-start.md) | operator-2 |
 | [`resume` refused at once for a host that was just starting](resume-refused-for-a-host-that-was-starting.md) |  |
+| [With most disks empty, `resume` went on from a log that might lag, and did not ask](resume-went-on-from-the-last-log-without-asking.md) |  |
+| [A command by root left a local ledger that its owner could not open](root-took-over-a-local-ledger.md) |  |
 | [A card's assignment depended on how other cards spelled a station](row-depends-on-others-spelling.md) |  |
 | [A row number that restarted in each file became a mode](row-number-as-a-mode.md) | input-22 |
 | [While S3 was throttling, `--stall-timeout` and signals were ignored, and renewed keys were never taken up](s3-throttling-ignored-timeouts-and-signals.md) | clients-8, clients-9 |
@@ -186,11 +200,15 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [On clustered nonzeros the reported fit was far from the true one, and above 1](sampled-zeros-gave-a-fit-above-one.md) | fits-1 |
 | [A second header that differed by a byte was fitted as a row](second-header-read-as-a-row.md) | input-5 |
 | [`status` advised giving up the very host that it ran on](status-advised-giving-up-the-host-that-it-ran-on.md) | operator-4 |
+| [`status` said `queued` while nobody led the cluster](status-said-queued-while-nobody-led.md) |  |
+| [`status` without a job waited for one paused machine several times, and showed the stall late](status-waited-for-a-paused-machine-in-turns.md) |  |
 | [Superseded files were fitted through a link, and from Databricks' folders](superseded-files-behind-links-and-commits.md) | input-18 |
+| [Two test clusters could draw the same loopback addresses](test-clusters-could-share-addresses.md) |  |
 | [The client sent only its own part of the input, or nothing](the-clients-files-were-not-compared.md) | history-2, storage-4, clients-12 |
 | [The memory estimate left out the measuring of a version, and the fit afresh](the-memory-estimate-is-under-for-beta.md) |  |
 | [With a million labels in a shared mode, a fit took twice the memory that was estimated](the-memory-estimate-missed-the-grouping.md) | fits-6 |
 | [The queue was ordered by the clients' clocks](the-queue-was-ordered-by-the-clients-clocks.md) |  |
+| [The manual's restore failed where `etcd/` was a mount point](the-restore-failed-on-a-mount-point.md) |  |
 | [The final save waited without bound for the fit behind `predictive_fit`](the-save-waited-for-the-predictive-fit.md) | fits-9 |
 | [A period that the user gave ran on past `--time-limit`](the-time-limit-did-not-bound-a-period.md) | fits-10 |
 | [Run twice, the weekly script started from its own week and overwrote it](the-weekly-script-overwrote-its-own-week.md) | restore-6 |
