@@ -11,8 +11,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
 | [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
 | [Ledger hosts whose disks were not mounted founded a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
+| [A machine that was started on another cluster's data directory joined this one](a-machine-joined-on-another-clusters-directory.md) |  |
 | [`changes` credits a new pattern's counts to the earlier components](a-new-pattern-is-credited-to-old-ones.md) |  |
 | [A short `--time-limit` gives a far worse fit under `poisson-log`](a-short-limit-halves-a-log-links-fit.md) | fits-20 |
+| [An outage of the ledger in the middle of a submission ignored `--stall-timeout`](an-outage-during-a-submission-ignored-the-timeout.md) |  |
+| [A silent machine's own disk passed for the folder that the others mount from a server](an-own-disk-passed-for-the-servers-folder.md) |  |
 | [`anomalies` said "no anomalies" when a station was shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |
 | [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
@@ -65,7 +68,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back](a-leader-outlived-a-ledger-that-went-back.md) | restore-4, operator-9, history-8 |
 | [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) | operator-11 |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
-| [A machine that was started on another cluster's data directory joined this one](a-machine-joined-on-another-clusters-directory.md) |  |
 | [Nothing showed a ledger member that was out while the others served](a-member-that-was-out-went-unreported.md) |  |
 | [A stall of a moment let a later large job take the place of one that was running](a-moments-stall-reordered-the-queue.md) |  |
 | [A node that was away at a scrub kept its damaged copies for 12 more hours](a-node-that-was-away-missed-its-scrub.md) |  |
@@ -107,8 +109,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A refusal that quoted a name which is not UTF-8 wedged the job](an-odd-file-name-wedged-the-coordinator.md) | design-4 |
 | [A disk from before a restore won a plain `resume`, and the jobs since the restore were lost](an-old-disk-won-a-plain-resume.md) |  |
 | [An open result answered from its replacement, and a command with another job's result](an-open-result-answered-from-its-replacement.md) | clients-2, clients-19, clients-22 |
-| [An outage of the ledger in the middle of a submission ignored `--stall-timeout`](an-outage-during-a-submission-ignored-the-timeout.md) |  |
-| [A silent machine's own disk passed for the folder that the others mount from a server](an-own-disk-passed-for-the-servers-folder.md) |  |
 | [A disk that was not mounted passed for a machine without input](an-unmounted-disk-passed-for-no-input.md) |  |
 | [`anomalies --since` filtered by another column than `fit` did](anomalies-filtered-by-another-column.md) | analyst-11 |
 | [`anomalies` listed a hundred cells that had not changed](anomalies-listed-the-models-own-errors.md) | analyst-13 |

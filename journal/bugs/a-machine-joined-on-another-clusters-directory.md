@@ -1,6 +1,6 @@
 # A machine that was started on another cluster's data directory joined this one
 
-Status: fixed.
+Status: open in part.
 Cases: a lead
 
 **Found by** independent testing of the operator's tools (model-run).
@@ -24,3 +24,5 @@ Every machine now writes one. A directory with a ledger and no note is not claim
 
 **Cost and limits.** A directory that this release has never run on has no note, and is taken; if by the wrong cluster, the right one is told which file to remove. New keys on the same ledger hosts and ports cannot be told from replaced keys, so they count as the same cluster.
 A machine that missed both new keys and a move of all ledger hosts is refused; the message names the file to remove.
+
+**Open.** Those two limits. `test_the_directory_of_an_earlier_cluster_on_the_same_hosts_is_refused` is expected to fail.

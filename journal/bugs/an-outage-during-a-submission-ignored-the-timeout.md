@@ -1,6 +1,6 @@
 # An outage of the ledger in the middle of a submission ignored `--stall-timeout`
 
-Status: fixed.
+Status: open in part.
 Cases: the rest of a later find
 
 **Found by** reading the fix for [a fit that begins without the ledger](a-fit-that-began-without-the-ledger-ignored-its-timeout.md), which left it open.
@@ -19,3 +19,5 @@ Most of that time was another fixed limit, the five minutes for which a file wai
 **Tests.** `tests/simulation/test_submitting_in_outages.py`.
 
 **Cost.** `Cluster.submit` has a new keyword. An abandoned upload stays for ten minutes after a long outage. The command `submit` has no such option, and keeps its 30 s.
+
+**Open.** The silence of a stalled upload: `test_an_upload_that_waits_for_a_second_machine_says_so` is expected to fail.

@@ -1,6 +1,6 @@
 # A silent machine's own disk passed for the folder that the others mount from a server
 
-Status: fixed.
+Status: open in part.
 Cases: none; a lead from reading the census
 
 **Found by** independent reading of the census (model-run).
@@ -25,3 +25,5 @@ Only where all reach the server by a link that leaves the data folders does the 
 Tests: `tests/tensor/test_own_disks_among_servers.py`, and `a_server_that_all_others_mounted_after_their_start...` in `test_census.py`.
 
 **Its cost.** Where nodes start before their mounts, new jobs wait for any machine that is down. So they do where machines have over eight mounts in the data folders, and not all the same.
+
+**Open,** by reading: that case of a link. `test_beside_machines_that_reach_the_server_by_a_link` is expected to fail. It was not run on real processes.

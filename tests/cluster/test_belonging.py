@@ -96,3 +96,11 @@ def test_a_directory_without_data_or_with_a_damaged_note_is_taken(tmp_path):
         belonging.require_own(ours, data_dir)
     (data_dir / belonging.NOTE).write_bytes(b"\0\0")
     belonging.require_own(ours, data_dir)
+
+
+@pytest.mark.xfail(strict=True, reason="new keys on the same hosts are like replaced keys")
+def test_the_directory_of_an_earlier_cluster_on_the_same_hosts_is_refused(tmp_path):
+    earlier, later = (cluster(tmp_path, name, ["a"]) for name in ("earlier", "later"))
+    belonging.note_as_own(earlier, data_dir := with_a_job(tmp_path / "data"))
+    with pytest.raises(InputError, match="another cluster"):
+        belonging.require_own(later, data_dir)

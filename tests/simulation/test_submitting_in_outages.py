@@ -6,6 +6,7 @@ import pytest
 
 from elastic_cp import submissions
 from elastic_cp.errors import Stalled
+from elastic_cp.protocol.access.control import Control
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play, reply, written
 from tests.simulation.world import World
@@ -75,3 +76,26 @@ def test_an_upload_waits_as_long_for_a_second_machine(timeout_s):
             assert all(record.deleted for record in world.records.values())
 
     play(story, World(0, 3))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a silent ledger is told to the client")
+def test_an_upload_that_waits_for_a_second_machine_says_so():
+    shown = []
+
+    async def story(world):
+        usual, world.control = world.control, Control(*world.ports(world.client), on_stall=shown.append)
+        world.wires.delays.append(
+            lambda flight: flight.kind == "Put" and flight.caller.place is world.client and 2
+        )
+        sending = asyncio.create_task(users.submit(world, upload=True))
+        await world.when(reply("Put"))
+        world.control, away = usual, followers(world)
+        for place in away:
+            place.kill()
+        await asyncio.sleep(25)
+        for place in away:
+            place.start()
+        await finished(world, await sending)
+
+    play(story, World(0, 3))
+    assert shown
