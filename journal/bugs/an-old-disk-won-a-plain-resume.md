@@ -24,3 +24,7 @@ The cost: one old disk beside one empty disk needs `resume --lose-history`, sinc
 
 **The dispute hid whom a host waits for.** A disputed disk's host logged only that it could not vote, so a fault test failed once in CI, when a third host had had a second to note the old host's new life.
 A flawed member now names the silent hosts too. `an_old_disk_that_the_others_know_for_one...` stages that order for three and five hosts.
+
+**A sound disk was disputed.** `a_host_that_missed_two_restarts...` failed once. Its files showed that a host had dropped its own lives when it joined anew, and that the only host which had heard of the first was away.
+On its return that one accused the sound disk, so nobody could be the heir. A host now keeps its own lives when it sets its log aside. Test: `a_host_that_joins_anew_still_knows_its_own_lives`.
+A host that is *wiped* can still be disputed in this way, if no host that ran on had heard of its last life, which takes about two seconds. The ledger then waits, and loses nothing.

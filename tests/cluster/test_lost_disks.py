@@ -8,6 +8,7 @@ import pytest
 from elastic_cp.cluster.ledger import lines, resuming
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.founding import Standing
+from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.errors import ElasticError
 from tests.cluster.machines import Machines
 from tests.cluster.test_ledger_disks import advice, kill, start
@@ -116,3 +117,12 @@ def test_an_old_disk_that_the_others_know_for_one_says_whom_it_waits_for(tmp_pat
         start(newest)
         assert count_up(cluster) == 6
         cluster.wait_ready()
+
+
+def test_a_host_that_joins_anew_still_knows_its_own_lives(tmp_path):
+    folder = MemberFolder(tmp_path / "etcd", "https://host:1")
+    folder.note_lives("host", {})
+    (first,) = folder.standing.lives
+    folder.set_aside(keeps_log=True)
+    folder.note_lives("host", {})
+    assert first in folder.standing.lives and len(folder.standing.lives) == 2

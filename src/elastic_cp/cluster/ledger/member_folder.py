@@ -118,7 +118,9 @@ class MemberFolder:
 
     def set_aside(self, *, keeps_log: bool) -> None:
         """Only while a ledger serves without this member."""
-        fresh = founding.fresh(is_blank=False)
+        # The only other host that has heard of a life may be away, and would later take this disk for old.
+        lives = () if self.flaw == Flaw.COPIED else self.standing.lives
+        fresh = msgspec.structs.replace(founding.fresh(is_blank=False), lives=lives)
         # First, since whatever fails later, a host without its log must never pass for the founder it was.
         # On a full disk this raises, and the log, which is not at fault, stays.
         self.amend(mark=fresh.mark, founding=(), is_blank=False)
