@@ -1,6 +1,6 @@
 # One wrong bit in one member's database gave wrong answers, and then split the ledger
 
-Status: fixed. Cases: a later find, in three forms.
+Status: open in part. Cases: a later find, in three forms.
 
 Found by independent testing of the operator's tools (model-run). A third of the clients were told that a job did not exist. Once a swap had failed on that member alone, its revisions differed for good.
 
@@ -39,3 +39,5 @@ At 1.4 s `status` also fails, where it had answered in 11 s, and in a second run
 For reads it must first be known to have applied the first member's entry, which takes two more requests. Neither was built.
 
 **What no comparison covers.** A lone ledger host has nobody to agree with. There only the values' own checksums apply.
+
+**Open.** The failing `status` on such disks. It has no test, since it shows only by the clock.

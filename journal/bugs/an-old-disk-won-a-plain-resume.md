@@ -1,6 +1,6 @@
 # A disk from before a restore won a plain `resume`, and the jobs since the restore were lost
 
-Status: fixed.
+Status: open in part.
 Cases: a later find
 
 **Found by** independent testing of the operator's tools (model-run).
@@ -28,3 +28,5 @@ A flawed member now names the silent hosts too. `an_old_disk_that_the_others_kno
 **A sound disk was disputed.** `a_host_that_missed_two_restarts...` failed once. Its files showed that a host had dropped its own lives when it joined anew, and that the only host which had heard of the first was away.
 On its return that one accused the sound disk, so nobody could be the heir. A host now keeps its own lives when it sets its log aside. Test: `a_host_that_joins_anew_still_knows_its_own_lives`.
 A host that is *wiped* can still be disputed in this way, if no host that ran on had heard of its last life, which takes about two seconds. The ledger then waits, and loses nothing.
+
+**Open.** That wiped host: `test_a_host_that_was_wiped_is_not_disputed_by_one_that_was_away` is expected to fail.

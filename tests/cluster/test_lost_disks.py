@@ -126,3 +126,12 @@ def test_a_host_that_joins_anew_still_knows_its_own_lives(tmp_path):
     folder.set_aside(keeps_log=True)
     folder.note_lives("host", {})
     assert first in folder.standing.lives and len(folder.standing.lives) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wiped host cannot know its earlier lives")
+def test_a_host_that_was_wiped_is_not_disputed_by_one_that_was_away():
+    def report(index, **lives):
+        return lines.Report(Standing(2, "", **lives), Position(1, index), False, ledger=1)
+
+    reports = {"wiped": report(9, lives=("new",)), "away": report(5, lives_seen={"wiped": ("old",)})}
+    assert lines.judged("wiped", reports, 3).flaw is None
