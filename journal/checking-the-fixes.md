@@ -55,7 +55,7 @@ The second readers found the changed tests and adapted scripts that they read as
 
 The testers' checker of clients' records held 42 of its rules on the fixed code, with clients that cancel, restart and delete. Three failed. They expect a restarted job to go on listing the versions that it gave up, which is [itself a bug](bugs/given-up-versions-were-reported.md). No numbered version went back. Of the 65 failures of "saved versions stay listed", the tester saw that every short list was a restarted job's, and did not match them one by one.
 
-The project's long fault test broke no promise at `bb1f286`, in one run of `--nodes 8 --seconds 200 --seed 7001 --stall-limit 5`.
+The project's long fault test broke no promise at `bb1f286`, in one run of `--nodes 8 --seconds 200 --seed 7001 --stall-limit 5`. At `bb52a26`, a run with 16 nodes [broke one rule once](bugs/a-fit-converged-on-a-rising-loss-after-a-recovery.md).
 
 ## What we take from it
 

@@ -16,3 +16,6 @@ and empty hosts that had no seat still need no flag.
 **Test.** `tests/cluster/test_lost_disks.py`. Two older tests that resumed from the last disk now give the flag.
 
 **Cost.** That flag, also where the last log happens to be whole, since nothing can show that it is.
+
+**It defeats two cases.** restore-2a and restore-2b remove two hosts' logs and expect a plain `resume` to bring the job back. It now refuses, so they report the job as lost. A copy that follows the refusal's advice, and adds the flag, found the job in both forms.
+That copy has had no second reader. Whether asking is worth it where every host answers is not settled.
