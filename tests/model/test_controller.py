@@ -15,10 +15,10 @@ BLOCKS, GROUPS = 8, 16
 WITHOUT_A_GUESS = msgspec.msgpack.encode(Memory(guessed=True))
 
 
-def controller_for(memory=None, setbacks=0, **settings):
+def controller_for(memory=None, setbacks=0, shape=(1000, 10), **settings):
     problem = Problem(
         settings=Settings(rank=2, **settings),
-        shape=(1000, 10),
+        shape=shape,
         grid=(BLOCKS, 1),
         slice_mode=0,
         totals=Totals(8000, 8000.0, 8000.0, 8000.0, 1.0),
@@ -205,3 +205,22 @@ def test_exchanges_wait_for_their_parts_only_while_a_block_is_behind():
     assert controller.plan.prompt and not controller.plan.barrier
     run(controller, lambda _: report(1.2), steps=1, blocks=lambda _: range(BLOCKS - 1))
     assert not controller.plan.prompt
+
+
+def recovered_near_rest():
+    """Under a sampled loss, a long fit whose last rounds were flat, and too few for its window."""
+    controller = controller_for(loss="negative-binomial", shape=(1000, 1000))
+    assert run(controller, lambda step: report(1 + 1e-3 * min(step, 180)), steps=200)[0] is Verdict.CONTINUE
+    assert controller.stage is Stage.TRAIN
+    return controller_for(controller.memory(), loss="negative-binomial", shape=(1000, 1000))
+
+
+@pytest.mark.parametrize("pace", [-2e-4, 2e-4])
+def test_flat_rounds_before_a_recovery_do_not_hide_a_loss_that_moves_after_it(pace):
+    assert (
+        run(recovered_near_rest(), lambda step: report(1.18 + pace * step), steps=20)[0] is Verdict.CONTINUE
+    )
+
+
+def test_two_flat_rounds_after_a_recovery_complete_the_window():
+    assert run(recovered_near_rest(), lambda _: report(1.18)) == (Verdict.CONVERGED, 3)

@@ -34,6 +34,7 @@ REMEMBERED_PACES = 8
 
 class Round(NamedTuple):
     step: int
+    """Of this epoch, from 1. It is 0 for a round of an earlier one."""
     travelled: float
     """The strides of all steps so far."""
     loss: float
@@ -143,11 +144,14 @@ class Stationarity:
         first = len(self.rounds) - 1 - self.window
         while first >= 0 and self._staleness(self.rounds[first].step) > STALE:
             first -= 1
-        if first < 0:
+        if first < 0 or not self.rounds[-2].step:
             return np.inf
-        _, travelled, losses, groups = map(np.array, zip(*self.rounds[first:], strict=True))
+        steps, travelled, losses, groups = map(np.array, zip(*self.rounds[first:], strict=True))
         loss_slope, doubt = _slopes(travelled, losses[:, None])
-        overall = float(HORIZON * (abs(loss_slope[0]) + 2 * doubt[0]) / self.explained / OVERALL_GAIN)
+        # A new replica steps in its own way, so the last epoch's rounds must not outvote this one's.
+        own_slope, _ = _slopes(travelled[steps > 0], losses[steps > 0, None])
+        steepest = max(abs(loss_slope[0]) + 2 * doubt[0], abs(own_slope[0]))
+        overall = float(HORIZON * steepest / self.explained / OVERALL_GAIN)
         groups = groups.reshape(len(groups), -1)
         pace = float(np.max(_slopes(travelled, groups)[0] / (np.abs(groups[0]) + 1e-300)))
         return max(overall, pace * self._lasting(pace) / GROUP_GAIN)
