@@ -300,7 +300,7 @@ def test_hosts_that_lost_only_etcds_own_folder_found_no_second_ledger(cluster, t
     if not together:
         start(cluster[2], until="starting")
     eventually(lambda: "no answer" not in advice(cluster))
-    resume(cluster, lose_history=True)
+    resume(cluster)
     assert count_up(cluster) == 6
 
 

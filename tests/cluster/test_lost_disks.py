@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from elastic_cp.cluster.ledger import lines, resuming
+from elastic_cp.cluster.ledger import founding, lines, resuming
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.founding import Standing
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
@@ -53,6 +53,46 @@ def test_a_majority_that_is_without_its_disks_may_have_committed_more(others):
 )
 def test_nothing_is_lost_if_every_majority_has_a_log_that_is_left(hosts):
     assert not resuming.loses_history(dict(zip("abcde", hosts, strict=False)), len(hosts))
+
+
+def without_log(flaw=None, **standing):
+    return lines.Report(Standing(2, "", **{"served_with": "3.4"} | standing), None, False, flaw=flaw)
+
+
+@pytest.mark.parametrize(
+    ("third", "asks"),
+    [
+        (without_log(lives=("known",)), False),
+        (without_log(served_with="", was_removed=True), False),
+        (EMPTY, True),
+        (without_log(unmounted="/data"), True),
+        (without_log(lines.Flaw.DAMAGED), True),
+        (without_log(lives=("of an older disk",)), True),
+        (without_log(lives_seen={"left": ("on a newer disk",)}), True),
+        (plain(flaw=lines.Flaw.COPIED), True),
+        (lines.Report(Standing(2, "", lives=("of an older disk",)), Position(1, 3), False, ledger=1), True),
+    ],
+)
+def test_resume_asks_unless_each_missing_log_is_gone_from_the_disk_that_had_it(third, asks):
+    standing = Standing(2, "", lives=("first",), lives_seen={"third": ("known",)})
+    left = lines.Report(standing, Position(1, 9), False, ledger=1, seats=3)
+    reports = {"left": left, "second": without_log(), "third": third}
+    assert needs_the_operators_word(reports) == asks
+    del reports["third"]
+    assert resuming.loses_history(reports, 3)
+
+
+@pytest.mark.parametrize("has_jobs", [True, False])
+@pytest.mark.parametrize("form", ["removed", "bare", "link"])
+def test_a_folder_counts_as_removed_only_if_no_disk_can_be_missing(tmp_path, form, has_jobs):
+    if has_jobs:
+        (tmp_path / "nodes/0/files/job").mkdir(parents=True)
+    if form == "bare":
+        (tmp_path / "etcd").mkdir()
+    elif form == "link":
+        (tmp_path / "etcd").symlink_to(tmp_path / "disk/ledger")
+    for _ in range(2):
+        assert founding.load(tmp_path / "etcd").was_removed == (has_jobs and form == "removed")
 
 
 @pytest.mark.parametrize("third", [EMPTY, report(("first",), ["old", "sound"], Position(2, 4))])

@@ -8,6 +8,7 @@ voted, and lost its log since, so it joins as a new member.
 
 import contextlib
 import logging
+import os
 import secrets
 from collections.abc import Sequence
 from pathlib import Path
@@ -19,6 +20,7 @@ from elastic_cp.cluster.storage import files, json_files
 from elastic_cp.errors import InputError
 
 FORMAT = 2
+_JOB_FILES = "nodes/*/files/*"
 
 log = logging.getLogger(__name__)
 
@@ -52,6 +54,8 @@ class Standing(msgspec.Struct, frozen=True):
     """The release and settings of etcd with which the member last served."""
     unmounted: str = ""
     """The mount point under which this was written, while it lacked its disk."""
+    was_removed: bool = False
+    """The member's folder was gone, but the files of jobs beside it were not."""
 
     @property
     def line(self) -> "Line":
@@ -79,6 +83,8 @@ def load(folder: Path) -> Standing:
     except (json_files.Damaged, OSError) as error:
         log.warning("%s; it is written anew", error)
     standing = fresh(is_blank=not has_log(folder) and not _has_traces(folder))
+    if not os.path.lexists(folder) and any(folder.parent.glob(_JOB_FILES)):  # A mount point would be there.
+        standing = msgspec.structs.replace(standing, was_removed=True)
     with contextlib.suppress(OSError):
         store(folder, standing)
     return standing
@@ -92,7 +98,7 @@ def _read(path: Path) -> Standing:
 
 def _has_traces(folder: Path) -> bool:
     """Whether the data directory shows that there has been a ledger: a log set aside, or a job's files."""
-    traces = f"{folder.name}.old*", f"{folder.name}/old*", "nodes/*/files/*"
+    traces = f"{folder.name}.old*", f"{folder.name}/old*", _JOB_FILES
     return any(any(folder.parent.glob(each)) for each in traces)
 
 

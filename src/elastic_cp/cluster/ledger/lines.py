@@ -109,12 +109,25 @@ def judged(name: str, reports: Reports, hosts: int) -> Report:
     return own
 
 
-def _accusers(name: str, reports: Reports) -> list[str]:
-    """The hosts that have seen this one vote in a life that its disk does not know of."""
+def has_lost_its_log(name: str, reports: Reports) -> bool:
+    """For good, since the disk that had it is there. An empty data directory may only lack its disk."""
     own = reports[name]
-    known = set(own.standing.lives)
-    seen = {n: r.standing.lives_seen.get(name, ()) for n, r in reports.items() if r.ledger == own.ledger}
-    return [other for other, lives in seen.items() if known and not known.issuperset(lives)]
+    if own.log_end or own.flaw or own.standing.unmounted:
+        return False
+    if any(_accuses(own, n, each) or _accuses(each, name, own) for n, each in reports.items()):
+        return False
+    return bool(own.standing.served_with or own.standing.was_removed)
+
+
+def _accusers(name: str, reports: Reports) -> list[str]:
+    own = reports[name]
+    return [n for n, each in reports.items() if each.ledger == own.ledger and _accuses(each, name, own)]
+
+
+def _accuses(witness: Report, name: str, accused: Report) -> bool:
+    """Whether it has seen that host vote in a life that its disk does not know of."""
+    known = set(accused.standing.lives)
+    return bool(known) and not known.issuperset(witness.standing.lives_seen.get(name, ()))
 
 
 def any_of(group: Reports) -> Report:

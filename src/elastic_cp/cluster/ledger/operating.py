@@ -105,14 +105,20 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
             ]
         mend = f"mend the data of {', '.join(names)}; or stop them to give it up, and ask again"
         return [mend] if names else []
+    empty = [name for name, each in sorted(reports.items()) if not each.log_end]
     if not resuming.loses_history(reports, hosts):
+        if len(reports) == hosts < 2 * len(empty):
+            return [
+                f"{', '.join(empty)} have no log, and may have had saved work that the others lack",
+                f"put their logs back if you have them; or go on from what is left, with: {command}",
+            ]
         if len(reports) == hosts and all(each.votes for each in reports.values()):
             return [
                 "all hosts are ready, so their disks or their network may be slow",
                 f"if those are sound, go on with: {command}",
             ]
         return [f"start any host that is down; or go on without those, with: {command}"]
-    if 2 * len(empty := [name for name, each in sorted(reports.items()) if not each.log_end]) > hosts:
+    if 2 * len(empty) > hosts:
         return [
             f"{', '.join(empty)} have no log, and may have had saved work that the others lack;"
             " if their disks are only unmounted, mount them and restart those hosts",

@@ -55,7 +55,7 @@ def heir(reports: Reports, hosts: int) -> str | None:
 
 
 def loses_history(reports: Reports, hosts: int) -> bool:
-    """Whether hosts that are silent, lack their disks or are flawed may have committed more than the heir."""
+    """Whether hosts that are silent, lack their disks or are flawed may still hold more than the heir."""
     name, members = heir(reports, hosts), lines.current(reports, hosts)
     assert name is not None
     chosen = reports[name]
@@ -65,6 +65,8 @@ def loses_history(reports: Reports, hosts: int) -> bool:
     witnesses = [each for each in logs if not each.flaw or _end(each) <= _end(chosen)]
     if len(logs) < hosts:  # The disk that such a host voted with may have had more.
         witnesses = [each for each in witnesses if each.flaw not in (Flaw.SUPERSEDED, Flaw.DISPUTED)]
+    if len(witnesses) + sum(lines.has_lost_its_log(each, reports) for each in reports) == hosts:
+        return False
     is_all_known = len(reports) == hosts and len(witnesses) == len(logs)
     voters = sum(is_all_known or not each.standing.is_learner for each in witnesses)
     return 2 * voters < (chosen.seats or hosts)
