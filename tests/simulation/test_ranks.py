@@ -91,8 +91,12 @@ async def test_the_job_stalls_while_the_best_ranks_files_are_out_of_reach(world)
 @scenario()
 async def test_a_time_limit_that_cuts_one_rank_short_leaves_the_job_unconverged(world):
     await finished(world, await users.submit(world))
-    record = await finished(world, await users.submit(world, ranks=2, exchanges=40, time_limit_s=22.0))
-    assert (record.state, record.rank) == ("stopped", FIRST)
+    job = await users.submit(world, ranks=2, exchanges=40, time_limit_s=36.0)
+    await world.when(written(lambda record: record.id == job and record.finals))
+    world.wires.delays.append(lambda flight: flight.kind == "Ready" and 1.0)
+    record = await finished(world, job)
+    world.wires.delays.clear()
+    assert (record.state, record.rank, record.finals[SECOND].outcome) == ("stopped", FIRST, "stopped")
     assert any(event.text.startswith(f"rank {FIRST} converged") for event in record.events)
 
 

@@ -1,9 +1,10 @@
-"""The ranks of a job should share the time that its limit gives the search."""
+"""The ranks of a job share the time that its limit gives."""
 
 import pytest
 
 from tests.simulation import users
-from tests.simulation.scenarios import finished, scenario
+from tests.simulation.scenarios import finished, scenario, written
+from tests.simulation.test_time_limits import ENDLESS
 
 
 @pytest.fixture(autouse=True)
@@ -11,7 +12,6 @@ def one_team(monkeypatch):
     monkeypatch.setattr("elastic_cp.protocol.search.teams.SMALLEST_TEAM", 100)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first rank may take all of it")
 @scenario()
 async def test_a_long_search_leaves_time_for_those_of_the_later_ranks(world):
     given = {}
@@ -24,3 +24,32 @@ async def test_a_long_search_leaves_time_for_those_of_the_later_ranks(world):
     world.wires.delays.append(note)
     await finished(world, await users.submit(world, ranks=3, time_limit_s=20), within_s=200)
     assert len(given) == 3 and min(given.values()) > 2, given
+
+
+def seconds_by_rank(record):
+    ends = {line.rank: line.seconds for line in record.versions[:-1]}
+    return [ends[rank] - ends.get(rank - 1, 0) for rank in record.ranks]
+
+
+@scenario()
+async def test_ranks_that_never_rest_train_alike(world):
+    record = await finished(world, await users.submit(world, ranks=3, exchanges=ENDLESS, time_limit_s=45))
+    assert all(12 < seconds < 18 for seconds in seconds_by_rank(record)), seconds_by_rank(record)
+
+
+@scenario()
+async def test_a_new_coordinator_does_not_renew_a_share(world):
+    job = await users.submit(world, ranks=2, exchanges=ENDLESS, time_limit_s=40)
+    await world.when(written(lambda record: record.fit_seconds > 12))
+    world.leader.lose_power()
+    assert seconds_by_rank(await finished(world, job, within_s=120))[0] < 23
+
+
+@scenario()
+async def test_the_time_that_a_rank_leaves_goes_to_the_next(world):
+    job = await users.submit(world, ranks=2, exchanges=30, time_limit_s=60)
+    await world.when(written(lambda record: record.finals))
+    world.wires.delays.append(lambda flight: flight.kind == "Ready" and 0.8)
+    record = await finished(world, job, within_s=120)
+    world.wires.delays.clear()
+    assert record.state == "converged" and seconds_by_rank(record)[1] > 30, seconds_by_rank(record)

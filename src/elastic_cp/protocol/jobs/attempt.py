@@ -13,6 +13,7 @@ from elastic_cp.model.control.controller import Controller
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, Layout, State
 from elastic_cp.protocol.core.tasks import both, every, first, now
+from elastic_cp.protocol.epochs import time_shares
 from elastic_cp.protocol.epochs.view import (
     Recover,
     View,
@@ -154,8 +155,8 @@ class Attempt:
         controller = view.cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
         if earned:
             controller.finish()
-        if (limit_s := view.spec.time_limit_s) is not None:
-            controller.keep_to(limit_s, limit_s - self._writer.seconds(), now())
+        if share := time_shares.of_the_rank(view):
+            controller.keep_to(share.limit_s, share.left_s, now())
         steps = Steps(view, layout, controller, start, resumable=not earned)
         versions = Versions(view, layout, steps, earned)
         self.training = Training(controller, steps, versions)

@@ -15,11 +15,11 @@ from msgspec.structs import replace
 from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.search import continuing, samples, tournament
 from elastic_cp.model.search.tournament import Standings, Trial, Winner
-from elastic_cp.model.training.budget import REFIT_SHARE
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Folder, Found, JobRecord, Layout
 from elastic_cp.protocol.core.tasks import abandon, both, every, now
+from elastic_cp.protocol.epochs.time_shares import left_to_search_s
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import messages as m
 from elastic_cp.protocol.search import teams
@@ -57,10 +57,12 @@ def shared_dictionaries(view: View, layout: Layout) -> tuple[Located, ...]:
 async def search(view: View, layout: Layout, blocks_back: asyncio.Event) -> None:
     """For every rank that is yet to be trained. A team that has ended one search takes the next.
 
+    Under a time limit it is only for the rank under way, since the others have their own shares of the time.
     Only a searcher that has yet to gather its samples waits for `blocks_back`.
     """
     record = view.writer.record
-    due = [rank for rank in record.ranks if rank >= record.rank and not _found(view, rank).standings.done]
+    ranks = record.ranks if view.spec.time_limit_s is None else (record.rank,)
+    due = [rank for rank in ranks if rank >= record.rank and not _found(view, rank).standings.done]
     waiting = iter(due)
 
     async def work(team: list[int]) -> None:
@@ -84,7 +86,7 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
         found = await _continue(view, layout, searchers)
     while not found.standings.done:
         found = await _generation(view, layout, searchers, quorum, blocks_back, found)
-        if found.standings.done or time_left_s(view) == 0:
+        if found.standings.done or left_to_search_s(view) == 0:
             break
         await view.writer.write(commit)
     with_samples = [*nodes, *(node for node, opened in view.opened.items() if rank in opened.trials)]
@@ -125,11 +127,6 @@ def _found(view: View, rank: int) -> Found:
     return found if all(map(view.inventory.can_read, found.models)) else Found()
 
 
-def time_left_s(view: View) -> float | None:
-    limit_s = view.spec.time_limit_s
-    return None if limit_s is None else max(0.0, (1 - REFIT_SHARE) * limit_s - view.writer.seconds())
-
-
 def _trials(view: View, layout: Layout, searchers: list[int], standings: Standings) -> list[Trial]:
     """A searcher that began a trial of this generation in an earlier epoch goes on with it."""
     begun, parents = {}, (None, *range(len(standings.kept)))
@@ -166,7 +163,9 @@ async def _generation(
         located = view.inventory.locate(parent, 0) if parent else None
         own = samples.training_cuts(layout.problem, layout.alike, block)
         setting = _setting(view, layout, block, own, samples.validation_cuts(layout.problem, layout.alike))
-        request = m.RunTrial(view.epoch, standings.generations, trial, located, setting, time_left_s(view))
+        request = m.RunTrial(
+            view.epoch, standings.generations, trial, located, setting, left_to_search_s(view)
+        )
         return await view.call(view.blocks[block], request)
 
     running = [run(block, trial) for block, trial in zip(searchers, trials, strict=True)]
