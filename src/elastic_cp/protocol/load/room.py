@@ -40,7 +40,7 @@ def memory_shortage(view: View, by_block: Sequence[needs.Memory], twins: Sequenc
     for host, has in host_memory(view).items():
         reserved[host] = wanted = needs.host_bytes(list(by_host[host].values()), has)
         if wanted > has:
-            return f"it needs {wanted / 1e9:.1f} GB of memory on {host}, which has {has / 1e9:.1f} GB"
+            return f"it needs {_amount(wanted)} of memory on {host}, which has {_amount(has, math.floor)}"
     view.reserve(reserved)
     return None
 
@@ -100,7 +100,7 @@ def _require_disks(view: View, versions_bytes: int, by_block: Sequence[needs.Mem
     wanted = min(stored * copies * most // len(view.blocks), stored * (copies if is_one_host else 1))
     size = _room(view, lambda opened: max(opened.disk_bytes, opened.free_bytes))
     if wanted > size:
-        _refuse(view, f"{_need(wanted)}, and no two machines have disks of over {_amount(size)}")
+        _refuse(view, f"{_need(wanted)}, and the disks hold {_amount(size, math.floor)}")
     return wanted
 
 
@@ -120,5 +120,6 @@ def _room(view: View, of: Callable[[Opened], int]) -> int:
     return min(heapq.nlargest(2, by_machine.values()))
 
 
-def _amount(count: int) -> str:
-    return f"{count / 1e9:.1f} GB" if count >= 1e9 else f"{math.ceil(count / 1e6)} MB"
+def _amount(count: int, rounded: Callable[[float], int] = math.ceil) -> str:
+    """A need is rounded up and the room for it down, so that the two never read alike."""
+    return f"{rounded(count / 1e8) / 10} GB" if count >= 1e9 else f"{rounded(count / 1e6)} MB"
