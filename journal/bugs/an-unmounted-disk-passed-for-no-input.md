@@ -22,6 +22,9 @@ The job waits, unless the other machines see one shared folder there, so a lost 
 **The first fix guessed where a pattern leads**, from its fixed part. Independent testing (model-run) broke that both ways: a disk behind a link in the folder was overlooked, and 600 of 900 rows were fitted, while an old
 backup disk stalled `taps-*.parquet` beside it. Now, if a machine has an empty mount point, the search is run once more and followed (`reach.py`), to see whether it looks in there.
 
+**It also looked only after the listing.** Independent testing of the core under faults (model-run) mounted a rebooted machine's second disk while the first was being listed. By the time of the check nothing was missing,
+and the job converged on three quarters of its rows. That moment is no coincidence: a job lists as soon as the node joins, which is when late mounts land. A disk now counts as missing if it was so before or after the listing.
+
 **What no fix covers.** A disk that the node has never seen and `fstab` does not name, as after wiping the node's folder; and a mount point that holds files of its own, which is what moving the data there also leaves.
 A local cluster does not look, since its user sees the same folder.
 

@@ -1,9 +1,13 @@
 """An empty mount point is told from a folder without input."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from elastic_cp.cluster.storage import mount_points
 from elastic_cp.cluster.storage.mount_points import MountPoints
+from elastic_cp.protocol.load.messages import ListInputs
+from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor.input import reach, whereabouts
 
 
@@ -57,6 +61,23 @@ def test_a_folder_that_is_used_or_removed_stands_for_no_disk(data):
     file.parent.rmdir()
     file.parent.parent.rmdir()
     assert not points.unmounted([str(data)])
+
+
+@pytest.mark.parametrize("arrives", [True, False])
+def test_a_disk_that_comes_or_goes_during_a_listing_is_missed(data, arrives):
+    (other := data / "other.csv").write_text("card,station\n1,2\n")
+    mount(data, DISK)
+    host = SimpleNamespace(
+        data_folders=[str(data)], unmounted=node(data).unmounted, disks=tuple, me=SimpleNamespace(machine="m")
+    )
+    mount(data, *[DISK] * (not arrives))
+
+    def on_step(path):
+        if path == str(other):
+            mount(data, *[DISK] * arrives)
+
+    listing = Reader(host, None)._listing(ListInputs((str(data),)), on_step)
+    assert listing.unmounted.path == str(data / "a disk")
 
 
 def test_a_mount_that_comes_on_demand_is_not_missed(data):

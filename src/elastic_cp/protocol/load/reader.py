@@ -81,10 +81,12 @@ class Reader:
                 roots[pattern] = root
         outside = tuple(pattern for pattern in request.patterns if pattern not in roots)
         try:
+            missed = self._host.unmounted([])
             found = files.list_files(tuple(roots), allowed, step)
             paths = [file.path for file in found]
             folders = [root for root in roots.values() if os.path.isdir(root)]
-            unmounted = self._unmounted({each: root for each, root in roots.items() if root not in paths})
+            searched = {each: root for each, root in roots.items() if root not in paths}
+            unmounted = self._unmounted(searched, missed)
             place = whereabouts.of(paths, folders, step)
             return m.Listing(tuple(found), place, None, outside, unmounted, self._host.disks())
         except InputError as error:
@@ -92,9 +94,9 @@ class Reader:
                 raise
             return m.Listing(trouble=self._trouble(cause, roots.values()), outside=outside)
 
-    def _unmounted(self, roots: Mapping[str, str]) -> m.Trouble | None:
-        """`roots` are by pattern."""
-        points = self._host.unmounted(list(roots.values())) if roots else []
+    def _unmounted(self, roots: Mapping[str, str], missed: Sequence[str]) -> m.Trouble | None:
+        """`roots` are by pattern. A disk that was `missed` before the search may have come too late."""
+        points = sorted({*missed, *self._host.unmounted(list(roots.values()))}) if roots else []
         for pattern in roots if points else ():
             if found := reach.leads_into(pattern, points, self._host.data_folders):
                 text = "its disk is not mounted (if that is gone for good, remove the empty folder)"
