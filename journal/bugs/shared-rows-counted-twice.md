@@ -66,8 +66,22 @@ A test that demanded that they be read now demands the refusal, and that days wi
 Dated slots that are not in order of time have them now. Unlike events, slots can be equal in different rows, as the taps in and the taps out of a day, so a column that is not fitted may rule such a group out. For independent counts the bound on chance holds,
 since an entry has its count in its key. Tests: `tests/tensor/test_next_forms.py`. The cost: two such files with 24 equal entries, which differ only in their names, need `--allow-overlap`.
 
-**Open: a false alarm.** The same test had one file for each bus, with a row a minute, fitted by route and hour. Two buses of a route have the same entries, and the files are refused, where b34adea read them. Letting `vehicle` rule a landmark out is the change that let
-re-exported copies count twice, above, and nothing but its name tells `vehicle` from `export`. The refusal names `--allow-overlap`, which works. `test_one_file_for_each_vehicle_is_read` is expected to fail.
+**One file for each bus was refused,** where b34adea read it. The same test had a row a minute, fitted by route and hour. The bound on chance assumes random arrivals, and a log has every minute once.
+A file now counts as steady if its first 256 entries are of at most ten kinds, and half of them recur just as often a fixed time later; of random arrivals at most 28% do (computed). If any file is steady, entries of so few kinds
+are ruled out by any other column without dates, in whatever form, since one fleet has ids like `7`, `E12` and UUIDs. It is the searched file that must be steady: a patchy log lies within every whole one.
+
+| Option | Why not |
+|---|---|
+| Let other columns always decide | It let re-exported copies count twice, above |
+| Do not look for steady logs at all | Adds up their overlapping exports, even without another column |
+| Few kinds alone, without steadiness | Hourly counts that are sorted by station have few kinds too |
+| Read small files singly once they are suspected | Built first: 30.6 s for 1,000 logs of 900 rows, against 1.6 s with b34adea. The joined files' ids are now compared in place: 5.1 s. |
+
+Tests: `tests/tensor/test_steady_logs.py`. **The data cannot tell the rest.** Two exports of a steady log with a column `export` of 0 and 1 are, but for that name, two buses' files. They are added up, as by b34adea, and have an expected failure there.
+Buses that have no other column, or only floating point in Parquet, are still refused, and so are two that begin in the same minute, as by b34adea. A log with three or more rows a minute has too few distinct entries to be looked for.
+
+**Files for time slots were refused for one slot's form.** Midnight was taken for a bare date, and `off-peak` had another form than `peak`, so those cells proved nothing. Midnight now compares with dates and with times, and hyphens between letters are spaces.
+Other mixtures, such as `7-9` beside `22+`, still need `--allow-overlap` if the slots share 128 entries.
 
 **That fix took its other cells from the wrong rows.** Independent testing of this fix (model-run): real trips in quarter-hours with an unfitted trip id passed in 6 of 12 fortnights. The cells were those of the file's rows 1 and 256, which need not be shared, and so ruled a true match out. They are now those of the
 earliest and the latest row. The refusal also named a node's copy of an uploaded file, and now names the user's. The same test saw a shuffled copy of real trips pass in 2 of 12 periods where the bike was not fitted, probably because such entries repeat: that is open.

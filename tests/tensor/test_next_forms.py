@@ -115,9 +115,6 @@ def test_an_earlier_editions_time_format_that_ends_like_a_zone_is_still_read(tmp
     assert inspect([str(path)], options).rows == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InputError, reason="a vehicle's number cannot be told from an export's"
-)
 def test_one_file_for_each_vehicle_is_read(tmp_path):
     for bus in range(2):
         times = [datetime(2025, 3, 3, 6) + timedelta(minutes=67 * bus + n) for n in range(600)]

@@ -213,6 +213,10 @@ class Landmark(msgspec.Struct, frozen=True, array_like=True):
     """Of the keys of a timed file's first group, which is looked for in whole files."""
     slot_cells: OtherCells | None = None
     """For dated slots that are not in order of time: the other cells, which may rule a group out."""
+    is_steady: bool = False
+    """The entries come by the clock, as in a vehicle's log."""
+    source_cells: OtherCells = ()
+    """For dated entries of few kinds: the other cells, which count if any file is steady."""
 
 
 class Schema(msgspec.Struct, frozen=True, kw_only=True):

@@ -6,7 +6,7 @@ are other rows. Cells that are written in different forms prove nothing, nor doe
 Only hashes are kept, since a column may have been left out because it is private.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 
 import numpy as np
@@ -21,10 +21,16 @@ from elastic_cp.tensor.spellings import among
 
 _MOST_COLUMNS = 12
 _KINDS = (is_text, pa.types.is_integer, pa.types.is_date, pa.types.is_timestamp, pa.types.is_boolean)
+_MIDNIGHT = "@"
+_CLOCK = "a9:9:9"
+"""The form of any other time after a date."""
+_ANY_FORM = (0, 0)
+_DATE = "[0-9][-./][0-9]{1,2}[-./][0-9]|[0-9]:[0-9]"
 _RESPELLINGS = (
     (r"^\s+|\s+$", ""),
     (r"(\.[0-9]*[1-9])0+\b|[.,]0+\b", r"\1"),
-    (r"[ t]00:00:00$", ""),
+    (r"[ t]00:00:00$", _MIDNIGHT),
+    (r"(\pL)[-_ ]+(\pL)", r"\1 \2"),
     (r"\b0+([0-9])", r"\1"),
     (r"([0-9]{12})[0-9]+", r"\1"),  # A spreadsheet keeps 15 digits, and may round the last.
     (r"^t(rue)?$", "1"),
@@ -47,7 +53,7 @@ def cells_of(columns: Mapping[str, pa.Array], parts: Sequence[slice]) -> list[Ot
         with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
             column = decoded(column)
             texts, rises = _spelled(column.take(ends)), _rises(column)
-            cells, forms = (_hashes(each).reshape(-1, 2).tolist() for each in (texts, _forms(texts)))
+            cells, forms = (_hashes(each(texts)).reshape(-1, 2).tolist() for each in (_meanings, _forms))
             lengths = as_numpy(pc.binary_length(texts)).reshape(-1, 2)
             for at, part in enumerate(parts):
                 if lengths[at].all() and not (rises is not None and rises[part.start : part.stop - 1].all()):
@@ -60,6 +66,21 @@ def at_ends(columns: Mapping[str, pa.Array], rows: np.ndarray, like: OtherCells)
     names = {name for name, _, _ in like}
     some = {name: cells.take(as_arrow(rows)) for name, cells in columns.items() if name.lower() in names}
     return cells_of(some, [slice(0, len(rows))])[0]
+
+
+def with_dates(columns: Mapping[str, pa.Array]) -> set[str]:
+    """The names of those that may tell when a file was exported, by their first cells."""
+    found = set()
+    for name, column in columns.items():
+        with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+            if pc.any(pc.match_substring_regex(decoded(column[:1]).cast(pa.string()), _DATE)).as_py():
+                found.add(name.lower())
+    return found
+
+
+def in_any_form(cells: OtherCells, but: Collection[str]) -> OtherCells:
+    """As ids, which have many forms in one fleet: `7`, `E12`, a number plate, a UUID."""
+    return tuple((name, hashes, _ANY_FORM) for name, hashes, _ in cells if name not in but)
 
 
 class Piece:
@@ -83,9 +104,45 @@ class Piece:
                 chunks = self._table.chunks(self._piece, [own])
                 parts = [_spelled(pc.unique(decoded(chunk.columns[own]))) for chunk in chunks]
                 cells = pc.unique(pa.concat_arrays([cells, *parts]))
-            self._known[name] = _hashes(cells), set(_hashes(pc.unique(_forms(cells))).tolist())
+            self._known[name] = _hashes(_meanings(cells)), _comparable_forms(cells)
         hashes, forms = self._known[name]
         return forms.issuperset(their_forms) and not any((hashes == np.uint64(each)).any() for each in wanted)
+
+
+class Run:
+    """The other columns of small files that are read together, which have so many `rows` each.
+
+    Only ids of any form are compared. Whatever those leave in doubt is settled by reading the files singly.
+    """
+
+    def __init__(self, columns: Mapping[str, pa.Array], rows: Sequence[int]) -> None:
+        self._files, self._known = np.arange(len(rows)), dict[OtherCells, set[int]]()
+        self._columns: dict[str, tuple[np.ndarray, np.ndarray, np.ndarray]] = {}
+        for name, column in columns.items():
+            with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+                coded = pc.dictionary_encode(decoded(column), null_encoding="encode")
+                texts = _meanings(_spelled(coded.dictionary))
+                pairs = np.unique(np.repeat(self._files, rows) * len(texts) + as_numpy(coded.indices))
+                files, codes = np.divmod(pairs, max(1, len(texts)))
+                blank = np.setdiff1d(self._files, files[as_numpy(pc.binary_length(texts))[codes] > 0])
+                self._columns[name.lower()] = _hashes(texts)[codes], files, blank
+
+    def not_ruled_out(self, cells: OtherCells) -> set[int]:
+        """The files' positions."""
+        if cells not in self._known:
+            left = set(self._files.tolist())
+            for name, (first, last), forms in cells:
+                if forms == _ANY_FORM and name in self._columns:
+                    hashes, files, blank = self._columns[name]
+                    having = files[(hashes == np.uint64(first)) | (hashes == np.uint64(last))]
+                    left &= {*having.tolist(), *blank.tolist()}
+            self._known[cells] = left
+        return self._known[cells]
+
+
+def names_for_a_run(table: Table, schema: Schema) -> list[str]:
+    wanted = {name for mark in schema.landmarks for name, _, forms in mark.other_cells if forms == _ANY_FORM}
+    return [name for name in names_in(table, schema) if name.lower() in wanted]
 
 
 def _hashes(texts: pa.Array) -> np.ndarray:
@@ -103,6 +160,19 @@ def _spelled(cells: pa.Array) -> pa.Array:
     for spelling, meaning in _RESPELLINGS:
         texts = pc.replace_substring_regex(texts, spelling, meaning)
     return texts
+
+
+def _meanings(texts: pa.Array) -> pa.Array:
+    return pc.utf8_rtrim(texts, _MIDNIGHT)
+
+
+def _comparable_forms(texts: pa.Array) -> set[int]:
+    """Their hashes. Midnight can be compared with a bare date and with any other time."""
+    forms = set(pc.unique(_forms(texts)).to_pylist()) - {""}
+    for form in list(forms):
+        bare = form.removesuffix(_MIDNIGHT).removesuffix(_CLOCK)
+        forms |= {bare, bare + _CLOCK} if form.endswith(_MIDNIGHT) else {bare + _MIDNIGHT}
+    return {*_hashes(text_array(list(forms))).tolist(), *_ANY_FORM} if forms else set()
 
 
 def _forms(texts: pa.Array) -> pa.Array:

@@ -13,6 +13,8 @@ shows only once all the input's sightings are joined.
 
 Entries without a date can be the same in different rows, so the other columns may rule them out. So they may
 a group of dated slots. A window of those is ruled out only by folders' columns, and timed events by none.
+The exception is a steady log: every bus of a route has an entry in every minute. Beside one, entries that
+differ in little but their time prove nothing, and any other column without dates may rule them out.
 """
 
 import itertools
@@ -24,6 +26,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import xxhash
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor import sightings
@@ -41,6 +44,10 @@ MOST_LANDMARKS = 512
 ADD_THEM_UP = "fit with --allow-overlap to add them up"
 """Later commands have the option from the result."""
 _SLOT_S = 300
+_FEW_KINDS = 2 * WINDOW // GROUP
+"""Of entries, apart from their times: so few that each can fill a group."""
+_SHIFTS = 12
+"""Reports every 55 s fall on the minutes alike after so many."""
 _ODD = np.uint64(0x9E3779B97F4A7C15)
 _SIEVE_BITS = 18
 _TRUTHS = ("false", "true", "f", "t")
@@ -73,8 +80,9 @@ def landmarks(
     }
     firsts = [slice(start, min(stop, start + 2 * WINDOW)) for start, stop in spans.values()]
     others = other_columns.cells_of(batch.others, firsts)
+    with_dates = other_columns.with_dates(batch.others)
     for as_text in (True, False)[: 1 + has_integers] if len(batch.values) else ():
-        all_keys = _keys(batch, schema, as_text)
+        all_keys, all_kinds = _keys(batch, schema, as_text), _keys(batch, schema, as_text, timeless=True)
         for (file, (start, stop)), own, cells in zip(spans.items(), firsts, others, strict=True):
             keys, counts = all_keys[own], batch.values[own] != 0
             ends = (slice(WINDOW), slice(-WINDOW, None)) if len(keys) >= WINDOW else ()
@@ -96,8 +104,24 @@ def landmarks(
                 folders = {name.lower() for name, _ in file.partitions if not is_timed}
                 telling = tuple(each for each in cells if dated is None or each[0] in folders)
                 wanted = tuple(sorted(windows)), groups
-                found.append(Landmark(*home, as_text, is_timed, *wanted, telling, lower, slot_cells))
+                mark = Landmark(*home, as_text, is_timed, *wanted, telling, lower, slot_cells)
+                if dated is not None and len(np.unique(kinds := all_kinds[own][counts])) <= _FEW_KINDS:
+                    source_cells = other_columns.in_any_form(cells, with_dates)
+                    is_steady = _is_steady(kinds, dated[own][counts] // 60)
+                    mark = replace(mark, is_steady=is_steady, source_cells=source_cells)
+                found.append(mark)
     return tuple(found)
+
+
+def _is_steady(kinds: np.ndarray, minutes: np.ndarray) -> bool:
+    """Whether half of the entries recur, just as often, a fixed time later. Of random arrivals 28% do."""
+    minutes = (minutes - minutes.min()).astype(np.uint64)
+    entries, repeats = np.unique(kinds + minutes * _ODD, return_counts=True)
+    entries += repeats.astype(np.uint64)
+    entries.sort()
+    later = entries + np.unique(minutes)[1 : 1 + _SHIFTS, None] * _ODD
+    recur = entries.take(entries.searchsorted(later), mode="clip") == later
+    return bool((recur.mean(axis=1) >= 0.5).any())
 
 
 def _groups(keys: np.ndarray) -> bytes:
@@ -118,7 +142,11 @@ def chosen(schemas: Sequence[Schema], merged: Schema) -> tuple[Landmark, ...]:
         mode.kind != kinds[mode.name.lower()] for schema in schemas for mode in schema.modes
     )
     suited = sorted((mark for mark in own if mark.as_text == as_text), key=lambda mark: mark.fingerprint)
-    return tuple(suited[:MOST_LANDMARKS])
+    has_logs = any(mark.is_steady for mark in suited)
+    return tuple(
+        replace(mark, other_cells=mark.other_cells + mark.source_cells * has_logs, source_cells=())
+        for mark in suited[:MOST_LANDMARKS]
+    )
 
 
 def search(
@@ -137,8 +165,17 @@ def search(
     keys, ends = _keys(batch, schema, schema.landmarks[0].as_text), np.cumsum(rows)
     windows, groups, firsts = _wanted(schema.landmarks)
 
+    run = other_columns.Run(batch.others, rows)
+
     def file_at(row: int) -> InputFile:
         return files[int(ends.searchsorted(row, "right"))]
+
+    def may_repeat(row: int, mark: Landmark) -> bool:
+        at = int(ends.searchsorted(row, "right"))
+        return at in run.not_ruled_out(mark.other_cells) and _may_repeat(files[at], mark)
+
+    def is_sought(mark: Landmark) -> bool:
+        return any(_may_repeat(files[at], mark) for at in run.not_ruled_out(mark.other_cells))
 
     def stands(mark: Landmark) -> bool:
         return not (unfitted and unfitted.rules_out(mark.other_cells))
@@ -147,28 +184,26 @@ def search(
     np.cumsum(keys, out=sums[1:])
     for window, found in windows.rows_with(sums[WINDOW:] - sums[:-WINDOW]).items():
         for mark in windows.owners[window]:
-            first = next((row for row in found if _may_repeat(file_at(row), mark)), None)
+            first = next((row for row in found if may_repeat(row, mark)), None)
             if first is not None and stands(mark):
                 return Overlap(first, mark)
     met = groups.rows_with(_short(keys)) if groups.owners else {}
     for mark in dict.fromkeys(mark for key in met for mark in groups.owners[key]):
         for group in np.frombuffer(mark.groups, "<u4").reshape(-1, GROUP).tolist():
-            if all(key in met for key in group) and any(_may_repeat(file, mark) for file in files):
-                places = [[row for row in met[key] if _may_repeat(file_at(row), mark)] for key in group]
+            if all(key in met for key in group) and is_sought(mark):
+                places = [[row for row in met[key] if may_repeat(row, mark)] for key in group]
                 if (
                     all(places)
                     and _is_no_chance(places, file_at(places[0][0]), mark, unfitted)
                     and stands(mark)
                 ):
                     return Overlap(places[0][0], mark)
-    return batch.with_sightings(
-        sightings.packed(
-            (number, _file_number(file_at(row)), entry, int(sums[-1]) + row)
-            for row in itertools.chain(*met.values())
-            for number, entry in firsts.get(int(keys[row]), ())
-            if _may_repeat(file_at(row), schema.landmarks[number])
-        )
-    )
+    seen = []
+    for row in itertools.chain(*met.values()):
+        for number, entry in firsts.get(int(keys[row]), ()):
+            if may_repeat(row, mark := schema.landmarks[number]) and stands(mark):
+                seen.append((number, _file_number(file_at(row)), entry, int(sums[-1]) + row))
+    return batch.with_sightings(sightings.packed(seen))
 
 
 def refuse_scattered(schema: Schema, met: bytes) -> None:
@@ -252,13 +287,15 @@ def _short(keys: np.ndarray) -> np.ndarray:
     return upper
 
 
-def _keys(batch: Batch, schema: Schema, as_text: bool) -> np.ndarray:
+def _keys(batch: Batch, schema: Schema, as_text: bool, *, timeless: bool = False) -> np.ndarray:
     """A hash of each entry. Times count to the minute, since one week has the same hours as the next."""
     keys = np.zeros(len(batch.values), np.uint64)
     # A reader may ask for a mode again, further on, with another part of its times.
     columns = {mode.name: own for mode, own in reversed(list(zip(schema.modes, batch.labels, strict=True)))}
     for name in sorted(columns, key=str.lower):
         seconds = batch.seconds.get(name)
+        if timeless and seconds is not None:
+            continue
         numbers = _numbers(columns[name], as_text) if seconds is None else seconds // 60
         np.add(keys, numbers, out=keys, dtype=np.uint64, casting="unsafe")
         keys *= _ODD

@@ -6,7 +6,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input import openings, overlaps, small_files
+from elastic_cp.tensor.input import openings, other_columns, overlaps, small_files
 from elastic_cp.tensor.input.columns.agreement import merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.columns.rows import FirstBad, batches
@@ -117,8 +117,10 @@ def read_joined(
 ) -> Joined | None:
     """The rows of a run of small files, or None if each must be read by itself."""
     try:
-        table, lines = small_files.joined(files, options)
-        found = list(batches(_with_partitions(table, files[0], options), 0, schema, options, first_bad))
+        joined, lines = small_files.joined(files, options)
+        table = _with_partitions(joined, files[0], options)
+        also = other_columns.names_for_a_run(table, schema)
+        found = list(batches(table, 0, schema, options, first_bad, also=also))
     except InputError:
         return None
     kept = small_files.rows_by_file(found, lines)
