@@ -25,9 +25,12 @@ backup disk stalled `taps-*.parquet` beside it. Now, if a machine has an empty m
 **It also looked only after the listing.** Independent testing of the core under faults (model-run) mounted a rebooted machine's second disk while the first was being listed. By the time of the check nothing was missing,
 and the job converged on three quarters of its rows. That moment is no coincidence: a job lists as soon as the node joins, which is when late mounts land. A disk now counts as missing if it was so before or after the listing.
 
+**And the node hid the missing disk itself.** With one data disk a machine, `--data-dir` lies beside the input. Started without that disk, `node` wrote its lock and log into the bare mount point, which was then no longer empty. The same tester
+saw a job converge on two thirds of its rows, although `fstab` named the disk. The machine's own `lock`, `etcd/` and `nodes/` are now passed over. Since that folder cannot be removed, the advice is now to put any file in it.
+
 **What no fix covers.** A disk that the node has never seen and `fstab` does not name, as after wiping the node's folder; and a mount point that holds files of its own, which is what moving the data there also leaves.
 A local cluster does not look, since its user sees the same folder.
 
 **Tests.** `tests/cluster/test_mount_points.py`, and `a_disk_that_is_not_mounted_is_waited_for...` in `tests/simulation/test_census.py`.
 
-**Cost.** A disk that is taken out for good stalls jobs on a folder above it until its empty mount point is removed.
+**Cost.** A disk that is taken out for good stalls jobs on a folder above it until its mount point is removed or holds a file.

@@ -51,6 +51,18 @@ def test_a_disk_that_was_never_seen_is_known_from_fstab(data, options, is_missed
     assert bool(node(data).unmounted([str(data)])) == is_missed
 
 
+@pytest.mark.parametrize("data_dir", ["a disk", "a disk/elastic-cp"])
+def test_the_machines_own_files_do_not_hide_a_missing_disk(data, data_dir):
+    (data.parent / "fstab").write_text(f"UUID=1 {data}{DISK[0]} xfs nofail 0 2\n")
+    for name in ("lock", "etcd/standing.json", "nodes/0/node.log", "nodes/1/node.log"):
+        (file := data / data_dir / name).parent.mkdir(parents=True, exist_ok=True)
+        file.touch()
+    points = MountPoints.of_node(data / data_dir / "nodes" / "0", [str(data)])
+    assert points.unmounted([str(data)]) == [str(data / "a disk")]
+    (data / "a disk" / "no-disk").touch()
+    assert not points.unmounted([str(data)])
+
+
 def test_a_folder_that_is_used_or_removed_stands_for_no_disk(data):
     mount(data, DISK)
     points, file = node(data), data / "a disk" / "week" / "monday.csv"

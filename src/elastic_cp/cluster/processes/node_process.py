@@ -97,6 +97,6 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         return host
     return dataclasses.replace(
         host,
-        unmounted=MountPoints(Path(me.data_dir), config.data_folders or ()).unmounted,
+        unmounted=MountPoints.of_node(Path(me.data_dir), config.data_folders or ()).unmounted,
         disks=lambda: _disks(config),
     )

@@ -1,14 +1,14 @@
 """Tells a disk that is not mounted from a folder without input.
 
 A mount point is known from `/etc/fstab`, or since this node has seen something mounted there. One that is now
-a plain folder with no file in it may stand for any input. Removing that folder ends the doubt.
+a plain folder with no file in it, but for those that this machine's nodes have made, may stand for any input.
 """
 
 import codecs
 import contextlib
 import os
 import threading
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from elastic_cp.cluster.storage import files
@@ -19,13 +19,20 @@ FSTAB = Path("/etc/fstab")
 
 
 class MountPoints:
-    def __init__(self, node_folder: Path, data_folders: Sequence[str]) -> None:
-        """It touches no mount, since one may hang."""
+    def __init__(self, node_folder: Path, data_folders: Sequence[str], own: Collection[str] = ()) -> None:
+        """It touches no mount, since one may hang. What lies at the real paths `own` shows no disk."""
+        self._own = own
         self._path, self._writing = node_folder / "mount-points", threading.Lock()
         self._data_folders = [folder for folder in data_folders if folder.startswith("/")]
         self._saved = set(map(os.fsdecode, _content(self._path).split(b"\0"))) - {""}
         self._seen = set(self._saved)
         self._note(whereabouts.mounts(), self._data_folders)
+
+    @classmethod
+    def of_node(cls, node_folder: Path, data_folders: Sequence[str]) -> "MountPoints":
+        data_dir = node_folder.parent.parent
+        own = [os.path.realpath(data_dir / name) for name in ("lock", "etcd", "nodes")]
+        return cls(node_folder, data_folders, own)
 
     def unmounted(self, roots: Sequence[str]) -> list[str]:
         """The mount points that lack their disks. Those of `roots` are known from now on. May block."""
@@ -36,9 +43,16 @@ class MountPoints:
         def is_hollow(point: str) -> bool:
             """Within a network mount, others come and go as they are used."""
             on_own_disk = bool(mounts[max(each for each in mounts if is_within(point, each))])
-            return on_own_disk and os.path.isdir(point) and not any(names for _, _, names in os.walk(point))
+            return on_own_disk and os.path.isdir(point) and not self._holds_a_file(point)
 
         return list(filter(is_hollow, sorted(known - mounts.keys())))
+
+    def _holds_a_file(self, point: str) -> bool:
+        for folder, below, names in os.walk(point):
+            below[:] = [name for name in below if os.path.join(folder, name) not in self._own]
+            if any(os.path.join(folder, name) not in self._own for name in names):
+                return True
+        return False
 
     def _note(self, mounts: dict[str, str], folders: Sequence[str]) -> set[str]:
         with self._writing:

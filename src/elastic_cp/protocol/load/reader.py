@@ -99,7 +99,7 @@ class Reader:
         points = sorted({*missed, *self._host.unmounted(list(roots.values()))}) if roots else []
         for pattern in roots if points else ():
             if found := reach.leads_into(pattern, points, self._host.data_folders):
-                text = "its disk is not mounted (if that is gone for good, remove the empty folder)"
+                text = "its disk is not mounted (if that is gone for good, put any file in its mount point)"
                 trouble = self._trouble(access.Unreadable(found[0], text, is_fault=True), ())
                 return replace(trouble, path=found[1].encode(errors="backslashreplace").decode())
         return None
