@@ -1,6 +1,6 @@
 # One wrong bit in one member's database gave wrong answers, and then split the ledger
 
-Status: open in part. Cases: a later find, in three forms.
+Status: fixed. Cases: a later find, in three forms.
 
 Found by independent testing of the operator's tools (model-run). A third of the clients were told that a job did not exist. Once a swap had failed on that member alone, its revisions differed for good.
 
@@ -33,11 +33,29 @@ A read goes through the log at one member, and is repeated as a plain read at a 
 **Its first form passed by chance in CI.** It damaged the file as soon as a one-byte value was in it, and then read through the log. We first blamed an early comparison. But with the comparisons paused, a plain read showed the damage while a read through the log gave the right answer, five times of five; and without a later write the damage did not show for 60 s. So etcd keeps copies in memory, and which one answers depends on the timing of its commits. Probably bbolt copies a table of under a quarter of a page into each write transaction. The test now pauses the comparisons, uses a value of 3 KB, stores a later write first, and waits until the member itself shows the damage. Without the fix it failed in 30 runs of 30.
 
 **Cost.** Each read and each swap takes one more request, which writes nothing; a swap's value comes back once. A client must reach two members, where one was enough. With one of three hosts down and a second damaged, the damaged keys are unavailable.
-On slow disks the second request is dear, probably because it waits for members that are in an fsync. An independent tester (model-run) timed one small job on a busy machine, once each, against b34adea:
-with 0.4, 0.8 and 1.4 s added to every fsync it took 41, 109 and 185 s, where it had taken 32, 47 and 74 s. Other changes since that release may share in this.
-At 1.4 s `status` also fails, where it had answered in 11 s, and in a second run on a busier machine the job had not ended after 220 s. A witness that reads without asking its leader would be safe for swaps, whose revision is fixed.
-For reads it must first be known to have applied the first member's entry, which takes two more requests. Neither was built.
 
 **What no comparison covers.** A lone ledger host has nobody to agree with. There only the values' own checksums apply.
 
-**Open.** The failing `status` on such disks. It has no test, since it shows only by the clock.
+## The second answer doubled the time of jobs on slow disks
+
+Found by independent testing (model-run). With 1.4 s added to every fsync, `status` failed too.
+
+**Cause.** A plain read asks the leader, whose loop is in an fsync, and then waits for all that was committed meanwhile. It took longer than the write that it checked.
+
+**Fix.** A member's own copy needs no leader (`own_copies.py`). A write is checked there at its revision. A read is checked there once the member has applied as many entries as the first had; revisions would not do, since a member that has missed a write counts too few.
+Either counts only if it agrees, and the plain read decides all else. A read that ends within 0.2 s takes no shortcut, so sound disks get as many requests as before.
+
+Seconds for `submit` and `wait` of one small job, with the delay injected by strace, on a busy machine. Each figure is one run.
+
+| | 0.8 s an fsync | 1.4 s |
+|---|---|---|
+| b34adea | 47, 50 | 95, 93 |
+| Before | 88 | 246, and one `status` of three failed |
+| Writes by own copy; the plain read sent along with the first | 73 | 140 |
+| Both by own copy, but a key that was written meanwhile waits for the plain read | 58 | `submit` failed |
+| Both by own copy. **Built** | 59 | 110 |
+
+Sending the plain read early failed since both requests were often answered by the same member. What is left is the wait for the second member to apply the entry.
+At 1.4 s an fsync outlasts etcd's election timeout, so leaders change, and a command can still use up its 30 s.
+
+**Test.** `tests/cluster/test_slow_witnesses.py`, with stand-ins on which a read that needs the leader never ends. Three of its five fail without the fix; the other two guard against a wrong witness.

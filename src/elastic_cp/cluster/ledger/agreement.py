@@ -3,17 +3,27 @@
 etcd's database has no checksums, and each member decides by its own whether a swap succeeds. So a damaged
 member can hold whole values that are stale, or that no other member took. Of two that agree, one is sound.
 
-Only the first answer comes through the log. The second is a plain read, which writes nothing.
+Only the first answer comes through the log. The second is a plain read, which writes nothing, but
+queues behind the leader's disk. So a *shortcut* runs beside it, to a member's own copy. That ends only if
+the copy agrees, and leaves every other outcome to the plain read.
 """
 
+import asyncio
 import base64
 import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any, Self
 
+from elastic_cp.cluster.ledger import own_copies
 from elastic_cp.cluster.ledger.gateway import Answer, AnswerTooLarge, Gateway
+from elastic_cp.protocol.core import tasks
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
+
+QUICK_READ_S = 0.2
+"""A read that ends within this takes no shortcut, which costs several requests."""
+QUICK_CHECK_S = 0.4
+"""The shortcut that checks a write costs one, so it goes first, and has this long by itself."""
 
 
 class Disagreement(LedgerUnavailable):
@@ -54,8 +64,13 @@ class Agreement:
         request = {"success": [{"request_range": keys}], "failure": [never_run]}
 
         async def attempt() -> Page:
+            slow_at = tasks.now() + QUICK_READ_S
             first = await self._gateway.ask("kv/txn", request)
-            return await self._settled(first, Page.in_transaction(first), lambda: self._present(first, keys))
+            return await self._settled(
+                first,
+                Page.in_transaction(first),
+                lambda: tasks.first(self._present(first, keys), self._shortcut_now(first, keys, slow_at)),
+            )
 
         try:
             return await attempt()
@@ -66,9 +81,12 @@ class Agreement:
         """Returns if the keys were as `page` has them at the answer's revision."""
 
         async def agreed() -> Page | None:
+            await asyncio.sleep(QUICK_CHECK_S)
             return page if await self._had(answer, keys, page) else None
 
-        await self._settled(answer, page, agreed)
+        await self._settled(
+            answer, page, lambda: tasks.first(agreed(), self._shortcut_then(answer, keys, page))
+        )
 
     async def _settled(self, first: Answer, page: Page, agreed: Callable[[], Awaitable[Page | None]]) -> Page:
         if len(self._gateway) == 1 or (self._may_be_one_voter and await self._votes_alone(first)):
@@ -107,6 +125,20 @@ class Agreement:
             if Page.of(other.body) == page:
                 return True
         return False
+
+    async def _shortcut_now(self, first: Answer, keys: dict[str, Any], start_at: float) -> Page:
+        """By the rules of `_present`."""
+        await asyncio.sleep(start_at - tasks.now())
+        second = await own_copies.caught_up_with(first, self._gateway, keys)
+        if (page := Page.of(second.body)) == Page.in_transaction(first):
+            return page
+        if second.revision >= first.revision:
+            return await self._shortcut_then(second, keys, page)
+        return await asyncio.Future[Page]()
+
+    async def _shortcut_then(self, answer: Answer, keys: dict[str, Any], page: Page) -> Page:
+        other = await own_copies.at_revision_of(answer, self._gateway, keys)
+        return page if Page.of(other.body) == page else await asyncio.Future[Page]()
 
     async def _votes_alone(self, answer: Answer) -> bool:
         members = (await self._gateway.ask_another("cluster/member/list", {}, ())).body["members"]

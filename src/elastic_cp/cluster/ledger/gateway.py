@@ -108,11 +108,17 @@ class Gateway:
 
     async def post_patiently(self, path: str, request: dict[str, Any]) -> Any:
         """One attempt. After a failure, the next goes to another member."""
-        address = self._addresses[member := self._preferred]
+        try:
+            return await self.post_to(member := self._preferred, path, request)
+        except LedgerUnavailable:
+            self.pass_over(member)
+            raise
+
+    async def post_to(self, member: int, path: str, request: dict[str, Any]) -> Any:
+        address = self._addresses[member]
         try:
             return await self._post_once(address, path, msgspec.json.encode(request))
         except _FAILURES as error:
-            self.pass_over(member)
             raise LedgerUnavailable(f"the ledger is unavailable ({address}: {_cause(error)})") from None
 
     async def close(self) -> None:
