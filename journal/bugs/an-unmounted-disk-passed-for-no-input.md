@@ -28,6 +28,9 @@ and the job converged on three quarters of its rows. That moment is no coinciden
 **And the node hid the missing disk itself.** With one data disk a machine, `--data-dir` lies beside the input. Started without that disk, `node` wrote its lock and log into the bare mount point, which was then no longer empty. The same tester
 saw a job converge on two thirds of its rows, although `fstab` named the disk. The machine's own `lock`, `etcd/` and `nodes/` are now passed over. Since that folder cannot be removed, the advice is now to put any file in it.
 
+**A link into the missing disk failed the job.** The same tester made the data folder a link to a disk that came 15 s late. The broken link was reported as bad input before anyone asked about mounts. A path that cannot be
+read and leads under a missing disk is now that disk's fault, so the job waits.
+
 **What no fix covers.** A disk that the node has never seen and `fstab` does not name, as after wiping the node's folder; and a mount point that holds files of its own, which is what moving the data there also leaves.
 A local cluster does not look, since its user sees the same folder.
 

@@ -28,6 +28,13 @@ def node(data):
     return MountPoints(data.parent, [str(data)])
 
 
+def reader_of(data):
+    host = SimpleNamespace(
+        data_folders=[str(data)], unmounted=node(data).unmounted, disks=tuple, me=SimpleNamespace(machine="m")
+    )
+    return Reader(host, None)
+
+
 DISK = (r"/a\040disk", "xfs")
 
 
@@ -79,17 +86,26 @@ def test_a_folder_that_is_used_or_removed_stands_for_no_disk(data):
 def test_a_disk_that_comes_or_goes_during_a_listing_is_missed(data, arrives):
     (other := data / "other.csv").write_text("card,station\n1,2\n")
     mount(data, DISK)
-    host = SimpleNamespace(
-        data_folders=[str(data)], unmounted=node(data).unmounted, disks=tuple, me=SimpleNamespace(machine="m")
-    )
+    reader = reader_of(data)
     mount(data, *[DISK] * (not arrives))
 
     def on_step(path):
         if path == str(other):
             mount(data, *[DISK] * arrives)
 
-    listing = Reader(host, None)._listing(ListInputs((str(data),)), on_step)
+    listing = reader._listing(ListInputs((str(data),)), on_step)
     assert listing.unmounted.path == str(data / "a disk")
+
+
+@pytest.mark.parametrize("pattern", ["taps", "taps/week", "taps/*.csv", "taps/monday.csv", ""])
+@pytest.mark.parametrize(("target", "is_fault"), [("a disk/taps", True), ("nowhere", False)])
+def test_a_link_into_a_missing_disk_is_a_fault_and_no_bad_input(data, pattern, target, is_fault):
+    (data / "taps").symlink_to(data / target)
+    mount(data, DISK)
+    reader = reader_of(data)
+    mount(data)
+    listing = reader._listing(ListInputs((str(data / pattern),)), lambda _: None)
+    assert listing.trouble.is_fault == is_fault
 
 
 def test_a_mount_that_comes_on_demand_is_not_missed(data):

@@ -25,6 +25,8 @@ from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.cluster.storage import disk
 from elastic_cp.cluster.storage.mount_points import MountPoints
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
+from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.load import late_mounts
 from elastic_cp.tensor.input import whereabouts
 
 SWITCH_INTERVAL_S = 0.0005
@@ -67,11 +69,14 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
 
     async def main() -> None:
         async with connect(config) as (network, ledger):
-            node = make_node(make_host(config, plan, me, network, ledger))
+            node = make_node(host := make_host(config, plan, me, network, ledger))
             async with serve(listener, node.handle, config.key, config.server_tls):
                 log.info("%s (incarnation %s) listens on %s", me.id, me.incarnation, me.address)
                 on_ready()
-                await node.run()
+                if config.is_local or Path(me.data_dir).name != "0":
+                    await node.run()
+                else:
+                    await first(node.run(), late_mounts.keep_noting(host, whereabouts.mounts))
 
     uvloop.run(main())
 

@@ -10,7 +10,7 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.jobs.messages import NodeStatus
-from elastic_cp.protocol.load import census
+from elastic_cp.protocol.load import census, late_mounts
 from elastic_cp.protocol.load.messages import Listing, ListInputs, Trouble
 from elastic_cp.protocol.load.object_listing import ListShare
 from elastic_cp.protocol.nodes.roll_call import RollCall
@@ -48,7 +48,8 @@ async def take_census(
     await every(map(hear, asked))
     # A new leader may not have heard of every machine yet.
     known = [*(node.member for node in nodes), *(await control.registry.roster()).members.values()]
-    return census.take(request.patterns, dict(sorted(answers.items())), known)
+    seen = await late_mounts.as_last_seen(control.registry, known, answers)
+    return census.take(request.patterns, dict(sorted(answers.items())), seen)
 
 
 async def sees_objects(control: Control, url: str) -> bool | None:

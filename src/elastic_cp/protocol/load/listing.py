@@ -11,7 +11,7 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, Stall, Superseded, View, some
-from elastic_cp.protocol.load import census, hung_reads
+from elastic_cp.protocol.load import census, hung_reads, late_mounts
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.object_listing import list_in_shares
 from elastic_cp.tensor.input import files, reading, search
@@ -187,7 +187,9 @@ async def _list(view: View) -> list[Source]:
     one_disk = placement.share_a_host(known) and len(view.workers) == len(known) and not view.hung
     if (one_disk or all(map(objects.is_url, view.spec.inputs))) and (found := await list_in_shares(view)):
         return list(map(Source, found))
-    found_by = census.take(view.spec.inputs, await _ask_each_machine(view), known)
+    answers = await _ask_each_machine(view)
+    seen = await late_mounts.as_last_seen(view.cluster.registry, known, answers)
+    found_by = census.take(view.spec.inputs, answers, seen)
     if (sources := found_by.whole()) is None:
         raise Hindrance(f"waiting for {some(found_by.unknown)}, which may hold input files{found_by.why()}")
     passed_over = {name: each for name, each in found_by.troubles.items() if name not in view.hung}

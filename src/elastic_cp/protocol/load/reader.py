@@ -80,8 +80,8 @@ class Reader:
             if not request.only_allowed or access.is_allowed(root, allowed):
                 roots[pattern] = root
         outside = tuple(pattern for pattern in request.patterns if pattern not in roots)
+        missed = self._host.unmounted([])
         try:
-            missed = self._host.unmounted([])
             found = files.list_files(tuple(roots), allowed, step)
             paths = [file.path for file in found]
             folders = [root for root in roots.values() if os.path.isdir(root)]
@@ -92,6 +92,10 @@ class Reader:
         except InputError as error:
             if not (cause := access.unreadable_behind(error, latest)):
                 raise
+            if not cause.is_fault:
+                real = os.path.realpath(cause.path)
+                for point in filter(partial(access.is_within, real), [*missed, *self._host.unmounted([])]):
+                    return m.Listing(trouble=self._not_mounted(point, cause.path), outside=outside)
             return m.Listing(trouble=self._trouble(cause, roots.values()), outside=outside)
 
     def _unmounted(self, roots: Mapping[str, str], missed: Sequence[str]) -> m.Trouble | None:
@@ -99,10 +103,13 @@ class Reader:
         points = sorted({*missed, *self._host.unmounted(list(roots.values()))}) if roots else []
         for pattern in roots if points else ():
             if found := reach.leads_into(pattern, points, self._host.data_folders):
-                text = "its disk is not mounted (if that is gone for good, put any file in its mount point)"
-                trouble = self._trouble(access.Unreadable(found[0], text, is_fault=True), ())
-                return replace(trouble, path=found[1].encode(errors="backslashreplace").decode())
+                return self._not_mounted(*found)
         return None
+
+    def _not_mounted(self, point: str, reached_as: str) -> m.Trouble:
+        text = "its disk is not mounted (if that is gone for good, put any file in its mount point)"
+        trouble = self._trouble(access.Unreadable(point, text, is_fault=True), ())
+        return replace(trouble, path=reached_as.encode(errors="backslashreplace").decode())
 
     def _trouble(self, cause: access.Unreadable, roots: Iterable[str]) -> m.Trouble:
         def plain(text: str) -> str:
