@@ -128,7 +128,67 @@ def test_a_periods_hours_are_shown_as_timestamps_too(tmp_path, mode):
     assert result_with(tmp_path, {mode: hours} | STOPS).hidden_modes() == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="labels that cannot be read are not judged")
 def test_so_are_scattered_dates_in_a_spelling_that_needs_a_format(tmp_path):
     labels = [f"{day.year}年{day.month}月{day.day}日" for day in SCATTERED]
     assert "hire_date" in result_with(tmp_path, {"hire_date": labels} | STOPS).hidden_modes()
+
+
+def with_format(folder, labels, time_format):
+    options = {"rank": 2, "loss": "poisson", "method": "elastic", "time_format": time_format}
+    return result_with(folder, labels | STOPS, options=options)
+
+
+EPOCH = datetime.date(1970, 1, 1)
+FORMATS = [
+    (None, lambda day: f"{day.year}年{day.month}月{day.day}日"),
+    (None, lambda day: f"{day.day}. {day.month}. {day.year}"),
+    (None, lambda day: f"{day:%d%b%Y}:00:00:00".upper()),
+    ("%d%m%Y", lambda day: f"{day:%d%m%Y}"),
+    ("%d%m%Y", lambda day: int(f"{day:%d%m%Y}")),
+    ("%y%m%d%H%M", lambda day: f"{day:%y%m%d}0000"),
+    ("%Y-%j", lambda day: f"{day:%Y-%j}"),
+    ("%Y-%j", lambda day: f"{day:%d/%m/%Y}"),
+    ("excel", lambda day: (day - EPOCH).days + 25569),
+    ("excel", lambda day: (day - EPOCH).days + 25569.0),
+    ("unix-ms", lambda day: (day - EPOCH).days * 86_400_000),
+]
+
+
+@pytest.mark.parametrize(("time_format", "written"), FORMATS)
+@pytest.mark.parametrize("are_peoples", [True, False])
+def test_dates_are_read_with_any_marks_and_by_the_jobs_format(tmp_path, time_format, written, are_peoples):
+    labels = list(map(written, SCATTERED if are_peoples else dates(range(60))))
+    assert bool(with_format(tmp_path, {"hire_date": labels}, time_format).hidden_modes()) == are_peoples
+
+
+def test_dates_that_cannot_be_read_are_kept_back(tmp_path):
+    labels = [f"{day} de {month} de 1984" for day, month in ((3, "enero"), (9, "mayo"), (30, "julio"))]
+    assert "hire_date" in result_with(tmp_path, {"hire_date": labels} | STOPS).hidden_modes()
+
+
+@pytest.mark.parametrize("time_format", [None, "excel", "unix", "%d%m%Y", "%H%M"])
+def test_times_that_are_no_dates_are_shown_under_any_format(tmp_path, time_format):
+    labels = {
+        "peak_period": [1, 2, 5, 9],
+        "week": [f"Week {number} 2024" for number in range(1, 53)],
+        "month": ["Jan 2024", "2024-02", "März 2024"],
+        "quarter": ["1st quarter 2024", "2nd quarter 2024", "3rd quarter 2024"],
+        "season": ["1. Quartal 2024", "2. Quartal 2024", "3. Quartal 2024"],
+        "fiscal_week": [f"{day} to {day + datetime.timedelta(6)}" for day in dates(range(0, 70, 7))],
+        "band_time": [f"{hour:02d}:10-{hour + 1:02d}:10" for hour in range(24)],
+        "tap_time": [f"{hour:02d}:{hour:02d}:05" for hour in range(24)],
+        "minute": list(range(0, 10080, 15)),
+    }
+    for mode, own in labels.items():
+        assert with_format(tmp_path / mode, {mode: own}, time_format).hidden_modes() == {}
+
+
+@pytest.mark.parametrize(
+    ("form", "is_shown"),
+    [
+        *((form, True) for form in ("Cardiff Bay stand {}", "Holborn platform B{}", "Ticket gate {}")),
+        *((form, False) for form in ("card {} gate 3", "stop 3 rider {}", "smartcard {}")),
+    ],
+)
+def test_a_places_number_is_no_persons(tmp_path, form, is_shown):
+    assert (result_with(tmp_path, {"stop": numbered(form, 30)} | STOPS).hidden_modes() == {}) == is_shown

@@ -42,6 +42,8 @@ _KEY = r"(?i)[0-9a-f]{16}|[0-9a-f]{8}-[0-9a-f]{4}-|^[a-z0-9+/_-]{20,}=+$"
 """Hashes, UUIDs and base64."""
 _LONG_NUMBER = r"^\D{0,4}(\d[ -]?){10,}$"
 """As of a card or a telephone."""
+_NUMBERED_PLACE = r"(?i)\b(stand|stance|bay|berth|quay|track|platform|stop|gate|dock|pier) [a-z]?\d{1,3}\b"
+"""The number in `Cardiff Bay stand 7` or `Ticket gate 12` is the place's, whatever the other words are."""
 
 
 def subject(mode: str) -> str:
@@ -65,14 +67,14 @@ def why_hidden(result: ResultFolder, mode: str) -> str | None:
         return "they may stand for people"
     if part not in (None, "date"):  # The hours of `card_tap_time` name nobody.
         return None
-    earlier = result.previous_factor(mode)
+    earlier, time_format = result.previous_factor(mode), result.summary.options.get("time_format")
     for labels in (result.labels(mode), *([earlier[LABEL].combine_chunks()] if earlier else [])):
         if is_text(labels.type) and pc.any(pc.match_substring_regex(labels, _CONTACT)).as_py():
             return "some look like people's addresses"
         if (days := days_of(labels)) is not None or part:
             if days is None or result.summary.may_be_peoples_dates(mode, days.tolist()):
                 return "they may be people's dates"
-        elif is_among(mode, TIMES) and spell_peoples_dates(mode, labels):
+        elif is_among(mode, TIMES) and spell_peoples_dates(mode, labels, time_format):
             return "they may be people's dates"
         elif _look_like_ids(mode, labels):
             return "they may stand for people"
@@ -89,6 +91,8 @@ def _look_like_ids(mode: str, labels: pa.Array) -> bool:
     pattern = _KEY if is_among(mode, TIMES) else f"{_KEY}|{_LONG_NUMBER}"
     if 2 * len(texts.filter(pc.match_substring_regex(texts, pattern))) > len(texts):
         return True
+    if not is_among(mode, KINDS):
+        texts = pc.replace_substring_regex(texts, _NUMBERED_PLACE, " ")
     stems = pc.replace_substring_regex(texts.filter(pc.match_substring_regex(texts, r"\d")), r"\d+", "")
     return any(
         each["counts"] > MOST_NUMBERED_KINDS and (is_among(mode, KINDS) or speaks_of_people(each["values"]))
