@@ -7,7 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from elastic_cp import Result, assign, fit
+from elastic_cp import InputError, Result, anomalies, assign, fit
 from tests.cli.travellers import BY_HOUR, MONDAY, later, taps, text_of, what_changed
 from tests.client.handmade import write_result
 
@@ -147,21 +147,22 @@ def test_cards_are_assigned_by_the_weekdays_of_new_dates_and_lose_no_count(clust
     assert cards[["c0", "c1"]].to_numpy() == pytest.approx(42 * np.eye(2), abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new pattern has no column in `changes`")
 def test_a_new_patterns_taps_are_not_credited_to_an_earlier_one(cluster):
-    """The counts add up to the input's, so it fails whatever the fits are."""
+    """The nodes' counts add up to the input's, so some pattern has taken them, whatever the fits are."""
     rows = later(taps())
     nights = rows["time"].min().normalize() + pd.to_timedelta(np.arange(6000) % 7 * 24 + 2, "h")
     new = rows[:6000].assign(card=1000 + np.arange(6000) % 100, station="Stop 00", time=nights)
-    changes = warm(cluster, taps(), pd.concat([rows, new])).summary.changes
-    assert changes and all(each.after == pytest.approx(each.before, rel=0.05) for each in changes)
+    result = warm(cluster, taps(), pd.concat([rows, new]))
+    written = json.loads((result.path / "result.json").read_text())
+    told = [each for each in written["changes"] if each["after"] is not None]
+    assert len(told) < len(written["changes"]) and written["unexplained"] == pytest.approx(6000, rel=0.05)
+    assert all(each["after"] == pytest.approx(each["before"], rel=0.05) for each in told)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier patterns keep the earlier calendar")
 def test_another_calendar_moves_no_taps_between_the_earlier_patterns(cluster, tmp_path):
     """One pattern has Mondays and Tuesdays alike, and the other only Tuesdays. The earlier result is exact.
 
-    The input repeats its days, the Monday twice. The division's one optimum leaves the second one nothing.
+    The input repeats its days, the Monday twice. Under the earlier calendar the second would get nothing.
     """
     labels = {"card": [f"C{number}" for number in range(20)], "weekday": [0, 1]}
     factors = [np.full((20, 2), 1 / 20), np.array([[0.5, 0], [0.5, 1]])]
@@ -174,6 +175,7 @@ def test_another_calendar_moves_no_taps_between_the_earlier_patterns(cluster, tm
     result = fit(pd.DataFrame(rows, columns=["card", "time", "count"]), warm_start=earlier, cluster=cluster)
     first, second = result.summary.changes
     assert [first.after, second.after] == pytest.approx([6000, 2000], rel=0.05)
+    assert [first.expected, second.expected] == pytest.approx([6000, 2000])
 
 
 def test_the_calendar_is_allowed_for_where_the_dates_are_kept_back(cluster):
@@ -193,3 +195,20 @@ def test_missing_days_are_named_where_their_rows_are_far_from_zero(cluster, tmp_
     result = fit(rows, 2, cluster=cluster, **options)
     assert "nothing on Friday, Saturday, Sunday." in text_of(result)
     assert result.strip(tmp_path / "stripped", omit=["hour"]).summary.unused_labels == {}
+
+
+@pytest.mark.parametrize("mode", ["month", "month:date"])
+def test_the_starts_of_months_are_not_compared_by_weekday(cluster, mode):
+    """Each month has the same taps."""
+    rows = taps(scale=0.2).drop(columns="time")
+    halves = [
+        pd.concat([rows.assign(month=month.date()) for month in pd.date_range(first, periods=6, freq="MS")])
+        for first in ("2014-01-01", "2014-07-01")
+    ]
+    result = warm(cluster, *halves, ["card", "station", mode], 2)
+    assert all(each.after == pytest.approx(each.before, rel=0.02) for each in result.summary.changes)
+    assert "None of these changed" in (text := text_of(result)) and "Missing day" not in text
+    assert not re.search("calendar|Monday|fit none", what_changed(result))
+    assert not anomalies(result, halves[0], ["station"])
+    with pytest.raises(InputError, match="are new"):
+        anomalies(result, halves[0], ["station", mode.rpartition(":")[2]])

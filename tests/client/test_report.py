@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from elastic_cp import InputError, assign
+from elastic_cp import InputError, Result, assign
 from elastic_cp.client.pages import index
 from elastic_cp.client.results import factor
 from elastic_cp.client.results.comparison import with_similarities
@@ -106,12 +106,12 @@ def test_no_persons_label_is_shown_whatever_the_sizes(tmp_path, people, others):
 def warm_result(folder, labels, now, weights, old_labels, before, old_weights, has_counts=True, **changes):
     dates = [datetime.date(2025, 3, 3), datetime.date(2025, 3, 9)]
     origin = Origin("results/secret-1", "earlier", 1, old_weights, dates, has_counts, sum(old_weights))
-    result = write_result(folder, labels, now, weights, warm_start=origin, total=sum(weights), **changes)
+    write_result(folder, labels, now, weights, warm_start=origin, total=sum(weights), **changes)
     old = write_result(folder / "old", old_labels, before, old_weights)
     (folder / "previous").mkdir()
     for mode in list(labels)[1:]:
         pq.write_table(old.factor(mode), folder / f"previous/{mode}.parquet")
-    return result
+    return Result(folder)
 
 
 def what_changed(result, **options):

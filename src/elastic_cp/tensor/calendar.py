@@ -49,6 +49,15 @@ class Day(NamedTuple):
     """The sum of the sizes of their values, so that a table of counts weighs what its single events would."""
 
 
+class Rescaling(NamedTuple):
+    """How an earlier result's rows get a later period's calendar."""
+
+    mode: str
+    time: Time
+    ratios: tuple[float, ...]
+    """From Monday, the later number of dates over the earlier. It is 1 where either has none."""
+
+
 DayHours = tuple[tuple[int, Day], ...]
 """Days in order."""
 WeekdayHours = tuple[tuple[int, int], ...]
@@ -68,6 +77,12 @@ def days_of(labels: pa.Array) -> Array | None:
     with contextlib.suppress(ValueError):
         return np.array([(date.fromisoformat(each[1] if each else "") - EPOCH).days for each in dates])
     return None
+
+
+def are_months(days: Iterable[int]) -> bool:
+    """Whether they stand for months, by their first days or their last, so that weekdays mean nothing."""
+    own = np.unique(np.fromiter(days, np.int64)).astype("datetime64[D]")
+    return len(own) > 1 and any((each.astype("datetime64[M]") == each).all() for each in (own, own + 1))
 
 
 def named_weekdays(labels: pa.Array) -> Array | None:
@@ -206,6 +221,12 @@ def _weekday(day: int) -> int:
 def _ends_complete(days: DayHours) -> bool:
     (first, (opening, *_)), (last, (closing, *_)) = days[0], days[-1]
     return opening != closing and closing < 2 * (opening & -opening) and not (last - first) % DAYS_A_WEEK
+
+
+def rescaled(rows: Array, hours: Array, ratios: Array) -> Array:
+    """Columns of shares, with each weekday's rows times its ratio. `hours` are as `hours_of` gives them."""
+    scaled = rows * ratios[hours // HOURS_A_DAY % DAYS_A_WEEK, None]
+    return np.asarray(scaled / np.maximum(scaled.sum(axis=0), np.finfo(np.float32).tiny))
 
 
 def hours_of(labels: pa.Array, time: Time) -> Array | None:

@@ -11,7 +11,16 @@ import pyarrow.parquet as pq
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
-from elastic_cp.tensor.calendar import DAYS_A_WEEK, UNREAD_DATES, days_of, weekdays_of
+from elastic_cp.tensor.calendar import (
+    DAYS_A_WEEK,
+    UNREAD_DATES,
+    Rescaling,
+    are_months,
+    days_of,
+    hours_of,
+    rescaled,
+    weekdays_of,
+)
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.spellings import loosely
 
@@ -84,7 +93,7 @@ def earlier_rows(
             is_number = as_numpy(pc.ascii_is_decimal(labels.take(second).to_arrow()))
             positions[second[~is_number]] = loose[second[~is_number]]
         if (positions < 0).any() and (dates := _days_of_both(labels, known)):
-            means, weekdays = _weekday_means(known, dates[1]), weekdays_of(dates[0])
+            means, weekdays = _weekday_means(known, *dates), weekdays_of(dates[0])
             rows[:] = np.where(np.isin(weekdays, weekdays_of(dates[1]))[:, None], means[weekdays], np.nan)
         rows[positions >= 0] = known.rows[positions[positions >= 0]]
     return rows
@@ -98,7 +107,7 @@ def rows_of_like_days(earlier: EarlierRows, weights: Array, labels: Labels, marg
     """
     if (dates := _days_of_both(labels, earlier)) is None:
         return None
-    (days, old_days), means = dates, _weekday_means(earlier, dates[1])
+    (days, old_days), means = dates, _weekday_means(earlier, *dates)
 
     def laid(weeks: int) -> Array:
         rows = Labels(days - weeks * DAYS_A_WEEK).positions_in(Labels(old_days))
@@ -110,14 +119,23 @@ def rows_of_like_days(earlier: EarlierRows, weights: Array, labels: Labels, marg
     return max(map(laid, (between, 0)), key=lambda rows: np.sqrt(rows @ weights * margins).sum())
 
 
+def rescaled_rows(earlier: EarlierRows, labels: Labels, rescaling: Rescaling) -> Array | None:
+    """The earlier patterns under another calendar, for weekdays or the hours of the week."""
+    if (hours := hours_of(earlier.labels.to_arrow(), rescaling.time)) is None:
+        return None
+    rows = rescaled(earlier.rows, hours, np.array(rescaling.ratios))
+    return earlier_rows({"": EarlierRows(earlier.labels, rows)}, "", labels, rows.shape[1])
+
+
 def _days_of_both(labels: Labels, earlier: EarlierRows) -> tuple[Array, Array] | None:
     days = days_of(labels.to_arrow())
     old_days = None if days is None else days_of(earlier.labels.to_arrow())
     return None if days is None or old_days is None else (days, old_days)
 
 
-def _weekday_means(earlier: EarlierRows, days: Array) -> Array:
-    is_on = weekdays_of(days) == np.arange(DAYS_A_WEEK)[:, None]
+def _weekday_means(earlier: EarlierRows, days: Array, old_days: Array) -> Array:
+    """A month is like any other."""
+    is_on = (weekdays_of(old_days) == np.arange(DAYS_A_WEEK)[:, None]) | are_months([*days, *old_days])
     return np.asarray(is_on @ earlier.rows / np.maximum(is_on.sum(axis=1, keepdims=True), 1))
 
 

@@ -15,6 +15,7 @@ import msgspec
 from elastic_cp.client.api import warm_start
 from elastic_cp.client.api.previous import keep_previous
 from elastic_cp.client.api.unused_labels import unused_labels
+from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.comparison import with_similarities
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import FACTORS, WANTED
@@ -92,6 +93,11 @@ async def export_into(
         record = (await export(control, job, version, destination, stall_timeout_s)).record
     except ExportStalled as error:
         raise Stalled(str(error)) from None
+    assert summary is not None and record.spec and record.layout
+    if summary.changes:
+        summary.write(folder)
+        is_rescaled = record.layout.rescaling(record.spec.earlier) is not None
+        summary = await asyncio.to_thread(with_told_changes, ResultFolder(folder), is_rescaled=is_rescaled)
 
     seconds = {
         "load": sum(record.seconds.get(phase, 0.0) for phase in LOAD_PHASES),
@@ -105,7 +111,6 @@ async def export_into(
     else:
         total_s = time.monotonic() - began
     seconds |= {"wait": max(0.0, total_s - worked_s), "total": total_s}
-    assert summary is not None
     (staging / WANTED).write_bytes(msgspec.json.encode(by_nodes))
     msgspec.structs.replace(summary, seconds=seconds).write(folder)
 

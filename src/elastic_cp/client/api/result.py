@@ -6,6 +6,7 @@ from pathlib import Path
 from elastic_cp import objects
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results import remote, stripping
+from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import REPORT, is_report
 from elastic_cp.client.results.privacy import hidden_modes
@@ -15,7 +16,14 @@ from elastic_cp.errors import ElasticError, InputError
 
 
 class Result(ResultFolder):
-    """Weights and labelled factors: see `ResultFolder`. Opening one reads only `result.json`."""
+    """Weights and labelled factors: see `ResultFolder`. Opening one reads only `result.json`.
+
+    An earlier release's warm result has its short factors read too, by which its `changes` are judged.
+    """
+
+    def __init__(self, path: Location) -> None:
+        super().__init__(path)
+        self.summary = with_told_changes(self)
 
     def hidden_modes(self, show: Sequence[str] = (), hide: Sequence[str] = ()) -> dict[str, str]:
         """The modes whose labels a report leaves out, each with the reason."""

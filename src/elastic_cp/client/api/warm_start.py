@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.options import Options
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.modes import has_the_dates, mode_of_days
 from elastic_cp.client.results.summary import Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
@@ -99,7 +100,9 @@ def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
     summary = earlier.summary
     if summary.loss_name != "poisson" or summary.options.get("ridge") or not settings.is_poisson:
         return None
-    return Earlier(tuple(summary.weights), (summary.null_loss - summary.loss) / sum(summary.weights))
+    gain = (summary.null_loss - summary.loss) / sum(summary.weights)
+    is_known = not summary.may_be_cut and (mode := mode_of_days(earlier)) and has_the_dates(earlier, mode)
+    return Earlier(tuple(summary.weights), gain, tuple(summary.weekdays) if is_known else ())
 
 
 def notes_on(earlier: ResultFolder) -> dict[str, str]:

@@ -9,19 +9,16 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from elastic_cp.client.pages import misfit
 from elastic_cp.client.pages.coverage import period
-from elastic_cp.client.pages.periods import Periods, extremes, periods
-from elastic_cp.client.results.comparison import Comparison, compare
+from elastic_cp.client.results.changes import matters
+from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import mode_of_days, named, plural
+from elastic_cp.client.results.periods import Periods, extremes, periods
 from elastic_cp.client.results.summary import Origin, Summary
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
 
-LEAST_CHANGE = 0.05
-LEAST_DEVIATIONS = 5.0
-"""Of a Poisson count and of its sampling. A change is worth a sentence only if it passes both."""
 MOST_OF_A_KIND = 4
 MOST_NAMES = 20
 
@@ -37,7 +34,7 @@ class Change:
 
     @property
     def matters(self) -> bool:
-        return bool(_matters(self.now, self.before, self.scale, self.standard_error))
+        return bool(matters(self.now, self.before, self.scale, self.standard_error))
 
     @property
     def by(self) -> float:
@@ -99,30 +96,23 @@ def changes(result: ResultFolder, shown: Summary, compared: Sequence[Comparison]
 def _borne_out(plain: Changes, least: Changes | None, most: Changes | None) -> Changes:
     """The falls below the least that the calendar can give, and the rises above the most.
 
-    The other changes get no all-clear.
+    The other changes get no all-clear. Those of components have been judged so already.
     """
-
-    def key(group: Group, change: Change) -> tuple[str | bool, str, bool]:
-        return group.of_components or group.heading, change.name, change.by > 0
-
     real = {
-        key(group, each)
+        (group.heading, each.name, is_a_rise)
         for bound, is_a_rise in ((least, False), (most, True))
         for group in (bound.groups if bound else [])
         for each in group.changes
         if (each.by > 0) == is_a_rise
     }
-    groups = [replace(g, changes=[each for each in g.changes if key(g, each) in real]) for g in plain.groups]
-    lost = [
-        each.name for g in plain.groups if g.of_components for each in g.changes if key(g, each) not in real
+    groups = [
+        replace(g, changes=[c for c in g.changes if g.of_components or (g.heading, c.name, c.by > 0) in real])
+        for g in plain.groups
     ]
     return replace(
         plain,
-        by_component={name: by for name, by in plain.by_component.items() if name not in lost},
-        doubtful=sorted([*plain.doubtful, *lost]),
-        unexplained=min(plain.unexplained, most.unexplained if most else 0.0),
         groups=[each for each in groups if each.changes],
-        compared=plain.compared if groups == plain.groups else [],
+        compared=plain.compared if groups == plain.groups and not plain.doubtful else [],
     )
 
 
@@ -137,12 +127,17 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
     total, groups, uncompared = None, [], dict(nouns)
     totals = summary.total or now.sum(), origin.total or before.sum()
     counted = [
-        Change(name, c.after, c.before * scale, c.standard_error, scale)
+        Change(
+            result.components[c.component],
+            c.after,
+            c.expected,
+            c.standard_error,
+            c.expected / (c.before or 1),
+        )
         for c in summary.changes
-        for name, scale in [(result.components[c.component], growth[c.component])]
+        if c.after is not None and c.expected is not None
     ]
-    doubtful, new = _doubts(result, compared, days, counted) if counted else ([], 0.0)
-    counted = [each for each in counted if each.name not in doubtful]
+    doubtful = [result.components[c.component] for c in summary.changes if c.after is None]
     if counted:
         groups.append(
             Group("Other components" if doubtful else "Components", _largest(counted), True, days.is_scaled)
@@ -164,7 +159,7 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
         days,
         {each.name: each.by for each in counted},
         doubtful,
-        new,
+        summary.unexplained or 0.0,
         sorted((each for each in groups if each.changes), key=lambda each: -abs(each.changes[0].by)),
         turnover,
         [each.heading[0].lower() + each.heading[1:] for each in groups],
@@ -178,29 +173,8 @@ def _capital(noun: str) -> str:
     return noun[0].upper() + noun[1:]
 
 
-def _doubts(
-    result: ResultFolder, compared: Sequence[Comparison], days: Periods, counted: list[Change]
-) -> tuple[list[str], float]:
-    """Hidden modes tell too, since a sum names nobody. They may be people or vehicles, which take turns."""
-    shown = {each.mode for each in compared}
-    hidden = [own for mode in result.exported_modes if mode not in shown and (own := compare(result, mode))]
-    of_days, (before, after) = mode_of_days(result), np.array([(c.before, c.now) for c in counted]).T
-    counts = result.weights, before, after
-    new = max(
-        misfit.unexplained(compared, of_days, days, counts, take_turns=False),
-        misfit.unexplained(hidden, of_days, days, counts, take_turns=True),
-    )
-    shifts = misfit.calendar_shifts(compare(result, of_days) if of_days else None, days, result.rank) * before
-    doubtful = []
-    for each, shift in zip(counted, shifts, strict=True):
-        least = np.clip(each.before, each.now - shift - misfit.HIDDEN_PART * new, each.now + shift + new)
-        if each.matters and not replace(each, now=float(least)).matters:
-            doubtful.append(each.name)
-    return doubtful, new
-
-
 def _by_label(mode: Comparison, now: Array, before: Array, unscaled: Array) -> list[Change]:
-    rows = np.flatnonzero(_matters(now, before, _ratios(before, unscaled)))
+    rows = np.flatnonzero(matters(now, before, _ratios(before, unscaled)))
     rows = rows[np.argsort(-np.abs(now - before)[rows])[:MOST_OF_A_KIND]]
     return [Change(named(mode.name(row), mode.mode), now[row], before[row]) for row in rows.tolist()]
 
@@ -229,11 +203,6 @@ def _by_time(mode: Comparison, hours: Array, now: Array, before: Array, days: Pe
 
 def _ratios(scaled: Array, unscaled: Array) -> Array:
     return np.asarray(np.divide(scaled, unscaled, out=np.ones(len(scaled)), where=unscaled > 0))
-
-
-def _matters(now: Array | float, before: Array | float, scale: Array | float, error: float = 0.0) -> Array:
-    noise = LEAST_DEVIATIONS * np.sqrt(now + before * scale + error**2)
-    return np.asarray(np.abs(now - before) > np.maximum(LEAST_CHANGE * before, noise))
 
 
 def _largest(found: list[Change]) -> list[Change]:

@@ -8,6 +8,7 @@ import numpy as np
 
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import DAYS, has_the_dates, mode_of_days, time_of
+from elastic_cp.client.results.summary import stand_for_months
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, EPOCH, HOURS_A_DAY, days_of, hours_of
 
@@ -26,7 +27,7 @@ def coverage(result: ResultFolder, shown: list[str], all_dates: list[datetime.da
     """`all_dates` has those that are kept back too. A few gaps among them are named by weekday alone."""
     mode = days if (days := mode_of_days(result)) in shown else None
     dates = sorted(result.summary.dates or _labelled_dates(result, mode))
-    gaps = _gaps(dates)
+    gaps = [] if stand_for_months(dates) else _gaps(dates)
     empty = _empty_weekdays(result, mode, dates) - {date.weekday() for date in gaps}
     missing = [*map(_written, gaps), *(DAY_NAMES[day] for day in sorted(empty))]
     if not dates and mode and has_the_dates(result, mode) and len(unnamed := _gaps(all_dates)) <= MOST_NAMES:

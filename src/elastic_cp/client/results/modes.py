@@ -19,6 +19,7 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people, words_of
 from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time
+from elastic_cp.tensor.factor_files import LABEL
 
 DAYS = tuple(name[:3] for name in DAY_NAMES)
 MOST_IN_A_MIX = 10
@@ -52,11 +53,11 @@ def time_of(result: ResultFolder, mode: str) -> Time | None:
 
 
 def mode_of_days(result: ResultFolder, among: Sequence[str] | None = None) -> str | None:
-    """The mode that tells a count's day of the week, and if possible its hour. Days of birth do not."""
+    """The mode that tells a count's day of the week, and if possible its hour. Births and months do not."""
     modes = [
         mode
         for mode in result.exported_modes
-        if mode in (among or result.modes) and not _is_of_people(result, mode)
+        if mode in (among or result.modes) and not (_is_of_people(result, mode) or is_of_months(result, mode))
     ]
     times = {time_of(result, mode): mode for mode in reversed(modes)}
     return next((times[time] for time in _OF_DAYS if time in times), None)
@@ -75,6 +76,15 @@ def has_the_dates(result: ResultFolder, mode: str) -> bool:
 def is_of_dates(result: ResultFolder, mode: str) -> bool:
     """Its labels are all new in another period."""
     return mode == calendar.UNREAD_DATES or _certain_time(result, mode) == "date"
+
+
+def is_of_months(result: ResultFolder, mode: str) -> bool:
+    """Its dates, and those of the warm start, stand for months."""
+    if mode not in result.exported_modes or _certain_time(result, mode) != "date":
+        return False
+    earlier = result.previous_factor(mode)
+    both = [result.labels(mode), *([earlier[LABEL].combine_chunks()] if earlier else [])]
+    return calendar.are_months(day for own in map(calendar.days_of, both) if own is not None for day in own)
 
 
 def _certain_time(result: ResultFolder, mode: str) -> Time | None:

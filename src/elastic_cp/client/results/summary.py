@@ -16,7 +16,7 @@ from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
-from elastic_cp.tensor.calendar import TIMES, Time, WeekdayBounds, WeekdayHours
+from elastic_cp.tensor.calendar import EPOCH, TIMES, Time, WeekdayBounds, WeekdayHours, are_months
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.source import InputOptions
 
@@ -70,6 +70,10 @@ def count_weekdays(dates: Collection[datetime.date], *, are_whole: bool) -> list
     return [numbers.count(weekday) for weekday in range(7)] if numbers else []
 
 
+def stand_for_months(dates: Collection[datetime.date]) -> bool:
+    return are_months((date - EPOCH).days for date in dates)
+
+
 def may_end_within_a_day(dates: Collection[datetime.date]) -> bool:
     """Where no hours were recorded, only a week, whole weeks or whole months are taken for whole days."""
     if not dates:
@@ -121,9 +125,12 @@ class Change(msgspec.Struct, frozen=True):
 
     component: int
     before: float
-    after: float
+    after: float | None
+    """None where it cannot be told."""
     standard_error: float = 0.0
     """Of `after`, where a sample was counted."""
+    expected: float | None = None
+    """`before` on this period's days."""
 
 
 class Summary(msgspec.Struct, frozen=True, kw_only=True):
@@ -186,6 +193,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     similarities: list[float] = []
     changed_components: list[int] = []
     changes: list[Change] = []
+    unexplained: float | None = None
 
     @property
     def identity(self) -> tuple[str, int]:
@@ -199,7 +207,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def weekdays(self) -> list[int]:
         """How many Mondays, Tuesdays and so on the input had. Empty if its dates are not known."""
-        dates = set(self.dates).difference(self.slight_dates)
+        dates = set() if stand_for_months(self.dates) else set(self.dates).difference(self.slight_dates)
         return self.weekday_counts or count_weekdays(dates, are_whole=self.total is not None)
 
     @property

@@ -29,6 +29,8 @@ class Earlier(msgspec.Struct, frozen=True):
     weights: tuple[float, ...]
     gain: float
     """Over the null model, for each count."""
+    weekdays: tuple[int, ...] = ()
+    """How many Mondays, Tuesdays and so on it had. Empty unless that is certain."""
 
 
 class Counted(msgspec.Struct, frozen=True, eq=False):
@@ -52,7 +54,7 @@ def counted(
 ) -> Counted:
     """`margins` and `rows` are those of the modes other than the slice mode. A new label's row is NaN.
 
-    `by_days` has the rows to count with for each mode of dates, which are all new, and None for the others.
+    `by_days` has the rows to count with for each mode of days, under the new calendar. Others have None.
     """
     unit, rank = problem.totals.absolute / problem.totals.nnz, problem.settings.rank
     block, shared = sample.weighed(), [np.fmax(each, np.float32(UNKNOWN)) for each in rows]

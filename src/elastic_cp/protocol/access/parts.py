@@ -14,6 +14,7 @@ from elastic_cp.protocol.core.records import Folder, Layout, Norms
 from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.tensor.calendar import MOST_DATES
 from elastic_cp.tensor.factor_files import mode_folder
 
 Files = dict[str, Array | None]
@@ -73,8 +74,9 @@ class Parts:
             if mode in self.folders
         }
         rows, dictionary = (inventory.locate(folder, shard) for folder in self.sources)
-        # After a warm start the client compares the short modes with their earlier selves, so it needs them.
-        staging = None if layout.problem.warm and not self.is_long(shard) else self._staging
+        # After a warm start the client compares the short modes, and any that may tell the days.
+        is_read = not self.is_long(shard) or layout.problem.shape[layout.grid.slice_mode] <= MOST_DATES
+        staging = None if layout.problem.warm and is_read else self._staging
         call = self._control.network.call(
             holder.address, Render(rows, dictionary, modes, self.order, staging)
         )

@@ -11,6 +11,7 @@ from elastic_cp.model.problem import Problem, Settings
 from elastic_cp.model.search.continuing import Earlier
 from elastic_cp.model.search.tournament import Standings
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.tensor.calendar import Rescaling, Time, weekday_bounds
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.needs import Memory
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
@@ -165,6 +166,21 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """Whether it has said that it is loaded, or is on one host: it depends on no one machine of several."""
     memory: tuple[Memory, ...] = ()
     """What each block needs. Empty in a record from before that was kept."""
+
+    def rescaling(self, earlier: Earlier | None) -> Rescaling | None:
+        """None unless both periods have whole days, in other numbers, and a mode tells their weekdays."""
+        bounds, dated = weekday_bounds(self.days, self.slight_days, self.partial_days), self.schema.dated_mode
+        if not (earlier and earlier.weekdays and bounds and dated) or self.partial_days:
+            return None
+        counts = zip(bounds, earlier.weekdays, strict=True)
+        ratios = tuple(now / before if now and before else 1.0 for (now, _), before in counts)
+        column = dated.column or dated.name
+        own = {
+            mode.time_part: mode.name for mode in self.schema.modes if (mode.column or mode.name) == column
+        }
+        times: tuple[Time, ...] = ("hour-of-week", "weekday")
+        found = (Rescaling(own[time], time, ratios) for time in times if time in own)
+        return next(found, None) if set(ratios) != {1.0} else None
 
     def at_rank(self, rank: int) -> "Layout":
         settings = msgspec.structs.replace(self.problem.settings, rank=rank)

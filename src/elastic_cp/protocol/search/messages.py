@@ -10,6 +10,7 @@ from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.records import Stored
 from elastic_cp.protocol.storage.messages import Located
+from elastic_cp.tensor.calendar import Rescaling
 from elastic_cp.tensor.source import Schema
 
 
@@ -58,6 +59,7 @@ class Continue(Request[Counted | None], frozen=True):
     setting: SearchSetting
     rows: Located
     earlier: Earlier | None
+    rescaling: Rescaling | None = None
 
 
 class KeepTrial(Request[Stored], frozen=True):

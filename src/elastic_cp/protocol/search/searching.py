@@ -103,9 +103,11 @@ async def _continue(view: View, layout: Layout, searchers: list[int]) -> Found:
     warm, earlier, problem = view.writer.record.warm_start, view.spec.earlier, layout.problem
     assert warm is not None
     rows, searchers = view.inventory.locate(warm.rows, 0), searchers if earlier else searchers[:1]
+    rescaling = layout.rescaling(earlier)
     calls = [
         view.call(
-            view.blocks[block], m.Continue(view.epoch, _setting(view, layout, block, cuts, ()), rows, earlier)
+            view.blocks[block],
+            m.Continue(view.epoch, _setting(view, layout, block, cuts, ()), rows, earlier, rescaling),
         )
         for block, cuts in zip(
             searchers, samples.counting_cuts(problem, layout.alike, searchers), strict=True

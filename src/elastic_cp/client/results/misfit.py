@@ -3,17 +3,18 @@
 The nodes divide every count among the earlier patterns, held fixed. That misleads in two ways:
 - A new pattern's counts go to those most like it, and pull their cards' other counts along, so a pattern may
   gain or lose. They show as labels with more than the patterns explain.
-- Under another calendar a pattern's days have other shares, so counts pass between patterns.
+- Under another calendar a pattern's days have other shares. Where the nodes could not allow for that, counts
+  pass between patterns.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from elastic_cp.client.pages.periods import Periods
 from elastic_cp.client.results.comparison import Comparison
+from elastic_cp.client.results.periods import Periods
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY
+from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, rescaled
 
 LEAST_EXCESS, LEAST_DEVIATIONS = 0.25, 5.0
 """Of what a label's patterns explain, and of Poisson noise."""
@@ -38,7 +39,7 @@ def unexplained(
     for mode in compared:
         rows, hours = mode.before.astype(np.float64), mode.hours() if mode.mode == of_days else None
         if hours is not None:
-            rows = _under(days, rows, hours)
+            rows = rescaled(rows, hours, days.now / days.before)
         elif mode.are_all_new:
             continue
         amounts = [mode.now @ weights, rows @ after, rows @ before]
@@ -63,9 +64,6 @@ def calendar_shifts(mode: Comparison | None, days: Periods, rank: int) -> Array:
     """By earlier component, the share of its counts that the calendar moves to other weekdays."""
     if mode is None or (hours := mode.hours()) is None:
         return np.zeros(rank)
-    return np.asarray(np.abs(_under(days, mode.before, hours) - mode.before).sum(axis=0) / 2)
-
-
-def _under(days: Periods, rows: Array, hours: Array) -> Array:
-    scaled = rows * (days.now / days.before)[hours // HOURS_A_DAY % DAYS_A_WEEK, None]
-    return np.asarray(scaled / np.maximum(scaled.sum(axis=0), np.finfo(np.float32).tiny))
+    return np.asarray(
+        np.abs(rescaled(mode.before, hours, days.now / days.before) - mode.before).sum(axis=0) / 2
+    )

@@ -9,7 +9,13 @@ import numpy as np
 from elastic_cp.client.results.comparison import Comparison, compare
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
-from elastic_cp.client.results.summary import Origin, Summary, count_weekdays, may_end_within_a_day
+from elastic_cp.client.results.summary import (
+    Origin,
+    Summary,
+    count_weekdays,
+    may_end_within_a_day,
+    stand_for_months,
+)
 from elastic_cp.model.block import Array
 from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
@@ -37,6 +43,8 @@ class Periods:
 def periods(result: ResultFolder, shown: Summary) -> Periods:
     """`shown` lacks the dates that are kept back. They still count if they are those of the mode of days."""
     mode, is_own, summary, origin = _records(result, shown)
+    if stand_for_months([*summary.dates, *origin.dates]):
+        return Periods(np.ones(DAYS_A_WEEK), np.ones(DAYS_A_WEEK), None)
     if (
         summary.may_be_cut
         or origin.may_be_cut
