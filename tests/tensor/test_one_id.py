@@ -68,6 +68,16 @@ def test_ids_that_kept_their_digits_are_spelled_in_full(tmp_path, cells, ids):
     assert labels(save(tmp_path / "a.csv", cells)) == set(map(str, ids))
 
 
+@pytest.mark.parametrize(("short", "number"), [("2e+06", 2_000_000), ("1.2e+07", 12_000_000)])
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_round_id_may_fill_whole_batches_of_a_sorted_file(tmp_path, monkeypatch, short, number, step):
+    cut_finely(monkeypatch)
+    path = save(tmp_path / "a.csv", ([short] * 600 + [number + 1] * 5)[::step])
+    assert labels(path) == {str(number), str(number + 1)}
+    with pytest.raises(InputError, match="rounded"):
+        labels(save(path, ([short] * 600 + [f"{number + 400:g}"] * 5)[::step]))
+
+
 @pytest.mark.parametrize(
     ("typed", "texts", "options"),
     [

@@ -22,7 +22,7 @@ ROUNDED = (
 _LARGEST_EXACT = 2**53
 _DIGITS_SHOWN_IN_FULL = 11
 """Spreadsheets round longer numbers."""
-_DIGITS_OF_C = 6
+DIGITS_OF_C = 6
 """Those that `%g` keeps."""
 _UNROUNDED = re.compile(r".*([eE][0-9]+|E\+[0-9])")
 """Java, Rust and decimal types write as many digits as the number needs."""
@@ -45,7 +45,7 @@ def in_full(words: Sequence[str], longest_plain: int) -> list[str]:
         length, needed = number.adjusted() + 1, len(number.normalize().as_tuple().digits)
         # R takes the exponent only where that is shorter, and so writes most ids in full.
         may_be_r = "e" in word and length <= _DIGITS_SHOWN_IN_FULL
-        is_round = needed == 1 and (length <= _DIGITS_OF_C or longest_plain > 0)
+        is_round = needed == 1 and (length <= DIGITS_OF_C or longest_plain > 0)
         is_shorter = needed == digits and len(word.lstrip("-")) < length <= longest_plain
         is_vouched = needed == digits and _exponent(word) in whole
         is_exact = digits >= length or is_vouched or (may_be_r and (is_round or is_shorter))

@@ -44,10 +44,11 @@ def tidied(column: pa.Array, *, padded: bool = True) -> pa.Array:
     return trimmed(column) if words is column else _by_word(column, trimmed)
 
 
-def with_whole_numbers(column: pa.Array, *, wary: bool = True) -> pa.Array:
+def with_whole_numbers(column: pa.Array, *, wary: bool = True, longest_elsewhere: int = 0) -> pa.Array:
     """`7.0` and `7e+00` become `7`: ids are written so once they have been through floating point.
 
     Those that may have lost digits stay as they are. Readers before the fifth edition were not `wary`.
+    `longest_elsewhere` is the `longest_plain` of other cells by the same writer.
     """
 
     def respell(words: pa.Array) -> pa.Array:
@@ -58,7 +59,7 @@ def with_whole_numbers(column: pa.Array, *, wary: bool = True) -> pa.Array:
         found = pc.match_substring_regex(words, float_ids.ANY_EXPONENT)
         if not (short := words.filter(found).to_pylist()):
             return words
-        longest = pc.max(pc.binary_length(words.filter(pc.ascii_is_decimal(words)))).as_py() or 0
+        longest = max(longest_plain(words), longest_elsewhere)
         return pc.replace_with_mask(words, found, text_array(float_ids.in_full(short, longest)))
 
     def respell_trustingly(words: pa.Array) -> pa.Array:
@@ -68,6 +69,11 @@ def with_whole_numbers(column: pa.Array, *, wary: bool = True) -> pa.Array:
         return pc.replace_with_mask(words, found, text_array(exact)) if exact else words
 
     return _by_word(column, respell if wary else respell_trustingly) if may_hold_floats(column) else column
+
+
+def longest_plain(words: pa.Array) -> int:
+    """The digits of the longest whole number that is written in full."""
+    return int(pc.max(pc.binary_length(words.filter(pc.ascii_is_decimal(words)))).as_py() or 0)
 
 
 def without_idle_zeros(column: pa.Array) -> pa.Array:

@@ -1,7 +1,7 @@
 """From a column as its file holds it to labels and values. A cell that cannot be one raises `BadCell`."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from decimal import Decimal
 
@@ -10,13 +10,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
-from elastic_cp.tensor.float_ids import ROUNDED, SPOILT, WITH_EXPONENT
+from elastic_cp.tensor.float_ids import DIGITS_OF_C, ROUNDED, SPOILT, WITH_EXPONENT
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.spellings import (
     TWO_SPELLINGS,
     among,
     fractions_in,
     holds_byte,
+    longest_plain,
     may_hold_floats,
     same_number,
     with_whole_numbers,
@@ -158,13 +159,21 @@ def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:
     return _cast(column, pa.string(), "is not UTF-8 text")
 
 
-def one_spelling(texts: pa.Array, *, wary: bool) -> pa.Array:
-    """Undoes what floating point did to ids, and refuses those that it has spoilt."""
-    if not may_hold_floats(texts := with_whole_numbers(texts, wary=wary)):
+def one_spelling(written: pa.Array, *, wary: bool, elsewhere: Iterable[pa.Array] = ()) -> pa.Array:
+    """Undoes what floating point did to ids, and refuses those that it has spoilt.
+
+    The file's cells `elsewhere` are read only in doubt. A long id in full shows that it was not rounded.
+    """
+    if not may_hold_floats(texts := with_whole_numbers(written, wary=wary)):
         return texts
     spoilt = SPOILT if wary else WITH_EXPONENT
-    if pc.any(pc.match_substring_regex(pc.unique(words_of(texts)), spoilt)).as_py():
-        refuse(texts := decoded(texts), as_numpy(pc.match_substring_regex(texts, spoilt)), ROUNDED)
+    lengths = (longest_plain(cells) for cells in elsewhere if wary and is_text(cells.type))
+    longest = DIGITS_OF_C
+    while pc.any(pc.match_substring_regex(pc.unique(words_of(texts)), spoilt)).as_py():
+        if not (longest := next((length for length in lengths if length > longest), 0)):
+            refuse(texts := decoded(texts), as_numpy(pc.match_substring_regex(texts, spoilt)), ROUNDED)
+            break
+        texts = with_whole_numbers(written, longest_elsewhere=longest)
     if pair := same_number(fractions_in(texts)):
         row = decoded(texts).to_pylist().index(pair[1])
         raise BadCell(row, f"{pair[0]!r} and {pair[1]!r} {TWO_SPELLINGS}")

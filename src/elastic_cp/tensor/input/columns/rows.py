@@ -15,7 +15,7 @@ from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.calendar import DayHours
 from elastic_cp.tensor.input import other_columns, overlaps
-from elastic_cp.tensor.input.columns import cells, listed_dates
+from elastic_cp.tensor.input.columns import cells, listed_dates, samples
 from elastic_cp.tensor.input.columns.timestamps import hours_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.numerals import signs_in
@@ -215,7 +215,9 @@ class _Rows:
             texts = cells.text_labels(column, hexadecimal=mode.as_hex)
             if not self._options.labels_as_written:
                 is_raw = is_bytes(column.type) and not mode.as_hex
-                texts = cells.one_spelling(tidied(texts) if is_raw else texts, wary=self._wary)
+                elsewhere = samples.spread_rows(self._table, self._table.find(mode.source))
+                texts = tidied(texts) if is_raw else texts
+                texts = cells.one_spelling(texts, wary=self._wary, elsewhere=elsewhere)
             return without_idle_zeros(texts) if self._options.strip_zeros and not mode.as_hex else texts
 
     def _values(self, name: str | None, first_bad: FirstBad) -> np.ndarray:
