@@ -11,8 +11,7 @@ Found by independent testing of the readers (model-run). Two ditto marks, two re
 as wide as the header, with numbers under numbers, and without the space that prose puts after a comma. A quoted cell within one line is left alone, so `"Best" gate` still reads. The heading is checked too.
 
 **What failed.** Strict RFC parsing would not see ditto marks, and would refuse `"Best" gate`. My first rule refused any row-like line, and the older property test of pieces showed at once that
-cells such as `"a,7\nx,y"` occur in valid files. So one or two row-like lines are believed where the block or the file's start has other cells that plainly hold line breaks. Two adjacent ditto marks
-in such a file still lose a row; nothing in its bytes tells them from a remark.
+cells such as `"a,7\nx,y"` occur in valid files. So one or two row-like lines are believed where the block or the file's start has other cells that plainly hold line breaks.
 
 **Test.** `tests/tensor/test_lost_rows.py`, and the hazard `quotes` of `test_any_form.py`.
 
@@ -22,11 +21,15 @@ in such a file still lose a row; nothing in its bytes tells them from a remark.
 which rows between stray quotes do not, so it is now believed. The test against the opposite error found a miss: a cell with neither letters nor digits, such as `""` or `-`, counted as a number and as a word,
 so no rows that had one were alike, and ditto marks swallowed them. Both are in `tests/tensor/test_ordinary_tables.py`.
 
-**Open.** The two adjacent ditto marks: `test_adjacent_ditto_marks_lose_no_row_in_a_file_with_line_breaks_in_cells` there is expected to fail.
+**Adjacent ditto marks** still lost a row in a file with such cells. We had thought that nothing tells them from a remark, but each quote is a whole cell of the same column, so the remark would have to begin and end with a delimiter or a line break.
+Where the two lines are also made alike, that is now refused whatever else the file holds. Test: `test_ditto_marks_are_known_in_any_column...` there. The cost: a real cell such as `",\n,"` in the middle of three columns is refused.
 
 **The rule for JSON was too wide.** A third independent test (model-run) put one `36""` between two ditto marks, and 1,500 of 4,000 rows were fitted: one doubled quote vouched for the whole cell.
-Now it vouches for its own line, and in the cell's first line for two more. Test: `tests/tensor/test_near_misses.py`. By reading, rows that have doubled quotes themselves can still be lost between ditto marks, if no other row is among them.
+Now it vouches for its own line, and in the cell's first line for two more. Test: `tests/tensor/test_near_misses.py`.
 
 **Three more false alarms.** Independent testing of the clients and connectors (model-run) had sound files refused that b34adea read: a title and a column's name with a line break and as many commas as a row, and a remark whose second line was a list of amounts.
 The heading was judged by its commas alone; a heading of two such lines is now refused only if the second is made like the first row. A cell of two lines whose quote shields a delimiter on the first is believed unless every cell of the second agrees in kind with the row's own.
-The price: a stray quote before a comma, closed by another in the very next row, loses that row if one of its labels has digits and the first row's has none. Tests for both directions: `tests/tensor/test_next_forms.py`.
+Tests for both directions: `tests/tensor/test_next_forms.py`.
+
+**Open.** A quote that begins a remark and is closed by a stray one in the very next row loses that row, if other cells hold line breaks, or if it comes before a comma and the rows' labels differ in kind. The second has an expected failure there.
+Such a file is valid CSV, and byte for byte what a writer makes of a remark of two lines, so any rule that refuses it refuses that remark too.

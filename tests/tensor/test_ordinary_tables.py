@@ -56,7 +56,6 @@ def test_empty_quoted_cells_do_not_vouch_for_ditto_marks(tmp_path):
         read(write(tmp_path / "a.csv", "card,gate,stop,note\n" + rows), modes=["card", "stop"])
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells two adjacent ditto marks from a remark of two lines")
 def test_adjacent_ditto_marks_lose_no_row_in_a_file_with_line_breaks_in_cells(tmp_path):
     cells = {5: '"one\ntwo"', 20: '"', 21: '"'}
     rows = "".join(f"{n},S1,{cells.get(n, 'ok')},adult\n" for n in range(50))
@@ -65,6 +64,21 @@ def test_adjacent_ditto_marks_lose_no_row_in_a_file_with_line_breaks_in_cells(tm
     except InputError:
         return
     assert len(found.rows) == 50
+
+
+@pytest.mark.parametrize("column", range(3))
+@pytest.mark.parametrize(("last", "gate"), [(21, "A"), (22, "A"), (30, '36"" wide')])
+def test_ditto_marks_are_known_in_any_column_whatever_the_other_cells_hold(tmp_path, column, last, gate):
+    def text(notes):
+        rows = [["card", "gate"], *([str(n), gate if 20 < n < last else "A"] for n in range(50))]
+        notes = {-1: "note", 5: '"one\ntwo"'} | notes
+        lines = ([*row[:column], notes.get(n, "ok"), *row[column:]] for n, row in enumerate(rows, -1))
+        return "".join(",".join(line) + "\n" for line in lines)
+
+    sound = text({20: '""""', last: '""""', 40: '", and\n,"', 41: '"\n"'})
+    assert len(read(write(tmp_path / "a.csv", sound), modes=["card", "gate"]).rows) == 50
+    with pytest.raises(InputError, match=r"line 23.*quote"):
+        read(write(tmp_path / "a.csv", text({20: '"', last: '"'})), modes=["card", "gate"])
 
 
 @pytest.mark.parametrize("suffix", ["csv", "parquet"])

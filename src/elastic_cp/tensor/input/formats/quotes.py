@@ -82,7 +82,7 @@ def _spanning_cells(text: bytes, delimiter: str, width: int) -> Iterator[tuple[i
             if not (end := patterns.cell_end.match(text, stop)):
                 yield start, math.inf
                 return
-            rows, last = 0, patterns.line_end.search(text, stop)
+            rows, last = 0.0, patterns.line_end.search(text, stop)
             is_wide = found[1].count(mark) >= width - 1
             if last and at == line and is_wide:
                 rows = _count_rows(text[line:start], text[start : last.start()], patterns, mark, width)
@@ -102,18 +102,22 @@ def _lines_like(text: bytes, pattern: str) -> list[int]:
     return list(offsets[:-1][as_numpy(pc.match_substring_regex(lines, pattern))].tolist())
 
 
-def _count_rows(before: bytes, rest: bytes, patterns: _Patterns, mark: bytes, width: int) -> int:
+def _count_rows(before: bytes, rest: bytes, patterns: _Patterns, mark: bytes, width: int) -> float:
     """The later lines that are made like the first, if that and the last are wide enough for rows.
 
     A line with a doubled quote is no row. One in the first line also vouches for a few that follow.
     A cell of two lines whose quote shields a delimiter is believed unless all the cells agree in kind.
+    Two quotes that are whole cells of one column are ditto marks, and count as any number of rows.
     """
     cell, lines = patterns.lone_cell, (before + rest).splitlines()
     column = len(cell.findall(before))
     first, *later = (cell.findall(line + mark) for line in lines)
     if len(later[-1]) < width or len(first) < width:
         return 0
-    has_marks = len(first) > width
+    has_marks, last = len(first) > width, later[-1]
+    are_dittos = len(first) == len(last) == width > column and first[column] == last[column] == b'"'
+    if are_dittos and all(map(_are_alike, first, last)):
+        return math.inf
     del first[column : column + 1 + len(first) - width]
     plain = (row for row, line in zip(later, lines[1:], strict=True) if not patterns.doubled.search(line))
     others = [row[:column] + row[column + 1 :] for row in plain if len(row) == width]
