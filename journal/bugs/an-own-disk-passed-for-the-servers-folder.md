@@ -26,4 +26,12 @@ Tests: `tests/tensor/test_own_disks_among_servers.py`, and `a_server_that_all_ot
 
 **Its cost.** Where nodes start before their mounts, new jobs wait for any machine that is down. So they do where machines have over eight mounts in the data folders, and not all the same.
 
-**Open,** by reading: that case of a link. `test_beside_machines_that_reach_the_server_by_a_link` is expected to fail. It was not run on real processes.
+**Links.** A machine's table now also has the links in its data folders that lead to a server's mount (`tensor/input/server_links.py`), as if the server were mounted there. They are found without touching any server, in the first 200 folders, within 2 s.
+The guess is gone: where no sharer's table shows a server, an absent machine with a disk of its own there is waited for. On real processes, with a FUSE mount as the server, a fit beside an absent machine with its own files ended with 0 before and now ends with 4.
+If that machine had the link too, the fit goes on.
+
+Tests: `test_beside_machines_that_reach_the_server_by_a_link` and those near it. Four older assertions had a server that no table showed, and demanded the guess. Two now give all machines the mount, and two demand the wait.
+
+**Its cost.** Where the input is reached by a link, new jobs wait for a machine that is down if the link is newer than its start, or is not among the table's eight entries.
+
+**Open.** A link that is not in the sharers' tables is missed if the same pattern may also lead to a server's mount that all have, or if the tables are summed up. `test_beside_a_link_among_eight_mounts` is expected to fail.

@@ -13,6 +13,7 @@ from elastic_cp.tensor.source import InputFile
 FILE = InputFile(path="/data/week/a.csv", size=1, mtime_ns=1, fingerprint="a", pieces=1, rows=1)
 ON_A_DISK, ON_A_SERVER = Listing((FILE,), Whereabouts("t", "disk")), Listing((FILE,), Whereabouts("t"))
 ROOT = "1 0 8:1 / / rw - ext4 /dev/sda1 rw\n"
+SERVED = "2 1 0:50 / /data rw - nfs4 server:/data rw\n"
 NO_LIST = [{}, {"m3": Listing(trouble=Trouble("Input/output error", "/data/week"))}]
 
 
@@ -37,9 +38,10 @@ def waited_for(tmp_path, monkeypatch):
 @pytest.mark.parametrize("others", NO_LIST)
 @pytest.mark.parametrize("seen", [ON_A_DISK, ON_A_SERVER])
 def test_a_machine_without_the_folder_shows_that_not_all_share_it(waited_for, seen, others):
-    assert waited_for(seen, others) == []
-    assert waited_for(seen, {**others, "m4": Listing()}) == ["m3"]
-    assert waited_for(seen, {**others, "m4": Listing()}, FILE.path) == []
+    mounts = dict.fromkeys(["theirs", "mount"], SERVED * (seen is ON_A_SERVER))
+    assert waited_for(seen, others, **mounts) == []
+    assert waited_for(seen, {**others, "m4": Listing()}, **mounts) == ["m3"]
+    assert waited_for(seen, {**others, "m4": Listing()}, FILE.path, **mounts) == []
 
 
 @pytest.mark.parametrize("others", NO_LIST)
@@ -53,7 +55,7 @@ def test_one_computers_disk_is_shared_only_with_machines_that_have_it(waited_for
     assert waited_for(ON_A_DISK, others, pattern, mount=disk_at("/data/week/late")) == ["m3"]
     assert waited_for(ON_A_DISK, others, pattern, mount=disk_at("/scratch")) == []
     assert waited_for(ON_A_DISK, others, "/data/week", mount=disk_at("/data/other")) == []
-    assert waited_for(ON_A_SERVER, others, pattern, boot="b") == []
+    assert waited_for(ON_A_SERVER, others, pattern, SERVED, boot="b", mount=SERVED) == []
 
 
 def test_a_machine_that_fails_to_read_a_file_of_the_others_is_passed_over(waited_for):
@@ -87,4 +89,4 @@ def test_a_disk_that_is_not_mounted_is_waited_for_unless_the_others_share_it(wai
 @pytest.mark.parametrize("others", NO_LIST)
 def test_a_server_that_all_others_mounted_after_their_start_is_not_shared_either(waited_for, others):
     assert waited_for(replace(ON_A_SERVER, disks=(("/data", ""),)), others, boot="b") == ["m3"]
-    assert waited_for(replace(ON_A_SERVER, disks=(("/", "own"),)), others, boot="b") == []  # By a link.
+    assert waited_for(replace(ON_A_SERVER, disks=(("/", "own"),)), others, boot="b") == ["m3"]

@@ -14,6 +14,7 @@ import msgspec
 import xxhash
 
 from elastic_cp import objects, resources
+from elastic_cp.tensor.input import server_links
 from elastic_cp.tensor.input.access import is_within, readable
 
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
@@ -65,12 +66,16 @@ def mounts() -> dict[str, str]:
 
 
 def disks_of(folders: Sequence[str]) -> Disks:
-    """For a node to leave behind, so that it can be asked while the node is away."""
-    disks = holding(tuple(mounts().items()), folders)
-    if len(disks) <= _MOST_DISKS:
-        return disks
-    own, shared = [disk for disk in disks if disk[1]], [point for point, disk in disks if not disk]
-    return (("/", (_hash(own) + f"{_AND}{_hash(shared)}" * bool(shared)) * bool(own)),)
+    """For a node to leave behind, so that it can be asked while the node is away.
+
+    A link to a server's folder counts as a mount of it, as far as there is room.
+    """
+    disks = holding(tuple((table := mounts()).items()), folders)
+    if len(disks) > _MOST_DISKS:
+        own, shared = [disk for disk in disks if disk[1]], [point for point, disk in disks if not disk]
+        disks = (("/", (_hash(own) + f"{_AND}{_hash(shared)}" * bool(shared)) * bool(own)),)
+    links = [(link, "") for link in server_links.within(folders, table)]
+    return tuple(sorted([*disks, *links[: _MOST_DISKS - len(disks)]]))
 
 
 def have_same_disks(one: Disks, other: Disks, patterns: Sequence[str]) -> bool:
@@ -81,8 +86,7 @@ def have_same_disks(one: Disks, other: Disks, patterns: Sequence[str]) -> bool:
 def has_a_disk_instead(one: Disks, sharers: Iterable[Disks], patterns: Sequence[str]) -> bool:
     """Whether a machine has a disk of its own where the `sharers` see a server's files.
 
-    They may have reached the server by a link. Then the same mounts as theirs show nothing.
-    But if even one of them has a server's mount, a machine without the same cannot count as sharing.
+    It shares only if it had the mounts and links by which they reach the server, and those are known.
     """
 
     def kinds(disks: Disks) -> dict[str, tuple[bool, str]]:
@@ -90,7 +94,7 @@ def has_a_disk_instead(one: Disks, sharers: Iterable[Disks], patterns: Sequence[
 
     mine, theirs = kinds(one), list(map(kinds, sharers))
     with_servers = [each for each in theirs if any(summed or not own for own, summed in each.values())]
-    is_alike = all(each == mine for each in with_servers) if with_servers else mine in theirs
+    is_alike = bool(with_servers) and all(each == mine for each in with_servers)
     return any(own for own, _ in mine.values()) and not is_alike
 
 
