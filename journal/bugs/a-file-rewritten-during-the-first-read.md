@@ -32,6 +32,18 @@ no fix could pass: it changed no row, and its first three readings were those of
 
 **Cost.** Two more opens of each file on each node that reads it, and one round of calls beside the counting of labels. A `chmod` during the shuffle costs a second reading, and one in each of three costs a fourth.
 
-**Open.** What a node noted is lost with the node, so a rewrite is missed if every node that had read that file before it is lost in the same load. `a_rewrite_is_noticed_although_its_reader_was_lost` is expected to fail.
-Comparing the change time with the job's submission would trust a file server's clock. Sending the notes along with the rows would need the coordinator to gather them from every block.
-A program that writes through a mapping which is already dirty moves no time at all.
+**A reader that is lost** took its notes with it, so the rewrite was missed. Now the first rows of each piece carry hashes of its file's stamp, and a block's receipts keep their sum: 16 bytes, whatever the number of files.
+The coordinator gets the receipts anyway when a load goes on after a failure. At its end it asks for the files' present stamps, and reads again if they give another sum (`protocol/load/rewrites.py`).
+On real processes, the only machine with a 14-million-row CSV was killed at 29% of the shuffle, and 100 counts were changed with the time put back. Before, the load went on; now it begins again, and without the change it still goes on.
+Tests: `a_rewrite_is_noticed_although_its_reader_was_lost` and `a_lost_readers_rows_are_kept_unless_their_files_changed`.
+
+| Option | Why not |
+|---|---|
+| Compare the change time with the job's submission | Trusts a file server's clock |
+| Send each file's stamp with its rows | Files times blocks, all sent to the coordinator |
+| Keep only the newest change time | A piece that is read after the rewrite hides it |
+
+Its cost: a load that met a failure opens each file once more on two machines. Where only some machines have copies of their own, such a load may be read again for nothing, at most twice.
+
+**Open.** Copies have stamps of their own, so the sum is judged only if two of each file's machines give the same stamps, or it has only one. A lost reader's notes are therefore still missed with copies on several disks, where too few of a file's machines are left,
+and in the third reading. `a_rewrite_is_noticed_although_one_of_two_holders_was_lost_for_good` is expected to fail. A program that writes through a mapping which is already dirty moves no time at all.

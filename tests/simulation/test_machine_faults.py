@@ -10,6 +10,7 @@ from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.load.messages import ListInputs
+from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.tensor.input import reading, whereabouts
 from elastic_cp.tensor.source import Batch
 from tests.simulation import inputs, users
@@ -282,7 +283,6 @@ def test_a_third_reading_of_input_that_is_written_to_is_not_fitted(column, is_pu
     play(story, World(0, 4, 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node's notes are lost with it")
 def test_a_rewrite_is_noticed_although_its_reader_was_lost(monkeypatch):
     writes = []
     monkeypatch.setattr(whereabouts, "stamp", lambda path: (1, 1, len(writes) * ("day-0" in path)))
@@ -294,6 +294,53 @@ def test_a_rewrite_is_noticed_although_its_reader_was_lost(monkeypatch):
         job = await users.submit(world)
         await world.when(request("FindRewritten", at=reader), lambda _: writes.append(reader.kill()))
         reader.start()
+        return (await finished(world, job)).rereads
+
+    assert World(0, 4, 1).run(story)
+
+
+@pytest.mark.parametrize("moment", ["Shuffle", "FindRewritten"])
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("later", "rereads"), [((1, 1, 1), 0), ((1, 1, 2), 1), (None, 0)], ids=["same", "rewritten", "unreadable"]
+)
+def test_a_lost_readers_rows_are_kept_unless_their_files_changed(moment, seed, later, rereads, monkeypatch):
+    """Nodes note nothing that outlasts the loss, as if the lost one had read all."""
+    losses = []
+    monkeypatch.setattr(whereabouts, "stamp", lambda path: later if losses else (1, 1, 1))
+
+    async def without_notes(self, request):
+        return None
+
+    monkeypatch.setattr(Shuffler, "find_rewritten", without_notes)
+
+    async def story(world):
+        await users.assembled(world)
+        reader = followers(world)[0]
+        job = await users.submit(world)
+        seen = reply(moment) if moment == "Shuffle" else request(moment, at=reader)
+        await world.when(seen, lambda _: losses.append(reader.kill()))
+        return (await finished(world, job)).rereads
+
+    assert World(seed, 4, 1).run(story) == rereads
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other machine may have a copy of its own")
+def test_a_rewrite_is_noticed_although_one_of_two_holders_was_lost_for_good(monkeypatch):
+    losses = []
+    monkeypatch.setattr(whereabouts, "stamp", lambda path: (1, 1, len(losses)))
+
+    async def without_notes(self, request):
+        return None
+
+    monkeypatch.setattr(Shuffler, "find_rewritten", without_notes)
+
+    async def story(world):
+        await users.assembled(world)
+        reader, other, *_ = followers(world)
+        world.input_holders = [[reader.machine, other.machine]] * inputs.FILE_COUNT
+        job = await users.submit(world)
+        await world.when(request("FindRewritten", at=reader), lambda _: losses.append(reader.kill()))
         return (await finished(world, job)).rereads
 
     assert World(0, 4, 1).run(story)

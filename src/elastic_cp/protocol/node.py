@@ -81,6 +81,7 @@ class Roles:
             Confirm: _acknowledge,
             load.SurveyPiece: shuffler.survey_piece,
             load.Deliver: shuffler.deliver,
+            load.ReadStamps: shuffler.read_stamps,
             load.FindRewritten: shuffler.find_rewritten,
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,

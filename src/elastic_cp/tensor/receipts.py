@@ -10,8 +10,20 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
 
 from elastic_cp.tensor.source import NOTHING_SEEN, Seen
+
+Stamp = tuple[int, int, int]
+"""A file's size, its time and its inode's change time."""
+
+
+def stamp_hashes(piece: int, stamp: Stamp | None) -> tuple[int, int]:
+    """Of what a program can put back, and of the whole."""
+    if stamp is None:
+        return 0, 0
+    visible, whole = (repr((piece, *part)).encode() for part in (stamp[:2], stamp))
+    return xxhash.xxh3_64_intdigest(visible), xxhash.xxh3_64_intdigest(whole)
 
 
 class Stretch(msgspec.Struct, frozen=True, array_like=True):
@@ -24,6 +36,8 @@ class Stretch(msgspec.Struct, frozen=True, array_like=True):
     """For the piece's last stretch: the rows dropped from the whole piece."""
     seen: Seen = NOTHING_SEEN
     """Likewise, as in `Batch`. The first piece of a run of small files has those of all."""
+    stamp: tuple[int, int] = (0, 0)
+    """For the piece's first stretch: the `stamp_hashes` from before it was read."""
 
 
 class Receipts(msgspec.Struct):
@@ -35,6 +49,8 @@ class Receipts(msgspec.Struct):
     rows: int = 0
     dropped: int = 0
     seen: Seen = NOTHING_SEEN
+    stamps: tuple[int, int] = (0, 0)
+    """Those of the pieces' first stretches, joined by exclusive or."""
 
     @classmethod
     def none(cls, pieces: int) -> "Receipts":
@@ -53,6 +69,8 @@ class Receipts(msgspec.Struct):
         if not all(map(self._is_next, stretches)):
             raise ValueError("a chunk overlaps an earlier one, or leaves a gap after it")
         for each in stretches:
+            if each.piece not in self.begun:
+                self.stamps = self.stamps[0] ^ each.stamp[0], self.stamps[1] ^ each.stamp[1]
             self.rows += each.stop - each.start
             self.begun[each.piece] = each.stop
             if each.dropped is not None:
@@ -62,6 +80,13 @@ class Receipts(msgspec.Struct):
                 self.whole[each.piece // 8] |= 1 << each.piece % 8
                 del self.begun[each.piece]
         return True
+
+    def differ_in_change_times(self, stamps: np.ndarray) -> bool:
+        """Whether the pieces were read with these `stamp_hashes` but for the change times."""
+        had = np.unpackbits(np.frombuffer(self.whole, np.uint8), count=self.pieces, bitorder="little")
+        had[list(self.begun)] = 1
+        visible, whole = np.bitwise_xor.reduce(stamps[had > 0]).tolist()
+        return bool(visible == self.stamps[0] and whole != self.stamps[1])
 
     def _is_next(self, stretch: Stretch) -> bool:
         return not self._has(stretch) and self.begun.get(stretch.piece, 0) == stretch.start <= stretch.stop

@@ -18,13 +18,14 @@ from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.allocation import block_count
 from elastic_cp.protocol.epochs.view import Recover, View, by_node, some
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.load import room, shuffling
+from elastic_cp.protocol.load import rewrites, room, shuffling
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.listing import check_readers, readers
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.calendar import partial_days, slight_days, weekday_hours
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards, threads_for
 from elastic_cp.tensor.input.overlaps import refuse_scattered
+from elastic_cp.tensor.receipts import Receipts
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
 
@@ -44,10 +45,11 @@ async def load(view: View, inputs: Inputs) -> None:
     grid = _resume(view, inputs) or await _choose_grid(view, inputs)
 
     writer.enter("shuffle")
+    earlier = [each for nodes in shuffling.drafted(view)[grid].values() for each in nodes.values()]
     await shuffling.shuffle(view, inputs, grid, range(grid.blocks), _twins(view, inputs, grid))
 
     writer.enter("labels")
-    sharding, _ = await both(_plan_shards(view, grid), _require_one_state(view))
+    sharding, _ = await both(_plan_shards(view, grid), _require_one_state(view, inputs, earlier))
 
     writer.enter("build")
     blocks, shards = by_node(view.blocks), by_node(view.owners)
@@ -208,17 +210,20 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     return grid
 
 
-async def _require_one_state(view: View) -> None:
+async def _require_one_state(view: View, inputs: Inputs, earlier: Sequence[Receipts]) -> None:
     """Begins the load again if a file may have been written to between its pieces, with its time put back.
 
     A new owner, mode or hard link looks the same, so that fails no job. On some mounts it always does,
     so the last reading is judged by its rows.
     """
     request = m.FindRewritten(view.epoch)
-    if paths := sorted(filter(None, (await view.each(view.members, lambda _: request)).values())):
-        if view.writer.record.rereads >= shuffling.MOST_REREADS:
+    paths = sorted(filter(None, (await view.each(view.members, lambda _: request)).values()))
+    is_last = view.writer.record.rereads >= shuffling.MOST_REREADS
+    if paths or (not is_last and await rewrites.since(view, inputs, earlier)):
+        if is_last:
             raise InputError(f"{paths[0]}: the file keeps changing while it is read; fit a copy of it")
-        text = f"{paths[0]} may have been written to while it was read; reading the input again"
+        name = paths[0] if paths else "a file"
+        text = f"{name} may have been written to while it was read; reading the input again"
         await view.writer.write(
             lambda record: view.writer.noted(replace(record, rereads=record.rereads + 1), text)
         )

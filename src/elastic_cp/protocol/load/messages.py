@@ -126,6 +126,13 @@ class Shuffle(Request[int], frozen=True):
     """Those that lack these rows. None: all that are to be built."""
 
 
+class ReadStamps(Request[list[tuple[int, int, int] | None]], frozen=True):
+    """Answered with each file's `whereabouts.stamp`, or with nothing if that hangs."""
+
+    epoch: Epoch
+    paths: tuple[str, ...]
+
+
 class FindRewritten(Request[str | None], frozen=True):
     """Names a file whose inode has changed since the node began to read it, but not its size or time.
 

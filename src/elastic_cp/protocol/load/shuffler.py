@@ -1,7 +1,10 @@
 """A node's part in the shuffle: reading pieces, and passing their entries to the blocks."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Iterator, Sequence
+
+from msgspec.structs import replace
 
 from elastic_cp import objects
 from elastic_cp.protocol.core.ports import Refused
@@ -19,7 +22,7 @@ from elastic_cp.tensor.draft import Draft
 from elastic_cp.tensor.input import small_files, whereabouts
 from elastic_cp.tensor.input.reading import Joined
 from elastic_cp.tensor.needs import Extent
-from elastic_cp.tensor.receipts import Stretch
+from elastic_cp.tensor.receipts import Stamp, Stretch, stamp_hashes
 from elastic_cp.tensor.source import NOTHING_SEEN, Batch
 from elastic_cp.tensor.survey import Survey, survey
 
@@ -99,13 +102,17 @@ class Shuffler:
             return self._reader.joined_batch([stamped(order.source) for order in run], *how)
 
         bundle = _Bundle(request.orders, read, read_joined)
+        paths = {order.number: order.source.name for order in request.orders}
+
+        def with_stamp(stretch: Stretch) -> Stretch:
+            return replace(stretch, stamp=stamp_hashes(stretch.piece, stamps.get(paths[stretch.piece])))
 
         def split_next(on_step: OnStep) -> list[m.Parcel]:
             noted: dict[int, Stretch] = {}
             batches = bundle.take(rows, noted, on_step)
             wanted = [max(block, ~block) for block in blocks]
             chunks = shuffle.split(batches, plan.schema, plan.grid, wanted, squeeze=plan.squeeze)
-            stretches = tuple(noted.values())
+            stretches = tuple(map(with_stamp, noted.values()))
             return [m.Parcel(block, stretches, chunks.get(max(block, ~block))) for block in blocks]
 
         while not bundle.is_read:
@@ -120,6 +127,17 @@ class Shuffler:
             while draft.waiting_bytes >= ABSORB_BYTES and not draft.receipts.are_complete():
                 await self._absorb(draft)
         return bundle.rows
+
+    async def read_stamps(self, request: m.ReadStamps) -> list[Stamp | None]:
+        def stamps(on_step: OnStep) -> Iterator[Stamp | None]:
+            for path in request.paths:
+                on_step(path)
+                yield whereabouts.stamp(path)
+
+        with contextlib.suppress(Refused):
+            if set(request.paths).isdisjoint(self._reader.hung()):
+                return await self._reader.watched("the input", lambda on_step: list(stamps(on_step)))
+        return []
 
     async def find_rewritten(self, _: m.FindRewritten) -> str | None:
         """A new size or time is no concern here: it is noticed in every piece that is read after it."""

@@ -1,0 +1,37 @@
+"""Whether the input was written to behind its time, since rows of it were read in an earlier epoch.
+
+The node that read them may be gone, with what it had noted. But each block's receipts have a sum of the
+stamps under which its pieces were read, which the files' present stamps must give again. Copies of a file
+have stamps of their own, so nothing is concluded unless two of a file's machines agree, or it has only one.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load.shuffling import pieces_of
+from elastic_cp.tensor.receipts import Receipts, Stamp, stamp_hashes
+
+
+async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts]) -> bool:
+    if not (earlier := [each for each in earlier if any(each.stamps)]):
+        return False
+    nodes = {node.machine: node for node in view.members}
+    usable = nodes.keys() - view.hung.keys() - view.blind.faults.keys()
+
+    async def stamps(holders: frozenset[str], paths: list[str]) -> dict[str, Stamp | None]:
+        request = m.ReadStamps(view.epoch, tuple(paths))
+        answers = await every(view.call(nodes[name], request) for name in sorted(holders & usable)[:2])
+        if len(answers) < (1 if len(holders) == 1 else 2) or answers[0] != answers[-1]:
+            return {}
+        return dict(zip(paths, answers[0], strict=False))
+
+    found = await every(stamps(*each) for each in inputs.by_holders().items())
+    now = {path: stamp for each in found for path, stamp in each.items()}
+    paths = (source.name for source, _ in pieces_of(inputs))
+    by_piece = np.array([stamp_hashes(piece, now.get(path)) for piece, path in enumerate(paths)], np.uint64)
+    return any(each.differ_in_change_times(by_piece) for each in earlier)
