@@ -78,7 +78,6 @@ def test_an_upload_waits_as_long_for_a_second_machine(timeout_s):
     play(story, World(0, 3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a silent ledger is told to the client")
 def test_an_upload_that_waits_for_a_second_machine_says_so():
     shown = []
 
@@ -99,3 +98,25 @@ def test_an_upload_that_waits_for_a_second_machine_says_so():
 
     play(story, World(0, 3))
     assert shown
+
+
+@pytest.mark.parametrize("is_alone", [True, False])
+def test_a_submission_that_waits_for_a_second_machine_to_join_says_so(is_alone):
+    shown = []
+
+    async def story(world):
+        control = Control(*world.ports(world.client), on_stall=shown.append)
+        await control.until_assembled()
+        away = followers(world) * is_alone
+        for place in away:
+            place.kill()
+        await asyncio.sleep(20)
+        shown.clear()
+        waiting = asyncio.create_task(control.until_assembled())
+        await asyncio.sleep(5)
+        assert bool(shown) == is_alone
+        for place in away:
+            place.start()
+        await waiting
+
+    play(story, World(0, 3))

@@ -1,5 +1,6 @@
 """Commands that start a fit."""
 
+import contextlib
 from pathlib import Path
 from typing import Annotated
 
@@ -8,7 +9,7 @@ from typer import Exit, Option
 import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, say
-from elastic_cp.cli.watching import advising, announce, watching
+from elastic_cp.cli.watching import advising, announce, showing_stalls, watching
 from elastic_cp.client.results.staging import check_destination
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.errors import STALL_TIMEOUT_S
@@ -39,13 +40,14 @@ def fit(
     as_json: p.Json = False,
 ) -> None:
     """Fit a tensor and write the result."""
-    with watching(cluster) as on_status:
+    connecting = showing_stalls(cluster) if cluster else contextlib.nullcontext()
+    with connecting as connected, watching(cluster) as on_status:
         result = elastic_cp.fit(
             inputs,
             p.ranks(rank),
             out,
             nodes=nodes,
-            cluster=cluster,
+            cluster=connected,
             warm_start=warm_start,
             overwrite=overwrite,
             upload=upload,
@@ -70,7 +72,7 @@ def submit(
     as_json: p.Json = False,
 ) -> None:
     """Queue a fit on a cluster, print the job's id and return."""
-    with advising(cluster), elastic_cp.Cluster(cluster) as connected:
+    with advising(cluster), showing_stalls(cluster) as connected:
         job = connected.submit(inputs, p.ranks(rank), warm_start=warm_start, upload=upload, **flags.options())
     if as_json:
         answer_json({"job": job.id})

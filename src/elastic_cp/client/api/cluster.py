@@ -62,7 +62,7 @@ def _user() -> str:
 class Cluster:
     """Opened from a local cluster's folder or a cluster file. Closing it leaves the jobs running.
 
-    While a call waits for a silent ledger, `on_stall` is told so every second, on another thread.
+    While a call waits for a silent ledger or a second machine, `on_stall` is told so, on another thread.
     """
 
     def __init__(self, path: Location, *, on_stall: OnStall | None = None) -> None:

@@ -26,7 +26,7 @@ from elastic_cp.protocol.core.records import (
     Roster,
     Spec,
 )
-from elastic_cp.protocol.core.registry import Explain, OnStall, Registry, encode
+from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Explain, OnStall, Registry, encode
 from elastic_cp.protocol.core.tasks import every, first, first_found, now
 from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
 from elastic_cp.protocol.nodes.heartbeats import Probe
@@ -63,6 +63,7 @@ class Control:
         self.network = network
         self.registry = Registry(ledger, LEDGER_PATIENCE_S, explain, on_stall)
         self.wall_clock = wall_clock
+        self._on_stall = on_stall
         self._stall_timeout_s: float | None = None
         self._lease: tuple[Lease | None, float] = None, 0.0
 
@@ -218,7 +219,7 @@ class Control:
 
     async def until_assembled(self) -> None:
         """Waits out a start of the cluster, in which it would seem to have few nodes or none."""
-        deadline = now() + ASSEMBLY_PATIENCE_S
+        deadline, tell_at = now() + ASSEMBLY_PATIENCE_S, now() + STALLED_AFTER_S
         while True:
             try:
                 nodes = await self.ask_leader(ListNodes()) or ()
@@ -229,6 +230,9 @@ class Control:
             machines = {node.member.machine for node in nodes if node.alive}
             if (len(machines) > 1 and not any(node.expected for node in nodes)) or now() > deadline:
                 return
+            if self._on_stall and nodes and len(machines) < 2 and now() > tell_at:
+                self._on_stall("waiting for a second machine")
+                tell_at = now() + 1.0
             await asyncio.sleep(0.25)
 
     async def wait_for_nodes(self, count: int, timeout_s: float) -> None:
@@ -279,7 +283,7 @@ class Control:
     ) -> Callable[[JobRecord], JobRecord]:
         """Returns the change that queues the job."""
         await self.ask_leader(Nudge(job))  # A node that starts from now on may have lost some of the files.
-        uploader = Uploader(job, self.network, self.nodes, self._stall_timeout_s)
+        uploader = Uploader(job, self.network, self.nodes, self._stall_timeout_s, self._on_stall)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
         return lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm)

@@ -11,6 +11,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Network, Refused, Unreachable
 from elastic_cp.protocol.core.records import Folder, Stored, Upload, WarmStart
+from elastic_cp.protocol.core.registry import OnStall
 from elastic_cp.protocol.core.tasks import Scope, first, now
 from elastic_cp.protocol.jobs.messages import NodeStatus
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S, RollCall
@@ -36,8 +37,9 @@ class Uploader:
         network: Network,
         nodes: Callable[[], Awaitable[list[NodeStatus]]],
         stall_timeout_s: float | None = None,
+        on_stall: OnStall | None = None,
     ) -> None:
-        self._stall_timeout_s = stall_timeout_s
+        self._stall_timeout_s, self._on_stall = stall_timeout_s, on_stall
         self._network, self._ask_for_nodes = network, nodes
         self._nodes: list[NodeStatus] = []
         self._asked_at = -math.inf
@@ -64,22 +66,30 @@ class Uploader:
         if not await self._presumed_alive() and not self._sent_any:
             raise ElasticError("no node of the cluster is running")
         having: list[Member] = []
+        refusals = 0
         patience_s = ABSENCE_S if (timeout_s := self._stall_timeout_s) is None else timeout_s
         while True:
             no_room: set[str] = set()
             try:
                 holders = await self._put(name, checksum, data, turn, no_room, having)
             except Refused as refusal:
+                refusals += 1
                 give_up_at, turn = min(give_up_at, now() + patience_s), turn + 1
                 others = {node.member.machine for node in self._nodes if not node.drained} - no_room
                 if len(others) < SAVED_AT_COPIES or now() > give_up_at:
                     kind = ElasticError if timeout_s is None or len(others) < SAVED_AT_COPIES else Stalled
                     raise kind(f"the cluster could not keep a file on two machines ({refusal})") from None
+                # After one refusal, the nodes of the next turn may take the file.
+                if self._on_stall and (refusals > 1 or not self._has_two_machines()):
+                    self._on_stall("waiting for two machines that can keep the upload")
             else:
                 self._sent_any = True
                 return Stored(checksum, len(data), holders)
             await asyncio.sleep(CHECK_NODES_S)
             await self._presumed_alive()
+
+    def _has_two_machines(self) -> bool:
+        return len({member.machine for member in self._rota}) >= SAVED_AT_COPIES
 
     async def _put(
         self, name: str, checksum: int, data: Array, turn: int, no_room: set[str], having: list[Member]
