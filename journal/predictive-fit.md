@@ -222,10 +222,10 @@ Of the 100 without a figure on seeds 23 and 24, 44 are all the tables of 2,400 c
 | Folds do not overlap, and go on until two standard errors are 0.011 | The standard error of a sparse week falls from 0.008 to 0.005 |
 | Half of the optimism, times the part held out, is added back | +0.006 on such a week |
 
-The error is two standard errors of the held entries' gains, plus allowances. Those are half of that divergence; on dense data 30% of the optimism for signed factors and 10% for others, since spare components are chosen for their noise;
+The error is two standard errors of the held entries' gains, plus allowances. Those are half of that divergence; on dense data [a part of the optimism](bugs/spare-components-inflated-the-predictive-fit.md), since spare components are chosen for their noise;
 and for a fit afresh 2% of the optimism, and any gap above 0.015 between its `fit` and the version's.
 
-**Ranks.** A rank without a figure is compared by its estimate. Its estimate less its error was over 0.02 above the truth in only 2 of the 100, but [chose worse](bugs/a-rank-without-a-figure-paid-its-whole-error.md). Keeping the smallest rank whenever a figure is missing was rejected on paper: it would give rank 1 for a small table with four plain patterns.
+**Ranks.** A rank without a figure is compared by its estimate, [less its bias](bugs/a-rank-that-fitted-outliers-was-kept.md). Its estimate less its error was over 0.02 above the truth in only 2 of the 100, but [chose worse](bugs/a-rank-without-a-figure-paid-its-whole-error.md). Keeping the smallest rank whenever a figure is missing was rejected on paper: it would give rank 1 for a small table with four plain patterns.
 Showing the range was dropped, since under heavy tails the truth lay outside it too often.
 
 **Cost.** A tensor of a few thousand nonzeros takes up to 20 folds where it took 4: about 2 processor seconds for 0.4 at rank 4, and by its folds about 14 for 5 on a week at rank 16. They run beside the search on up to four nodes, but the result waits for them.

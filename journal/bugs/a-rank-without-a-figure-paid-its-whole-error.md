@@ -32,4 +32,4 @@ An error of paired differences was not built, since a low rank and a high one ar
 **Tests.** `tests/simulation/test_rank_choice.py`. Until now every simulated rank had an exact, positive figure, so the simulator could see neither fault.
 Its checker also requires now that a final version lacks a measure only once the limit and its grace have passed.
 
-**Cost.** None measured. A measured rank that predicts badly now beats a smaller one that the limit left unmeasured; its figure shows that.
+**Cost.** [A rank that fitted outliers was then kept](a-rank-that-fitted-outliers-was-kept.md). A measured rank that predicts badly now beats a smaller one that the limit left unmeasured; its figure shows that.

@@ -14,7 +14,11 @@ Three standard errors would leave such a week without a figure, though half of t
 
 **Test,** expected to fail: `test_a_figure_is_given_only_if_it_cannot_be_off_by_chance`, in `tests/model/test_figure.py`.
 
-**A bias on faint tables.** Independent testing (model-run) found the figure 0.03 too high on 4 of 4 tables of 200 x 24 x 14 counts with three patterns 25% apart, at rank 12. At rank 3 it is within 0.014. So too high a rank can be kept, at a true cost of about 0.01.
-The estimated optimism is 0.034 to 0.059, and the true one 0.063 to 0.089. Probably the nine spare components are chosen for their noise, which a refit of the slices does not show.
-`CHOSEN_NOISE` allows 10% for that, and these need 50 to 90%. It was not raised, since a constant set on four tables is a guess, and would withhold figures that are right.
-The test, expected to fail, is `test_a_faint_table_has_no_wrong_figure[12]`, in `tests/model/test_held_out.py`.
+No rule can end this altogether: the tensor is one draw, so any finite number of standard errors is sometimes exceeded, and each further one withholds right figures.
+
+**Outliers.** Under `gaussian`, on 150 x 24 x 14 cells with Student's t noise at five times the planted rank, a figure was 0.023 too high.
+A spare component fits an outlying cell through its shared rows, which no refit of the slices shows, and a fit afresh of such a table would outlast the job.
+
+**A figure that equals `fit`** was a lead under `huber`. On large counts the optimism is smaller than its standard error, so its estimate can be negative, and the figure is then held to `fit`. In both such fits of 30 under `huber` it was within 0.001 of the truth.
+
+The bias on faint tables [is mended](spare-components-inflated-the-predictive-fit.md).

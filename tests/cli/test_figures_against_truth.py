@@ -71,3 +71,22 @@ def test_full_boxes_in_a_sparse_tensor_predict_as_well_as_they_should(cluster, l
     seen, *unseen = (random.poisson(means).astype(float) for _ in range(3))
     result = fitted(cluster, seen, 8, loss=loss)
     assert result.predictive_fit == pytest.approx(true_fit(result, loss, seen, *unseen), abs=0.02)
+
+
+@pytest.mark.parametrize(("chance", "boxes"), [(0.995, 8), (0.9, 8), (0.9, 6)])
+def test_near_certain_boxes_predict_well_and_have_no_wrong_figure(cluster, chance, boxes):
+    """The absent cells of eight boxes are sampled, and those of six are summed."""
+    random, loss = np.random.default_rng(0), "bernoulli-odds"
+    chances = chance * full([np.eye(boxes).repeat(side, axis=0) for side in (10, 5, 5)])
+    seen, *unseen = (1.0 * (random.random(chances.shape) < chances) for _ in range(4))
+    result = fitted(cluster, seen, boxes, loss=loss)
+    truth = true_fit(result, loss, seen, *unseen)
+    assert truth > result.fit - 0.05
+    assert result.predictive_fit is None or result.predictive_fit == pytest.approx(truth, abs=0.02)
+
+
+def test_a_rank_that_fits_outliers_is_not_kept(cluster):
+    random, shape = np.random.default_rng(1), (30, 10, 8)
+    means = 3 * full([random.gamma(1, 1, (size, 3)) + 0.05 for size in shape])
+    seen = random.poisson(means * random.gamma(3, 1 / 3, shape)).astype(float)
+    assert fitted(cluster, seen, [3, 16], loss="gaussian").rank == 3

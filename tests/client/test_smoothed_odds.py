@@ -5,10 +5,8 @@ import pytest
 
 from tests.client.handmade import write_result
 
-SPARSE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the margins come from the weights")
 
-
-@pytest.mark.parametrize("side", [2, pytest.param(8, marks=SPARSE)], ids=["dense", "sparse"])
+@pytest.mark.parametrize("side", [2, 8], ids=["dense", "sparse"])
 def test_near_certain_boxes_do_not_make_the_cells_between_them_likely(tmp_path, side):
     labels, rows = {mode: list(range(2 * side)) for mode in "abc"}, np.eye(side).repeat(2, axis=0) / 2
     boxes = np.einsum("ir,jr,kr->ijk", rows, rows, rows) > 0

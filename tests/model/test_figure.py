@@ -29,6 +29,10 @@ def test_no_number_of_folds_makes_up_for_noise_or_bias(spoiled):
     assert of(*[Estimate(0.3, 0.0)._replace(**spoiled)] * 20).value is None
 
 
+def test_a_rank_without_a_figure_competes_without_its_bias_and_with_its_noise():
+    assert of(Estimate(0.3, 0.05**2, 0.05**2, doubt=0.04)).rough == pytest.approx(0.22)
+
+
 @pytest.mark.parametrize("fit", [0.3, 0.5])
 def test_a_stand_in_that_fits_otherwise_does_not_speak_for_the_version(fit):
     assert of(Estimate(0.25, 0.0), fit=fit).value is None

@@ -74,15 +74,15 @@ def test_a_later_fold_that_the_time_limit_cuts_short_is_not_counted(monkeypatch)
     assert len(begun) == 2 and len(term.estimates) == 1
 
 
-def figure_and_truth_of_a_faint_table(seed, rank):
+def figure_and_truth_of_a_faint_table(seed, rank, mean=150, counts_rows=False):
     random, shape = np.random.default_rng(seed), (200, 24, 14)
     means = full([random.lognormal(0, 1.5, (n, 1)) * random.lognormal(0, 0.25, (n, 3)) for n in shape])
-    seen = random.poisson(means := means * 150 / means.mean())
+    seen = random.poisson(means := means * mean / means.mean())
     job = Job(tensor := partitioned(seen), Settings(rank=rank), entry_s=1e-7).run()
     block, factors = (tensor.blocks[0], tensor.block_margins(0)), job.factors()
     bounds = baseline(job.problem, 0, *block)
     sums = np.array([rows.sum(axis=0, dtype=float) for rows in factors])
-    term = held_out.held_out(job.problem, *block, job.read(0), held_out.HoldingOut(sums, bounds, False))
+    term = held_out.held_out(job.problem, *block, job.read(0), held_out.HoldingOut(sums, bounds, counts_rows))
     given = figure(bounds, job.replicas[0].score(job.read(0)).loss, [term]).value
     null = np.einsum("i,j,k->ijk", *(seen.sum(axis=at) / seen.sum() for at in ((1, 2), (0, 2), (0, 1))))
     null = null * seen.sum()
@@ -91,14 +91,21 @@ def figure_and_truth_of_a_faint_table(seed, rank):
     return given, truth
 
 
-SPARE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="spare components gain more than is seen"
-)
-
-
-@pytest.mark.parametrize("rank", [3, pytest.param(12, marks=SPARE)])
+@pytest.mark.parametrize("rank", [3, 12])
 def test_a_faint_table_has_no_wrong_figure(rank):
     """The fits run on a counted clock, and one wrong figure of the four is enough."""
     for seed in (3, 2, 1, 206):
         given, truth = figure_and_truth_of_a_faint_table(seed, rank)
+        assert given is None or given == pytest.approx(truth, abs=0.02)
+
+
+@pytest.mark.parametrize("counts_rows", [False, True])
+def test_a_table_of_large_counts_has_a_close_figure_whether_it_comes_as_rows_or_not(counts_rows):
+    given, truth = figure_and_truth_of_a_faint_table(3, 6, 2000, counts_rows)
+    assert given == pytest.approx(truth, abs=0.007)
+
+
+def test_counted_rows_have_no_wrong_figure_at_too_high_a_rank():
+    for seed in (1, 2):
+        given, truth = figure_and_truth_of_a_faint_table(seed, 12, 5, counts_rows=True)
         assert given is None or given == pytest.approx(truth, abs=0.02)

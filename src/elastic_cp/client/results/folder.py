@@ -147,7 +147,10 @@ class ResultFolder:
             return smoothed_odds(self.predict(cells), nnz / math.prod(self.shape))
         total = nnz if loss.binary else self.summary.total
         mean_nonzero = float(self.weights.sum() if total is None else loss.model_for(np.array(total))) / nnz
-        return predict_smoothed(*self._asked(cells), self.weights, self.summary.slice_mode, mean_nonzero)
+        ones = nnz if loss.binary else None
+        return predict_smoothed(
+            *self._asked(cells), self.weights, self.summary.slice_mode, mean_nonzero, ones
+        )
 
     def _asked(self, cells: Any) -> tuple[pa.Table, list[RowsByLabel]]:
         table = as_cells(cells)

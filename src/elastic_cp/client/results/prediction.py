@@ -14,7 +14,7 @@ from elastic_cp.client.results.lookup import ABSENT, RowLookup
 from elastic_cp.client.tables import as_table
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
+from elastic_cp.model.prediction.smoothing import blended, counted, smoothed_mix
 from elastic_cp.tensor.arrays import (
     as_arrow,
     as_hex,
@@ -113,14 +113,23 @@ def predict(cells: pa.Table, modes: Sequence[RowsByLabel], weights: Array) -> Ar
 
 
 def predict_smoothed(
-    cells: pa.Table, modes: Sequence[RowsByLabel], weights: Array, slice_mode: int, mean_nonzero: float
+    cells: pa.Table,
+    modes: Sequence[RowsByLabel],
+    weights: Array,
+    slice_mode: int,
+    mean_nonzero: float,
+    ones: int | None,
 ) -> Array:
-    shares = weights / weights.sum()
+    """`ones` is the number of nonzeros, if the model is of odds."""
+    parts = counted(weights, ones)
+    shares = parts / parts.sum()
 
     def value(rows: list[Array]) -> Array:
-        counts = rows.pop(slice_mode) * weights
+        own = rows.pop(slice_mode)
+        counts = own * weights
         model = math.prod(rows, start=smoothed_mix(counts, shares, mean_nonzero)).sum(axis=1)
-        return np.asarray(counts.sum(axis=1) * blended(model, math.prod(each @ shares for each in rows)))
+        margins = math.prod((each @ shares for each in rows), start=own @ parts)
+        return np.asarray(blended(counts.sum(axis=1) * model, margins))
 
     return _at(cells, modes, value)
 

@@ -31,6 +31,16 @@ def mean_of(estimates: Sequence[Estimate], count: int | None = None) -> Estimate
     return Estimate(gain, variance / (count or len(estimates)), noise, doubt)
 
 
+def chosen_noise(shape: Sequence[int]) -> float:
+    """Of a dense table's optimism: what is added to it for spare components, and how far that may be off.
+
+    A spare component is chosen for the noise that it fits, which no refit of the slices shows. It can gain
+    the square of the sum of the sizes' roots, which bounds the noise's spectral norm, where a given one gains
+    their sum. Up to half of that excess has been seen, so this is the middle of the range.
+    """
+    return (sum(map(math.sqrt, shape)) ** 2 / sum(shape) - 1) / 4
+
+
 def scatter(terms: Array, sizes: Array) -> Array:
     """Each term's part in the variance of a sum that is scaled by the sum of the `sizes`."""
     return np.asarray((terms - sizes * (terms.sum() / (sizes.sum() or 1.0))) ** 2)

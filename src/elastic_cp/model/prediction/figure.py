@@ -12,6 +12,8 @@ from elastic_cp.model.prediction.estimate import Estimate, mean_of
 MOST_ERROR = 0.02
 OTHER_OPTIMUM = 0.02
 """Of the optimism: how far the job's own model may predict from another that fits as well."""
+FAVOUR = 2
+"""In doubts. All that a missing cell gets back is undeserved where a spare component fits an outlier."""
 SAME_FIT = 0.015
 """A stand-in whose fit is further from the job's is another model, and may predict that much otherwise."""
 
@@ -35,7 +37,7 @@ class Figure(NamedTuple):
     least: float | None = None
     """Where there is no value: the estimate less its error. It is too rough to be shown."""
     rough: float | None = None
-    """Where there is no value: the estimate itself, which is still the best that ranks can be compared by."""
+    """Where there is no value: what ranks are compared by, the estimate less any bias in its favour."""
 
 
 def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
@@ -56,4 +58,6 @@ def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
     if not np.isfinite(share + error):
         return Figure(None, -1.0, -1.0)
     low, value, high = np.clip([min(share, most) - error, share, share + error], -1.0, most).tolist()
-    return Figure(value) if max(value - low, high - value) <= MOST_ERROR else Figure(None, low, value)
+    if max(value - low, high - value) <= MOST_ERROR:
+        return Figure(value)
+    return Figure(None, low, max(value - FAVOUR * mean.doubt, -1.0))

@@ -12,9 +12,16 @@ from msgspec.structs import replace
 from numpy.linalg import norm
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.exchange import Score
 from elastic_cp.model.losses import Loss, NonnegativeLoss, loss_of
-from elastic_cp.model.prediction.estimate import Estimate, scatter
-from elastic_cp.model.prediction.smoothing import MARGINS_SHARE, is_sparse, smoothed_mix, smoothed_odds
+from elastic_cp.model.prediction.estimate import Estimate, chosen_noise, scatter
+from elastic_cp.model.prediction.smoothing import (
+    MARGINS_SHARE,
+    counted,
+    is_sparse,
+    smoothed_mix,
+    smoothed_odds,
+)
 from elastic_cp.model.prediction.splitting import (
     Fit,
     Held,
@@ -33,9 +40,6 @@ from elastic_cp.model.training.replica import refit_private
 MOST_FILLINGS, SETTLED = 12, 0.02
 """A filling has settled when it moves by less than this part of its distance from the held values."""
 REFITS, NEWTON_STEPS = 2, 4
-CHOSEN_NOISE = (0.3, 0.1)
-"""Of the optimism, for signed factors and others. A spare component is chosen for the noise that it fits, and
-so gains more than a refit of the slices shows."""
 EXPECTED = 0.5
 """Of the typical held value. A sparse tensor whose model expects more is dense wherever it has entries."""
 FAINT = 0.02
@@ -68,7 +72,7 @@ def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> Estima
     null_cost = 0 if loss.signed else _sample(margins).null_cost(loss, margins[0].sum())
     absent = _absent(loss, margins, _smoothed(problem, factors, _sums(factors)))
     variance = float(scatter(gains, sizes).sum()) * scale**2
-    return Estimate(float(gains.sum()) * scale + null_cost - absent, variance)
+    return Estimate(float(gains.sum()) * scale + null_cost - absent.loss, variance, absent.variance)
 
 
 def optimism(
@@ -91,7 +95,8 @@ def optimism(
     smoothed = gains(_predicted(problem, factors, sums, held), margins[own])
     lost, absent = gains(_at(factors, held.cells), margins[own]) - smoothed, 0.0
     if loss.nonnegative and not is_full(block):
-        absent = _absent(loss, margins, _smoothed(problem, factors, sums)) - _absent(loss, margins, factors)
+        absent = _absent(loss, margins, _smoothed(problem, factors, sums)).loss
+        absent -= _absent(loss, margins, factors).loss
 
     # Where blocks share slices, the saved rows have seen more than this one can fit them to.
     is_own = problem.has_private_slices and not is_faint
@@ -110,9 +115,16 @@ def optimism(
     share = (smoothed - fitting).sum() / (sizes.sum() + TINY)
     if is_full(block) and not loss.signed:
         # The null model has been fitted to the cell too, so there is more to explain in one that it has not.
-        blind = _null_without(loss, problem, margins, held)
+        # That is only by the cell's noise, and not by the patterns that the null model lacks.
+        means = _expected(loss, with_it)
+        blind = _null_without(loss, problem, margins, held, means)
         own_pulls = _pulls(loss, held, null, blind) * weights
-        own_loss = (loss.value(held.whole, blind) - loss.value(held.whole, null)) * weights - own_pulls
+        own_loss = weights * (
+            loss.value(held.whole, blind)
+            - loss.value(held.whole, null)
+            - loss.value(means, blind)
+            + loss.value(means, null)
+        )
         fitting, pulls = fitting - (1 - share) * own_loss, pulls - (1 - share) * own_pulls
     # A shared row cannot be fitted on one block. It is taken to gain as much from noise as a slice's row.
     all_rows = sum(problem.shape) / problem.shape[own] * problem.grid[own] / problem.blocks
@@ -120,7 +132,8 @@ def optimism(
     if is_full(block):  # That some cells have more to explain than others is no noise.
         signal = _divergences(loss, held.whole, with_it, null) * weights
         noise = scatter(smoothed - fitting - share * sizes - (1 - share) * signal, weights)
-        doubt = (abs(pulls.sum()) / 2 + CHOSEN_NOISE[loss.nonnegative] * abs(fitting.sum())) * all_rows
+        chosen = chosen_noise(problem.shape) * fitting * all_rows
+        lost, doubt = lost + chosen, abs(pulls.sum()) / 2 * all_rows + abs(chosen.sum())
     else:
         noise, doubt = scatter(smoothed - fitting, sizes), 0.0
     variance = float(scatter(lost, weights).sum())
@@ -198,11 +211,13 @@ def _null(loss: Loss, margins: Sequence[Array], cells: Sequence[Array], of: Prob
     return np.zeros_like(means) if loss.signed else loss.model_for(means)
 
 
-def _null_without(loss: Loss, problem: Problem, margins: Sequence[Array], held: Held) -> Array:
+def _null_without(
+    loss: Loss, problem: Problem, margins: Sequence[Array], held: Held, filling: Array
+) -> Array:
     """At each held cell, had its slice's total come from a filling in its place."""
     total, own = problem.totals.absolute, problem.slice_mode
     means = total * _product([margin / total for margin in margins], held.cells)
-    return loss.model_for(means * (1 + (means - held.whole) / (margins[own][held.cells[own]] + TINY)))
+    return loss.model_for(means * (1 + (filling - held.whole) / (margins[own][held.cells[own]] + TINY)))
 
 
 def _are_missing(loss: Loss, block: Block, held: Held, factors: Sequence[Array]) -> bool:
@@ -210,14 +225,14 @@ def _are_missing(loss: Loss, block: Block, held: Held, factors: Sequence[Array])
 
     The null model then keeps the margins of the whole, since it would fill a missing cell badly.
     """
-    if is_full(block) or held.are_events:
+    if is_full(block) or (held.are_events and not loss.binary):
         return is_full(block)
     expected = _expected(loss, _at(factors, held.cells)) / held.whole
     return bool(np.median(expected) > EXPECTED)
 
 
-def _absent(loss: Loss, margins: Sequence[Array], model: Sequence[Array]) -> float:
-    return _sample(margins).cost(loss, model, np.ones(model[0].shape[1]), lambda at: _at(model, at)).loss
+def _absent(loss: Loss, margins: Sequence[Array], model: Sequence[Array]) -> Score:
+    return _sample(margins).cost(loss, model, np.ones(model[0].shape[1]), lambda at: _at(model, at))
 
 
 def _sample(margins: Sequence[Array]) -> AllCells:
@@ -270,11 +285,12 @@ def _smoothed(problem: Problem, factors: Sequence[Array], sums: Array) -> list[A
         return list(factors)
     columns = [rows / (each + 1e-30) for rows, each in zip(factors, sums, strict=True)]
     weights = (sums + 1e-30).prod(axis=0)
-    counts, shares = columns[own] * weights, weights / weights.sum()
+    parts = counted(weights, totals.nnz if loss.binary else None)
+    counts, shares = columns[own] * weights, parts / parts.sum()
     mix = smoothed_mix(counts, shares, float(loss.model_for(np.array(totals.absolute / totals.nnz))))
-    mix = np.column_stack([(1 - MARGINS_SHARE) * mix, np.full(len(mix), MARGINS_SHARE)])
+    rows = (1 - MARGINS_SHARE) * mix * counts.sum(axis=1, keepdims=True)
     others = [np.column_stack([each, each @ shares]) for each in columns]
-    return _with(others, own, mix * counts.sum(axis=1, keepdims=True))
+    return _with(others, own, np.column_stack([rows, MARGINS_SHARE * columns[own] @ parts]))
 
 
 def _at(factors: Sequence[Array], cells: Sequence[Array]) -> Array:

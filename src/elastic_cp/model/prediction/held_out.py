@@ -35,6 +35,8 @@ MOST_BLOCKS = 16
 """The cost is mostly a block's, whatever its sample, and a save waits for the slowest."""
 SAMPLED_ENTRIES = (240_000, 60_000)
 """Over all blocks, with the Poisson kernel and without. The standard error is then about 0.002."""
+LARGER_SAMPLE, WORTHWHILE = 4, 0.1
+"""Short of the aimed error, so many times as many are taken if that would lower it by this part."""
 GIANT = 0.01
 """A slice with this part of the tensor's values, and ten times the mean slice's, stands for no other."""
 
@@ -105,9 +107,35 @@ def held_out(
     problem: Problem, block: Block, margins: Sequence[Array], factors: Sequence[Array], whole: HoldingOut
 ) -> HeldOut:
     """The whole tensor's optimism, as this block's leading slices show it."""
-    own, totals, method = problem.slice_mode, problem.totals, _method(problem, block, whole.counts_rows)
+    method, of_cells = (_method(problem, block, counts_rows) for counts_rows in (whole.counts_rows, False))
+    estimate, count = (
+        partial(_optimism, problem, block, margins, factors, whole),
+        len(validated_blocks(problem)),
+    )
+    found = estimate(method, 1)
+    if of_cells.holds_zeros and not method.holds_zeros and mean_of([found], count).error > MOST_ERROR:
+        # Among large counts, one event is lost in the error of its slice's refit.
+        other = estimate(of_cells, 1)
+        found, method = (other, of_cells) if other.error < found.error else (found, method)
+    so_far, with_more = (mean_of([found], count * times).error for times in (1, LARGER_SAMPLE))
+    if so_far > AIMED_ERROR and with_more < (1 - WORTHWHILE) * so_far:
+        found = estimate(method, LARGER_SAMPLE)
+    return HeldOut((found,), beyond_fit=True)
+
+
+def _optimism(
+    problem: Problem,
+    block: Block,
+    margins: Sequence[Array],
+    factors: Sequence[Array],
+    whole: HoldingOut,
+    method: "_Method",
+    times: int,
+) -> Estimate:
+    own, totals = problem.slice_mode, problem.totals
     entries = math.prod(problem.shape) if method.holds_zeros else totals.nnz
     part = SAMPLED_ENTRIES[not method.has_kernel] / entries * problem.blocks / len(validated_blocks(problem))
+    part *= times
     slices = min(math.ceil(part * block.sizes[own]), block.sizes[own])
     margins, factors = ([*each[:own], each[own][:slices], *each[own + 1 :]] for each in (margins, factors))
     giants = margins[own] > totals.absolute * max(GIANT, 10 / problem.shape[own])
@@ -115,14 +143,13 @@ def held_out(
     if giants.any() and not method.holds_zeros:
         sample = selected(sample, np.repeat(~giants, np.diff(sample.starts)))
     if not len(sample.values):
-        return HeldOut((Estimate(0.0, 0.0),), beyond_fit=True)
+        return Estimate(0.0, 0.0)
     sample, optimism = method.listed(sample), (poisson if method.has_kernel else general).optimism
-    draws = range(min(round(part), MOST_FOLDS) or 1)
+    draws = range(min(round(part), MOST_FOLDS * times) or 1)
     helds = (splitting.one_of_each_slice(sample, draw, method.are_events) for draw in draws)
     with np.errstate(all="ignore"):
         mean = mean_of([optimism(problem, sample, held, margins, factors, whole.sums) for held in helds])
-        lost = _as_share(mean, whole.baseline, -problem.blocks * block.sizes[own] / slices)
-    return HeldOut((lost,), beyond_fit=True)
+        return _as_share(mean, whole.baseline, -problem.blocks * block.sizes[own] / slices)
 
 
 def _as_share(estimate: Estimate, baseline: Baseline, times: float = 1.0) -> Estimate:

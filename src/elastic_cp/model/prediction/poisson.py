@@ -6,8 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.prediction.estimate import Estimate, scatter
-from elastic_cp.model.prediction.smoothing import blended, smoothed_mix
+from elastic_cp.model.prediction.estimate import Estimate, chosen_noise, scatter
+from elastic_cp.model.prediction.smoothing import blended, is_sparse, smoothed_mix
 from elastic_cp.model.prediction.splitting import Fit, Held, margins_of, without
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.poisson import TINY
@@ -55,7 +55,11 @@ def optimism(
     rest = [np.where(each > (1 + 1e-9) * held.x, each - held.x, 0) for each in margins]
     gains, sizes = _gains(problem, rows, weights, rest, total - held.x), held.x * held.stands_for
     lost, noise = (fitted - gains) * sizes, scatter(gains * sizes, sizes) @ (1 / held.stands_for)
-    return Estimate(float(lost.sum()), float(scatter(lost, sizes).sum()), float(noise))
+    chosen = lost * (0 if is_sparse(problem.totals.nnz, problem.shape) else chosen_noise(problem.shape))
+    lost = lost + chosen
+    return Estimate(
+        float(lost.sum()), float(scatter(lost, sizes).sum()), float(noise), float(abs(chosen.sum()))
+    )
 
 
 def _gains(

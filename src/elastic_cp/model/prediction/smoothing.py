@@ -22,6 +22,14 @@ def is_sparse(entries: int, shape: Sequence[int]) -> bool:
     return entries < SPARSE * math.prod(shape)
 
 
+def counted(weights: Array, ones: int | None) -> Array:
+    """The components' parts of the margins. Odds of any size stand for no more than the `ones`."""
+    if ones is None:
+        return weights
+    parts = np.minimum(weights, ones)
+    return np.asarray(parts * min(1.0, ones / parts.sum()))
+
+
 def smoothed_mix(counts: Array, shares: Array, mean_nonzero: float) -> Array:
     """Each slice's shares of the components, from its expected `counts` and the tensor's `shares`."""
     prior = PRIOR_ENTRIES * mean_nonzero

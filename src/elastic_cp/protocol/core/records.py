@@ -228,7 +228,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     least_predictive_fit: float | None = None
     """A cautious bound, where the held-out entries do not give a figure."""
     rough_predictive_fit: float | None = None
-    """The estimate itself then, for the choice of a rank alone."""
+    """The estimate then, less any bias in its favour, for the choice of a rank alone."""
     repeats: int | None = None
     """The earlier version whose rows this one has, if the fit has gone back to it."""
     undone_exchanges: float = 0.0
