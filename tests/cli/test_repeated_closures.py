@@ -86,17 +86,15 @@ def test_a_daily_closure_that_no_hour_and_no_day_tells_is_listed(tmp_path):
     assert stations(anomalies(result, week(rates, 0), HOURLY)) == {"S7"}
 
 
-FOUR_DAYS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="days are summed all or singly")
-
-
-@pytest.mark.parametrize("days", [5, pytest.param(4, marks=FOUR_DAYS)])
+@pytest.mark.parametrize("days", [[0, 1, 2, 3, 4], [0, 1, 2, 3], [0, 2, 4]])
 def test_so_is_one_that_spares_a_working_day(tmp_path, days):
     """The counts have no noise."""
     counts = np.tile(np.where(IS_MORNING, 4, 1), (len(STATIONS), 1))
     result = exact_model(tmp_path, counts)
-    counts[7, np.flatnonzero(IS_MORNING)[: 3 * days]] = 0
+    counts[7, IS_MORNING & np.isin(HOURS // 24, days)] = 0
     rows = pd.MultiIndex.from_product([STATIONS, HOURS], names=HOURLY).to_frame(index=False)
-    assert stations(anomalies(result, rows.assign(card="a", count=counts.ravel()), HOURLY)) == {"S7"}
+    found = anomalies(result, rows.assign(card="a", count=counts.ravel()), HOURLY)
+    assert stations(found) == {"S7"} and sorted(each.labels["hour-of-week"] // 24 for each in found) == days
 
 
 def test_so_are_all_of_a_line_that_has_most_of_those_hours(cluster, tmp_path):

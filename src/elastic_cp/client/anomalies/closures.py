@@ -3,13 +3,14 @@
 Rules:
 - A closure is a run of hours of one day, of all working days or of the weekend, and is scored as a whole.
   So it is found where no one hour tells, and where its day's total hardly moves.
+- Failing those, it is of any choice of working days. The best of so many sums must score higher.
 - Counts come in lumps, as where people travel in parties. A closure must have lost enough of those.
 - What the whole network lacks in some hour is no label's closure.
 - Where many labels' hours open too, only a closure that is larger than theirs counts.
 - A closure is never a habit. Against a model alone, it counts as far as its label's total bears it out.
 """
 
-from collections.abc import Iterator
+from itertools import combinations
 from statistics import NormalDist
 
 import numpy as np
@@ -44,8 +45,20 @@ def lump_size(seen: Array, expected: Array) -> float:
 
 def closures(seen: Array, expected: Array, days: Array, lump: float) -> tuple[Array, Array]:
     """A score for the worst hour of each of `days` in a closure, and what that day lost by it. Else 0."""
+    alike = [days[each] for each in like_days(days)]
+    found, lost = _closures_of(
+        seen, expected, [*days[:, None], *(own for own in alike if len(own) > 1)], lump
+    )
+    choices = [np.array(own) for count in range(2, len(alike[0])) for own in combinations(alike[0], count)]
+    best, its_loss = _closures_of(seen, expected, choices, lump)
+    best = np.sqrt(np.maximum(best**2 - 2 * np.log(len(choices) or 1), 0))  # As likely as one sum's score.
+    is_added = (best >= LEAST_SCORE) & ~found.any(axis=(1, 2), keepdims=True)
+    return found + best * is_added, lost + its_loss * is_added
+
+
+def _closures_of(seen: Array, expected: Array, groups: list[Array], lump: float) -> tuple[Array, Array]:
     found, lost = np.zeros((2, *seen.shape))
-    for group in _groups(days):
+    for group in groups:
         now, before = seen[:, group], expected[:, group]
         before = _at_the_networks_level(now, before, is_open=_runs(now, before, lump)[0][:, None] == 0)
         runs, own = _runs(now, before, lump)
@@ -109,11 +122,6 @@ def _runs(seen: Array, expected: Array, lump: float) -> tuple[Array, Array]:
 
 def _beyond_the_spared(scores: Array) -> float:
     return float(np.sort(scores)[-SPARED - 1]) if len(scores) > SPARED else 0.0
-
-
-def _groups(days: Array) -> Iterator[Array]:
-    yield from days[:, None]
-    yield from (days[each] for each in like_days(days) if len(each) > 1)
 
 
 def _at_the_networks_level(seen: Array, expected: Array, is_open: Array) -> Array:
