@@ -278,6 +278,8 @@ def test_nothing_else_is_replaced(bucket):
     for url in ("s3://lake/kept/result.json", "s3://lake/kept/factors/a/part-000007.parquet"):
         with pytest.raises(InputError, match="report"):
             remote.put_report(url, "page")
+    with pytest.raises(InputError, match="is a prefix"):
+        remote.put_report("s3://lake/kept", "page")
     bucket.put("kept/factors/mine.txt", b"mine")
     with pytest.raises(InputError, match=r"holds factors/mine\.txt"):
         publish("s3://lake/kept", "new", 1)

@@ -2,10 +2,12 @@
 
 import contextlib
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from elastic_cp import anomalies
+from elastic_cp.client.api import own_files
 from elastic_cp.errors import ElasticError, InputError
 from tests.cli.own_disks import MODES, OWN, ROWS, Site, write_part
 from tests.cluster.waiting import eventually
@@ -87,7 +89,23 @@ def test_a_file_of_the_client_does_not_push_out_those_of_other_machines(site, tm
         assert rows_fitted(submit(site, week, moved), tmp_path / "out") == 4 * ROWS
 
 
-def test_files_that_the_machines_copies_lack_are_sent(site, tmp_path):
+def test_a_command_waits_for_the_nodes_of_its_own_machine(site, tmp_path, monkeypatch):
+    week, looks, lacking = spread(site, "booting"), [], own_files.Comparison._lacking
+    monkeypatch.setattr(own_files.Comparison, "_lacking", lambda *both: looks.append(1) or lacking(*both))
+    with ThreadPoolExecutor() as pool, contextlib.chdir(site.disks[2]):
+        with site.without(2):
+            with monkeypatch.context() as patch, pytest.raises(ElasticError, match="Start m2") as refusal:
+                patch.setattr(own_files, "START_PATIENCE_S", 0)
+                submit(site, week)
+            assert not isinstance(refusal.value, InputError)
+            looks.clear()
+            submitting = pool.submit(submit, site, week)
+            eventually(lambda: looks)
+        assert rows_fitted(submitting.result(), tmp_path / "out") == 3 * ROWS
+
+
+def test_files_that_the_machines_copies_lack_are_sent(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(own_files, "START_PATIENCE_S", 0)
     for number in range(3):
         write_part(tmp_path / "behind" / f"{number}.parquet", number)
     for disk in site.disks:

@@ -6,10 +6,12 @@ have or may have. Otherwise neither alone is the whole input, and the command is
 
 import contextlib
 import os
+import time
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
 from elastic_cp import objects
+from elastic_cp.cluster.network import addresses, sockets
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.access.control import Control
@@ -21,6 +23,8 @@ from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.search import Search, unmatched
 from elastic_cp.tensor.source import InputFile
 
+START_PATIENCE_S = 30.0
+"""For this machine's own nodes, since a timer may start a command beside them."""
 _CHOOSE = "--upload fits this machine's files alone, and --no-upload the cluster's"
 
 
@@ -41,7 +45,7 @@ class Comparison:
         """All of the input, or none of it."""
         urls = filter(objects.is_url, self._patterns)
         seen = {url: self._run(finding.sees_objects(self._control, url)) for url in urls}
-        found = self._look()
+        found = self._look_with_own_nodes()
         lacking = [*self._lacking(found), *(url for url in seen if not seen[url])]
         if not lacking and (found.unknown or not found.unmatched):
             return []  # The job waits for a machine that may hold files.
@@ -66,6 +70,24 @@ class Comparison:
                 f"only this machine has {some(lacking, 1)}, and the nodes must see all of the input. "
                 "Copy it into one of the cluster's data folders, or leave out --cluster"
             )
+
+    def _look_with_own_nodes(self) -> Census:
+        """While those are down, the cluster seems to lack this machine's files."""
+        deadline = time.monotonic() + START_PATIENCE_S
+        while (lacking := self._lacking(found := self._look())) and (own := self._own_among_silent(found)):
+            if time.monotonic() >= deadline:
+                raise ElasticError(
+                    f"the nodes lack {some(lacking, 1)}, but those on this machine do not answer. "
+                    f"Start {some(own)}, or choose: {_CHOOSE}"
+                )
+            time.sleep(1.0)
+        return found
+
+    def _own_among_silent(self, found: Census) -> list[str]:
+        silent = set(found.unknown) - found.troubles.keys()
+        nodes = [node.member for node in self._run(self._control.nodes())] if silent else []
+        mine = (node for node in nodes if addresses.is_mine(sockets.split_address(node.address)[0]))
+        return sorted(silent.intersection(node.machine for node in mine))
 
     def _look(self) -> Census:
         def is_enough(answer: Listing) -> bool:

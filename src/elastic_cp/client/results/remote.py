@@ -259,6 +259,8 @@ def put_report(url: str, page: str, check_unchanged: Callable[[], object] | None
     with explained(url, "cannot write", InputError):
         if objects.is_object(url) and not is_report(content(url)):
             raise InputError(f"{url} exists and is not an earlier report; name a new object for the report")
+        if objects.is_prefix(url):
+            raise InputError(f"{url} is a prefix; name the report itself, such as {url}/report.html")
         if _PART.search(url) or name == layout.SUMMARY:
             raise InputError(f"{url} is named like a part of a result; name another place for the report")
         if check_unchanged is None:
