@@ -65,6 +65,9 @@ TIED_RATE = 0.9
 number of workers."""
 AVERAGE_STEP = 1 / 16
 """The largest at which a pass of `average` is precise. Coming down to it takes a third more exchanges."""
+MANY_SLICES, CLOSEST = 1 << 15, 1 / 40
+"""Fewer slices are fitted more closely in proportion, down to this part of the tolerance. Rows that lag hold
+the momentum back, so the pace seems lower than it is. That shows only where a 512th is a few slices."""
 MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
 LEAST_MASS = 1e-9
@@ -224,7 +227,8 @@ class Controller:
         self._status["probe_loss"] = gauges.rounds[-1].loss
         # EM's rate on a row is about the gain g for each count. So after a step of x, x² / g is left of g.
         gauged = gauged_part(self._problem) * self._problem.totals.nnz
-        memory.tolerance = min(gauges.explained / gauged, 1.0)
+        closer = min(max(self._problem.shape[self._problem.slice_mode] / MANY_SLICES, CLOSEST), 1.0)
+        memory.tolerance = min(gauges.explained / gauged, 1.0) * closer
         if gauges.gain >= -self._rise:
             self._caution = min(self._caution * CAUTION_RECOVERY, self._most_caution)
         elif memory.accelerated > 2:
