@@ -224,3 +224,11 @@ def test_flat_rounds_before_a_recovery_do_not_hide_a_loss_that_moves_after_it(pa
 
 def test_two_flat_rounds_after_a_recovery_complete_the_window():
     assert run(recovered_near_rest(), lambda _: report(1.18)) == (Verdict.CONVERGED, 3)
+
+
+@pytest.mark.parametrize("memory", [None, WITHOUT_A_GUESS])
+def test_a_rest_is_no_convergence_once_a_block_has_reported_giants_that_drown_the_others(memory):
+    def report_at(step):
+        return report(1 + 1e-3 * (1 - 0.1**step), drowned=not step)
+
+    assert run(controller_for(memory), report_at)[0] is Verdict.STOPPED

@@ -5,26 +5,43 @@ import pytest
 
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.solvers.drowning import is_drowned
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import events, fitted, full, partitioned
 from tests.model.test_magnitudes import fit_of
 
-TOO_LARGE = pytest.mark.xfail(strict=True, reason="EM's float32 rounding of the giant outweighs the others")
 
-
-@pytest.mark.parametrize(
-    ("giants", "counts", "seed"),
-    [(1, 1e8, 6), (1, 1e8, 7), (10, 2e5, 5), (1, 1e11, 5), pytest.param(1, 1e16, 5, marks=TOO_LARGE)],
-)
-def test_giant_slices_hide_no_pattern(giants, counts, seed):
+def beside_giants(giants, counts, seed):
     random = np.random.default_rng(seed)
     factors = [random.gamma(0.15, 1, (size, 6)) for size in (2000, 40, 24)]
     factors = [rows / rows.sum(axis=0) for rows in factors]
     means = full(factors) * (1e5 / 6)
     means[:giants] = counts * np.outer(factors[1].mean(axis=1), factors[2].mean(axis=1))
-    data = random.poisson(means).astype(float)
+    return random.poisson(means).astype(float), means
+
+
+@pytest.mark.parametrize(("giants", "counts", "seed"), [(1, 1e8, 6), (1, 1e8, 7), (10, 2e5, 5), (1, 1e11, 5)])
+def test_giant_slices_hide_no_pattern(giants, counts, seed):
+    data, means = beside_giants(giants, counts, seed)
     job = fitted(data, (2, 1, 1), most_exchanges=100, rank=7)
     assert job.verdict is Verdict.CONVERGED and job.fit() > 0.99 * fit_of(job, data, means)
+
+
+def test_a_fit_that_a_giant_drowns_is_not_called_converged_far_short():
+    data, means = beside_giants(1, 1e16, 5)
+    job = fitted(data, (2, 1, 1), most_exchanges=200, rank=7)
+    assert job.verdict is Verdict.STOPPED or job.fit() > 0.99 * fit_of(job, data, means)
+
+
+@pytest.mark.parametrize("grid", [(1, 1, 1), (16, 1, 1), (2, 2, 1)])
+@pytest.mark.parametrize(
+    ("giants", "counts", "drowns"), [(1, 1e11, False), (1, 1e13, True), (10, 1e12, True), (2000, 1e13, False)]
+)
+def test_only_a_few_giants_with_next_to_nothing_to_explain_drown_the_others(giants, counts, drowns, grid):
+    tensor = partitioned(beside_giants(giants, counts, 5)[0], grid)
+    problem = tensor.problem(Settings(rank=7))
+    found = [is_drowned(problem, block, tensor.block_margins(i)) for i, block in enumerate(tensor.blocks)]
+    assert any(found) == drowns
 
 
 @pytest.mark.parametrize("grid", [(2, 1, 1), (1, 2, 1)])

@@ -119,6 +119,7 @@ class Controller:
         self._ungauged = math.inf
         """Passes."""
         self._spread = 0.0
+        self._can_converge = can_converge(problem)
         self._stopping = False
         self._limit_s = self._deadline = math.inf
         self._refit_s = 0.0
@@ -143,13 +144,14 @@ class Controller:
         if not tally.finite:
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
+        self._can_converge &= not tally.drowned
         is_out_of_time = self._is_out_of_time(tally, now)
         self._stopping |= is_out_of_time
         if done.final and done.gauge:
             self._gauges.record(tally, gauged=True)
             self._memory.guessed = False
             if (is_at_rest := self._gauges.residual <= 1) or self._stopping:
-                self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest
+                self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest and self._can_converge
         if done.final and self.stage is Stage.FINISH:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
             return Decision(rule=rule, plan=done, verdict=verdict)
@@ -243,7 +245,7 @@ class Controller:
                 memory.step /= 2
                 gauges.restart()
         elif (residual := gauges.residual) <= 1 and memory.whole > 1:  # A share can miss a few busy slices.
-            memory.stage, memory.converged = Stage.FINISH, can_converge(self._problem)
+            memory.stage, memory.converged = Stage.FINISH, self._can_converge
         elif math.isfinite(residual):
             self._status["residual"] = residual
 

@@ -29,6 +29,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     strides: float
     """Each weighed by the entries of its block's pass."""
     precise: bool
+    drowned: bool
     finite: bool
     mass: np.ndarray | None
     change: Gauge | None
@@ -47,6 +48,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
             max(term.longest_s for term in terms),
             sum(term.strides for term in terms),
             all(term.precise for term in terms),
+            any(term.drowned for term in terms),
             all(term.finite for term in terms),
             np.sum(masses, axis=0) if masses else None,
             add_gauges(term.change for term in terms),
@@ -72,6 +74,7 @@ class Tallier:
             report.seconds,
             report.entries / passes * report.stride,
             report.precise,
+            report.drowned,
             report.finite and (gauge is None or bool(np.isfinite(gauge.loss))),
             report.mass,
             _plus(gauge, last, -1) if gauge and last else gauge,

@@ -20,6 +20,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint
+from elastic_cp.model.solvers.drowning import is_drowned
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.groups import Groups
@@ -145,6 +146,7 @@ class PoissonReplica:
             passes=budget.passes,
             stride=self.momentum.stride * weight,
             precise=looseness <= PRECISE,
+            drowned=self._is_drowned,
             finite=bool(np.isfinite(mass).all()),
             gauge=gauge,
             mass=mass,
@@ -197,6 +199,10 @@ class PoissonReplica:
             )
         groups = self._groups.sums(self._nulls - losses, rows)
         return Gauge(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
+
+    @functools.cached_property
+    def _is_drowned(self) -> bool:
+        return is_drowned(self._problem, self._block, self._margins)
 
     @functools.cached_property
     def _rough_nulls(self) -> Array:
