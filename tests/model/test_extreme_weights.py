@@ -62,6 +62,24 @@ def test_busy_slices_keep_patterns_of_their_own(times, seed, grid):
     assert job.verdict is Verdict.CONVERGED and job.fit() > 0.99 * known.fit()
 
 
+def beside_nearly_alike_giants(times, own, seed):
+    """Three giants share a profile, but for a part of their `own`."""
+    random = np.random.default_rng(seed)
+    factors = [random.gamma(0.15, 1, (size, 5)) for size in (1500, 30, 24)]
+    means = full([rows / rows.sum(axis=0) for rows in factors]) * (4e4 / 5)
+    common = np.outer(random.dirichlet([2] * 30), random.dirichlet([2] * 24))
+    theirs = [random.dirichlet(np.ones(3), 3), *(random.dirichlet([0.5] * size, 3).T for size in (30, 24))]
+    means[:3] = ((1 - own) * common + own * full(theirs)) * (4e4 * times / 3)
+    return random.poisson(means).astype(float), means
+
+
+@pytest.mark.parametrize(("times", "own", "grid"), [(200, 0.03, (2, 2, 1)), (1000, 0.02, (2, 1, 1))])
+def test_giants_with_a_slight_pattern_of_their_own_hide_no_other(times, own, grid):
+    data, means = beside_nearly_alike_giants(times, own, 2)
+    job = Job(partitioned(data, grid), Settings(rank=9), entry_s=1e-5, searchers=2).run(100)
+    assert job.fit() > 0.97 * fit_of(job, data, means)
+
+
 def eight_modes(cells):
     cells = np.column_stack([np.unique(each, return_inverse=True)[1] for each in cells.T])
     tensor = Partitioned(cells, np.ones(len(cells)), cells.max(axis=0) + 1, (3, *[1] * 7))

@@ -1,10 +1,12 @@
 """Giant slices that would drown the others' patterns count for less in the search, and fully in training.
 
-A heavy slice comes in pieces, whose noise grows with its weight. But only giants that follow the margins are
-scaled down: what they have to explain bounds what the search can lose by that.
+At its true weight a giant leaves so little to explain for each count that a trial hardly sees the others.
+Scaled down, its own patterns may be passed over. What the giants have to explain bounds that loss, so those
+that follow the margins are simply scaled down. With any others, a trial goes both ways (`searcher.py`).
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,14 +22,21 @@ PLAIN = 1 / 16
 """The most that the giants may have to explain, as a part of what the others have."""
 
 
-def giants_weights(problem: Problem, block: Block, margins: Sequence[Array], heavy: Array) -> Array:
-    """For the block's `heavy` slices. `margins` are by mode, for the block's rows."""
+class Giants(NamedTuple):
+    weights: Array
+    """That scale them down."""
+    are_plain: bool
+
+
+def giants_in(problem: Problem, block: Block, margins: Sequence[Array], heavy: Array) -> Giants | None:
+    """The block's `heavy` slices, if they would drown the others. `margins` are by mode, for its rows."""
     own, total = margins[problem.slice_mode], problem.totals.absolute
     copies = problem.shape[problem.slice_mode] / len(own)
     others = copies * float(own[~heavy].sum())
-    if not 0 < DROWNING * others < total:
-        return np.ones(1)
+    if not (heavy.any() and 0 < DROWNING * others < total):
+        return None
     deviances = null_deviances(block, margins, total)
-    if deviances[heavy].sum() > PLAIN * copies * deviances[~heavy].sum():
-        return np.ones(1)
-    return np.clip(LEAST_GIANT * others / own[heavy], GIANTS * others / total, 1)
+    return Giants(
+        np.clip(LEAST_GIANT * others / own[heavy], GIANTS * others / total, 1),
+        bool(deviances[heavy].sum() <= PLAIN * copies * deviances[~heavy].sum()),
+    )

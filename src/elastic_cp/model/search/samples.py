@@ -2,7 +2,7 @@
 
 A slice's values are scaled so that it counts as much as in the tensor, on average over samples. The heavier
 it is, the likelier it comes. Under the losses for counts, a very heavy one comes in pieces, among the rest.
-Only giants that would drown the rest count for less than they should (`giants.py`).
+Giants that would drown the rest count for less than they should, or else come whole (`giants.py`).
 """
 
 import math
@@ -14,7 +14,7 @@ import numpy as np
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.losses import loss_named, loss_of
 from elastic_cp.model.problem import Problem, Settings, Totals
-from elastic_cp.model.search.giants import giants_weights
+from elastic_cp.model.search.giants import giants_in
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 
 TRAINING = (16, 2_000_000, 6_000_000)
@@ -34,6 +34,8 @@ PIECE, HEAVY = 2, 16
 """In mean slices: the most that a visit should stand for, and the weight from which a slice is cut up."""
 VISITS = 64
 """Its pieces are larger if there would be more."""
+WHOLE_VISITS = 8
+"""Of a giant that keeps its weight, at which the noise of pieces would outweigh all the other slices."""
 
 
 class Cut(msgspec.Struct, frozen=True, array_like=True):
@@ -60,6 +62,12 @@ class Sample(msgspec.Struct, frozen=True, eq=False):
     """By slice, for the values."""
     places: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
     """Of a block's part, where each slice belongs in the sample, from 0 to 1."""
+    lighter: np.ndarray | None = None
+    """Where giants keep their weight: by slice, what would scale them down."""
+
+    def lightened(self) -> "Sample":
+        scales = self.scales if self.lighter is None else self.scales * self.lighter
+        return Sample(self.block, scales, self.places)
 
     def weighed(self, values: Array | None = None, unit: float = 1.0) -> Block:
         """With its values, or these in their place, times their slices' scales and in this unit."""
@@ -145,6 +153,14 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     pieces = np.maximum(PIECE * mean, budgets / VISITS)
     # Only a loss that scales with its values lets a slice count for others.
     rates = np.clip(budgets / pieces, cut.part, np.where(heavy, VISITS, cut.part if loss.log_link else 1))
+    giants, lighter, is_cut = giants_in(problem, block, all_margins, heavy), np.ones(len(rates)), heavy
+    if giants and not giants.are_plain:
+        lighter[heavy] = giants.weights
+        # Whole, it takes no more entries than in pieces. Blocks that share it must agree on its length.
+        longest = np.maximum(lengths, 1) if problem.has_private_slices else _cells_in_a_slice(problem)
+        visits = np.minimum(budgets // longest, WHOLE_VISITS)
+        is_cut = heavy & (visits < 1)
+        rates = np.where(heavy & ~is_cut, np.minimum(rates, visits), rates)
     # Drawn at even gaps in the order of weight, so that every sample has much the same weights.
     grades = (np.log1p(usual) * 1024).astype(np.uint16)  # These sort ten times as fast.
     by_weight, times = np.argsort(grades, kind="stable"), np.zeros(len(rates), np.int64)
@@ -157,9 +173,9 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     order = np.argsort(places, kind="stable")
     slices, phases, places = slices[order], phases[order], places[order]
 
-    if heavy.any():
-        weights[heavy] *= giants_weights(problem, block, all_margins, heavy)
-    taken, scales, parted = lengths[slices], weights[slices], heavy[slices]
+    if giants and giants.are_plain:
+        weights[heavy] *= giants.weights
+    taken, scales, parted = lengths[slices], weights[slices], is_cut[slices]
     gaps = (margins / pieces)[slices[parted]]
     events, taken[parted] = _events(block, slices[parted], gaps, phases[parted])
     scales[parted] *= gaps
@@ -168,7 +184,12 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     values = block.values.take(entries)
     values[is_event] = 1
     taken_block = _block(block, block.sizes, taken, block.indices.take(entries, axis=0), values)
-    return Sample(taken_block, np.sqrt(scales) if loss.signed else scales, places)
+    scales = np.sqrt(scales) if loss.signed else scales
+    return Sample(taken_block, scales, places, lighter[slices] if lighter.min(initial=1) < 1 else None)
+
+
+def _cells_in_a_slice(problem: Problem) -> float:
+    return math.prod(problem.shape) / problem.shape[problem.slice_mode]
 
 
 def _events(block: Block, slices: Array, gaps: Array, phases: Array) -> tuple[Array, Array]:
@@ -209,8 +230,12 @@ def assemble(
     )
 
     scales = np.concatenate([each.scales for _, each in excerpts])
+    lighter = None
+    if any(each.lighter is not None for _, each in excerpts):
+        parts = [np.ones(len(each.scales)) if each.lighter is None else each.lighter for _, each in excerpts]
+        lighter = np.concatenate(parts)
     if alike and problem.has_private_slices:
-        return Sample(_block(blocks[0], problem.shape, lengths, indices, values), scales)
+        return Sample(_block(blocks[0], problem.shape, lengths, indices, values), scales, lighter=lighter)
 
     # The layers' slices are interleaved, and the parts of one slice are joined.
     places = np.concatenate([each.places for _, each in excerpts])
@@ -222,7 +247,7 @@ def assemble(
     begins = np.flatnonzero(np.diff(visits[order], prepend=-1))
     indices, values = indices.astype(kind, copy=False).take(entries, axis=0), values.take(entries)
     sample = _block(blocks[0], problem.shape, np.add.reduceat(lengths, begins), indices, values)
-    return Sample(sample, scales[order[begins]])
+    return Sample(sample, scales[order[begins]], lighter=None if lighter is None else lighter[order[begins]])
 
 
 def wanted_entries(shared_rows: int, rank: int, per_parameter: int, least: int, most: int) -> int:

@@ -1,9 +1,11 @@
 """What runs trials on one node."""
 
 from collections.abc import Callable
+from operator import itemgetter
 from typing import Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_of
@@ -37,7 +39,9 @@ def make_searcher(problem: Problem, training: Sample, validation: Sample, margin
         return _for_positive(problem, training, validation, margins)
     general = OvergrowingSearcher if loss_of(problem).signed else RestartingSearcher
     kind = AnnealingSearcher if searches_as_poisson(problem) else general
-    searcher = kind(problem, training, validation, margins)
+    searcher: Searcher = kind(problem, training, validation, margins)
+    if training.lighter is not None:
+        searcher = _BothWays(searcher, kind(problem, training.lightened(), validation.lightened(), margins))
     return _MakingRoom(searcher, margins, loss_of(problem).nonnegative) if problem.warm else searcher
 
 
@@ -65,6 +69,25 @@ class _Declining:
     ) -> tuple[float, list[Array]]:
         random = np.random.default_rng(trial.seed)
         return DECLINED, [around(each, random.random((len(each), self._rank))) for each in self._shares]
+
+
+class _BothWays:
+    """Beside giants with patterns of their own: a trial at their true weight, and one with them scaled down.
+
+    The loss at the true weight chooses.
+    """
+
+    def __init__(self, true: Searcher, lightened: Searcher) -> None:
+        self._true, self._lightened = true, lightened
+
+    def run(
+        self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
+    ) -> tuple[float, list[Array]]:
+        found = self._true.run(trial, parent, stopped)
+        if not trial.heat:
+            return found
+        _, rows = self._lightened.run(trial, parent, stopped)
+        return max(found, self._true.run(replace(trial, heat=0.0), rows, stopped), key=itemgetter(0))
 
 
 class _MakingRoom:
