@@ -1,6 +1,7 @@
 """A client's side of an upload: input that the nodes cannot see, and a warm start's rows."""
 
 import asyncio
+import functools
 import math
 import zlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -26,6 +27,28 @@ ABSENCE_S = 300.0
 """How long a file waits for two machines that can keep it, unless the caller has a timeout."""
 BYTES_A_TURN = 4 << 20
 """Small files stay together, since a job depends on every node that reads for it."""
+
+
+class _Stall:
+    """Of one file. It begins with a refusal, and is over once a machine has more of the file than ever.
+
+    Sending again what a machine has lost does not count toward it, and does not end it: that may never end.
+    """
+
+    def __init__(self) -> None:
+        self.refusals, self.lasted_s = 0, 0.0
+        self._counted_to = now()
+        self._most_bytes: dict[str, int] = {}
+
+    def note_piece(self, machine: str, held_bytes: int) -> None:
+        self._counted_to = now()
+        if held_bytes > self._most_bytes.get(machine, 0):
+            self._most_bytes[machine], self.refusals, self.lasted_s = held_bytes, 0, 0.0
+
+    def note_refusal(self) -> None:
+        if self.refusals:
+            self.lasted_s += now() - self._counted_to
+        self.refusals, self._counted_to = self.refusals + 1, now()
 
 
 class Uploader:
@@ -60,27 +83,26 @@ class Uploader:
         return WarmStart(tuple(modes), Folder(path, (stored,)))
 
     async def _send(self, name: str, data: Array) -> Stored:
-        turn, give_up_at = self._start + self._sent_bytes // BYTES_A_TURN, math.inf
+        turn, stall = self._start + self._sent_bytes // BYTES_A_TURN, _Stall()
         self._sent_bytes += min(len(data), BYTES_A_TURN)
         checksum = packing.checksum(data)
         if not await self._presumed_alive() and not self._sent_any:
             raise ElasticError("no node of the cluster is running")
         having: list[Member] = []
-        refusals = 0
         patience_s = ABSENCE_S if (timeout_s := self._stall_timeout_s) is None else timeout_s
         while True:
             no_room: set[str] = set()
             try:
-                holders = await self._put(name, checksum, data, turn, no_room, having)
+                holders = await self._put(name, checksum, data, turn, no_room, having, stall)
             except Refused as refusal:
-                refusals += 1
-                give_up_at, turn = min(give_up_at, now() + patience_s), turn + 1
+                stall.note_refusal()
+                turn += 1
                 others = {node.member.machine for node in self._nodes if not node.drained} - no_room
-                if len(others) < SAVED_AT_COPIES or now() > give_up_at:
+                if len(others) < SAVED_AT_COPIES or stall.lasted_s > patience_s:
                     kind = ElasticError if timeout_s is None or len(others) < SAVED_AT_COPIES else Stalled
                     raise kind(f"the cluster could not keep a file on two machines ({refusal})") from None
                 # After one refusal, the nodes of the next turn may take the file.
-                if self._on_stall and (refusals > 1 or not self._has_two_machines()):
+                if self._on_stall and (stall.refusals > 1 or not self._has_two_machines()):
                     self._on_stall("waiting for two machines that can keep the upload")
             else:
                 self._sent_any = True
@@ -92,7 +114,14 @@ class Uploader:
         return len({member.machine for member in self._rota}) >= SAVED_AT_COPIES
 
     async def _put(
-        self, name: str, checksum: int, data: Array, turn: int, no_room: set[str], having: list[Member]
+        self,
+        name: str,
+        checksum: int,
+        data: Array,
+        turn: int,
+        no_room: set[str],
+        having: list[Member],
+        stall: _Stall,
     ) -> tuple[str, ...]:
         """One try, with the nodes that run now. Notes the machines without room, and who has the file."""
         roll_call, scope = RollCall(self._presumed_alive), Scope()
@@ -111,8 +140,9 @@ class Uploader:
             if members[keeper.id] in having:
                 return
             request = Put(keeper.incarnation, name, checksum, data)
+            on_piece = functools.partial(stall.note_piece, members[keeper.id].machine)
             try:
-                await first(pieces.send(self._network, keeper.address, request), give_up_on(keeper))
+                await first(pieces.send(self._network, keeper.address, request, on_piece), give_up_on(keeper))
             except Refused as refusal:
                 if refusal.code == "disk":
                     no_room.add(members[keeper.id].machine)

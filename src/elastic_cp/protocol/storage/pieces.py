@@ -6,6 +6,7 @@ on, so a piece may be lost or repeated, and the node may drop what it has.
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -24,8 +25,8 @@ KEPT_S = 300.0
 """How long a node waits for the next piece."""
 
 
-async def send(network: Network, address: str, whole: Put) -> None:
-    """As `network.call`."""
+async def send(network: Network, address: str, whole: Put, on_piece: Callable[[int], None]) -> None:
+    """As `network.call`. After each piece, `on_piece` is told how many bytes the node has."""
     if (size := len(whole.data)) <= FIRST_BYTES:
         return await network.call(address, whole)
     offset, step, breaks = 0, FIRST_BYTES, 0
@@ -42,6 +43,7 @@ async def send(network: Network, address: str, whole: Put) -> None:
         else:
             step = min(2 * step, MOST_BYTES) if now() - began < PIECE_S else max(step // 2, LEAST_BYTES)
             breaks = 0
+            on_piece(offset)
 
 
 @dataclass
