@@ -1,6 +1,6 @@
 # Ledger hosts whose disks were not mounted founded a new ledger
 
-Status: open. It is fixed where the mount point is known, and has no file in it.
+Status: open. It is fixed where the mount point is known.
 Cases: none
 
 **Found by** independent testing of the operator's tools (model-run), as a lead from reading the code.
@@ -22,11 +22,14 @@ A mark that says "founded": it would end the documented fresh start by emptying 
 - The machine started over only for a mount point that it had missed. At a third late boot, or with a stray file in the bare folder, it had missed none, so the disk was mounted over a running etcd. That went on voting from hidden files,
   while the host noted its new life, by path, beside the disk's old log. No witness then accused that log, and a plain `resume` lost a converged job. Now any change of the mounts that hold `etcd/` makes the machine start over, and nothing is noted after one.
 - The finding reached the member only through a file, so it was lost where the bare folder cannot be written. The member now asks too.
-- The remedy for a disk that is gone was to remove the folder, which systemd makes again. It is now to put a file in it.
+- The remedy for a disk that is gone was to remove the folder, which systemd makes again. It is now to put a file named `no-disk` in it.
 
-**What is left.** A mount point with a stray file in it; a disk that is not in `/etc/fstab`, where the cluster file's folder is read-only too, or a data directory that was moved away. The host then has no byte that differs from a first start,
+**A stray file passed for the disk,** since any file was that remedy. For a ledger host only `no-disk` is now, or a member that has already begun in the bare folder.
+The message no longer says to empty the mount point, which may hold other files.
+
+**What is left.** A disk that is not in `/etc/fstab`, where the cluster file's folder is read-only too, or a data directory that was moved away. The host then has no byte that differs from a first start,
 so the only fix is that no ledger is ever founded without a command. That would break the documented setup, and was not built.
 
-**Test.** `tests/cluster/test_unmounted_ledger.py`. The rest is its one expected failure, which waits for the log line that either outcome writes.
+**Test.** `tests/cluster/test_unmounted_ledger.py`. `a_host_starts_over_for_a_disk_that_it_did_not_miss` now names its file `no-disk`, or the host would miss the disk. The rest is its one expected failure, which waits for the log line that either outcome writes.
 
-**Cost.** A first start under an empty mount point of `/etc/fstab` waits until it is mounted or removed.
+**Cost.** A first start under a bare mount point of `/etc/fstab` waits until it is mounted, removed or given up.

@@ -1,6 +1,6 @@
 # A machine that was started on another cluster's data directory joined this one
 
-Status: open in part.
+Status: fixed.
 Cases: a lead
 
 **Found by** independent testing of the operator's tools (model-run).
@@ -20,9 +20,12 @@ Cases: a lead
 **The first fix locked out the right cluster**, as independent testing (model-run) found. A ledger host without nodes wrote no note, so one start with another cluster's file claimed its directory.
 Every machine now writes one. A directory with a ledger and no note is not claimed by a machine that is no ledger host.
 
-**Tests.** `tests/cluster/test_belonging.py`.
+**An earlier cluster on the same hosts and ports** was still taken, since its cluster file has the same bytes, and new keys are also how keys are replaced.
+An id in the cluster file would refuse whoever repeats `cluster init` over the same directories, which keeps the jobs today. So the note also holds the id that etcd drew at the founding.
+Only where the keys differ do the nodes wait for the ledger, and the machine ends with 2 if that differs too. A ledger that is founded anew with the same keys locks nobody out.
 
-**Cost and limits.** A directory that this release has never run on has no note, and is taken; if by the wrong cluster, the right one is told which file to remove. New keys on the same ledger hosts and ports cannot be told from replaced keys, so they count as the same cluster.
+**Tests.** `tests/cluster/test_belonging.py`. The expected failure called `require_own` with no ledger, and so with the very bytes of replaced keys. `new_keys_on_the_same_hosts...` takes its place, with real machines and both outcomes.
+
+**Cost and limits.** One read of the ledger at each machine's start. A directory that this release has never run on has no note, and is taken; if by the wrong cluster, the right one is told which file to remove. Nothing on it names its cluster.
+A lone ledger host that is started with new keys on an earlier cluster's directory *is* that cluster with its keys replaced.
 A machine that missed both new keys and a move of all ledger hosts is refused; the message names the file to remove.
-
-**Open.** Those two limits. `test_the_directory_of_an_earlier_cluster_on_the_same_hosts_is_refused` is expected to fail.

@@ -27,6 +27,14 @@ A flawed member now names the silent hosts too. `an_old_disk_that_the_others_kno
 
 **A sound disk was disputed.** `a_host_that_missed_two_restarts...` failed once. Its files showed that a host had dropped its own lives when it joined anew, and that the only host which had heard of the first was away.
 On its return that one accused the sound disk, so nobody could be the heir. A host now keeps its own lives when it sets its log aside. Test: `a_host_that_joins_anew_still_knows_its_own_lives`.
-A host that is *wiped* can still be disputed in this way, if no host that ran on had heard of its last life, which takes about two seconds. The ledger then waits, and loses nothing.
 
-**Open.** That wiped host: `test_a_host_that_was_wiped_is_not_disputed_by_one_that_was_away` is expected to fail.
+**So was a wiped host,** which heard of its earlier lives only a second after its member had started, when the one host that knew of the last could be away.
+It now takes them from every host that answers, as it joins. Of three hosts both others must serve for that, so none is missed unless the ledger has resumed without one. Test: `a_wiped_host_learns_its_earlier_lives...`.
+
+**Open.** The only host that had heard of the last life is away as the wiped one joins, and returns while the ledger is stopped. That takes five hosts, or a `resume` without it, and a wipe within about two seconds of a start. The ledger then waits, and loses nothing.
+`test_a_host_that_was_wiped_is_not_disputed_by_one_that_was_away` is expected to fail. Its reports are those of an old disk from before a restore, so no rule on them can pass it. Not built:
+
+| Option | Why not |
+|---|---|
+| Stamp each life with its place in the log | A restore takes the log back, so the old disk would pass for the newer one. |
+| Let a life accuse only once most hosts have heard of it | An old disk would go unnoticed for longer, which risks saved work to spare a wait. |

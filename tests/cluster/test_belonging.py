@@ -1,5 +1,6 @@
 """A machine is refused on another cluster's data directory, and on none of its own cluster's."""
 
+import json
 import shutil
 
 import pytest
@@ -8,7 +9,7 @@ from elastic_cp.cluster import belonging
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.setup import init
 from elastic_cp.errors import InputError
-from tests.cluster.machines import Machine, loopback_subnet
+from tests.cluster.machines import Machine, Machines, loopback_subnet
 from tests.cluster.waiting import eventually
 
 
@@ -98,9 +99,26 @@ def test_a_directory_without_data_or_with_a_damaged_note_is_taken(tmp_path):
     belonging.require_own(ours, data_dir)
 
 
-@pytest.mark.xfail(strict=True, reason="new keys on the same hosts are like replaced keys")
-def test_the_directory_of_an_earlier_cluster_on_the_same_hosts_is_refused(tmp_path):
-    earlier, later = (cluster(tmp_path, name, ["a"]) for name in ("earlier", "later"))
-    belonging.note_as_own(earlier, data_dir := with_a_job(tmp_path / "data"))
-    with pytest.raises(InputError, match="another cluster"):
-        belonging.require_own(later, data_dir)
+@pytest.mark.parametrize("keeps_ledger", [False, True], ids=["an earlier cluster", "replaced keys"])
+def test_new_keys_on_the_same_hosts_are_refused_only_with_another_ledger(tmp_path, keeps_ledger):
+    with Machines(tmp_path, count=2, ledgers=1) as machines:
+        host, worker = machines
+        for machine in machines:
+            eventually(lambda note=machine.data_dir / belonging.NOTE: json.loads(note.read_text())["ledger"])
+        for machine in machines:
+            machine.kill()
+            machine.log_path.unlink()
+            with_a_job(machine.data_dir)
+        later = cluster(tmp_path, "later", [host.address])
+        if not keeps_ledger:
+            host.wipe()
+        before = contents(worker.data_dir)
+        for machine in machines:
+            machine.start_by_command(later.path)
+        eventually(lambda: "listening" in host.log())
+        eventually(lambda: worker.process.poll() is not None or "listening" in worker.log())
+        if keeps_ledger:
+            assert worker.process.poll() is None
+        else:
+            assert worker.process.poll() == 2 and "belongs to another cluster" in worker.log()
+            assert contents(worker.data_dir) == before

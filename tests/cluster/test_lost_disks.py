@@ -1,6 +1,7 @@
 """When hosts answer without the disks that they voted with, the logs that are left may lag, or be undone."""
 
 import json
+import os
 import shutil
 
 import pytest
@@ -168,7 +169,26 @@ def test_a_host_that_joins_anew_still_knows_its_own_lives(tmp_path):
     assert first in folder.standing.lives and len(folder.standing.lives) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wiped host cannot know its earlier lives")
+def test_a_wiped_host_learns_its_earlier_lives_before_it_has_a_log(tmp_path):
+    def standing(machine):
+        return json.loads((machine.data_dir / "etcd/standing.json").read_text())
+
+    (tmp_path / "bin").mkdir()
+    never_runs = tmp_path / "bin/etcd"
+    never_runs.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {shutil.which("etcd")} --version\n')
+    never_runs.chmod(0o755)
+    with Machines(tmp_path, nodes=0) as cluster:
+        wiped, witness, _ = cluster
+        lives = eventually(lambda: standing(witness)["lives_seen"].get(wiped.address))
+        wiped.kill()
+        wiped.wipe()
+        wiped.start(PATH=f"{never_runs.parent}{os.pathsep}{os.environ['PATH']}")
+        eventually(lambda: "etcd ended" in wiped.log())
+        wiped.kill()
+        assert set(lives) <= set(standing(wiped)["lives"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its only witness was away as it joined")
 def test_a_host_that_was_wiped_is_not_disputed_by_one_that_was_away():
     def report(index, **lives):
         return lines.Report(Standing(2, "", **lives), Position(1, index), False, ledger=1)

@@ -1,5 +1,6 @@
 """Ledger hosts that start without their disks found no second ledger."""
 
+import asyncio
 import os
 import re
 from pathlib import Path
@@ -7,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from elastic_cp.cluster.data_disks import DataDisks
 from elastic_cp.cluster.ledger import founding
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.tensor.input import whereabouts
@@ -69,6 +71,45 @@ def test_hosts_wait_for_their_disks_and_go_on_once_those_are_mounted(machines, t
         assert count_up(cluster) == 2
 
 
+@pytest.mark.parametrize("known_from", ["fstab", "an earlier start"])
+def test_a_stray_file_does_not_stand_in_for_the_disk(machines, tmp_path, known_from):
+    cluster = machines(1)
+    if known_from == "fstab":
+        (tmp_path / "fstab").write_text(f"UUID=1 {cluster[0].data_dir} xfs nofail 0 2\n")
+        (tmp_path / "cluster.mounts").touch()
+    with cluster:
+        count_up(cluster)
+        unmount(cluster)
+        (cluster[0].data_dir / "a stray file").touch()
+        start(*cluster, until="the ledger")
+        assert "founding" not in cluster[0].log()
+        mount(cluster)
+        assert count_up(cluster) == 2
+
+
+def test_a_ledger_that_has_always_lain_under_a_bare_mount_point_goes_on(machines, tmp_path):
+    cluster = machines(1)
+    list_mounts(tmp_path, [])
+    with cluster:
+        count_up(cluster)
+        kill(*cluster)
+        (tmp_path / "fstab").write_text(f"UUID=1 {cluster[0].data_dir} xfs nofail 0 2\n")
+        start(*cluster)
+        assert count_up(cluster) == 2
+
+
+def test_the_remedy_for_a_disk_that_is_gone_removes_no_other_file(machines):
+    with machines(1) as cluster:
+        unmount(cluster)
+        start(*cluster, until="`touch ")
+        kill(*cluster)
+        finding, word = re.search("remove (.*), run `touch (.*)`", cluster[0].log()).groups()
+        Path(finding).unlink()
+        Path(word).touch()
+        start(*cluster)
+        assert count_up(cluster) == 1
+
+
 @pytest.mark.parametrize("is_mounted", [True, False])
 def test_an_emptied_disk_begins_anew_and_so_does_a_mount_point_that_was_removed(machines, is_mounted):
     with machines(1) as cluster:
@@ -96,13 +137,38 @@ def test_a_host_starts_over_for_a_disk_that_it_did_not_miss(machines):
     with machines(1) as cluster:
         count_up(cluster, 3)
         unmount(cluster)
-        (cluster[0].data_dir / "a stray file").touch()
+        (cluster[0].data_dir / "no-disk").touch()
         start(*cluster, until="this member serves")
         cluster[0].pause()  # These tables, unlike a mount, change only after the folder has.
         mount(cluster)
         cluster[0].resume()
         eventually(lambda: cluster[0].log().count("this member serves") == 2)
         assert count_up(cluster) == 4
+
+
+@pytest.mark.parametrize("part", ["", "nodes", "nodes/0"])
+def test_a_machine_that_is_no_ledger_host_starts_over_too(machines, tmp_path, part):
+    with Machines(tmp_path, count=2, ledgers=1) as cluster:
+        worker, point = cluster[1], cluster[1].data_dir / part
+        worker.pause()
+        point.rename(tmp_path / "hidden")
+        point.mkdir()
+        list_mounts(tmp_path, [SimpleNamespace(data_dir=point)])
+        worker.resume()
+        eventually(lambda: "starts over" in worker.log())
+        cluster.wait_ready()
+
+
+def test_a_disk_of_input_within_the_data_directory_restarts_nothing(tmp_path, monkeypatch):
+    async def is_noticed(point):
+        disks = DataDisks(tmp_path, is_ledger_host=True)
+        list_mounts(tmp_path, [SimpleNamespace(data_dir=tmp_path / point)])
+        watching = asyncio.create_task(disks.until_changed())
+        await asyncio.sleep(0)
+        return watching.done()
+
+    monkeypatch.setattr(whereabouts, "_MOUNTS", tmp_path / "mounts")
+    assert [asyncio.run(is_noticed(point)) for point in ("input", "etcd")] == [False, True]
 
 
 def test_nothing_is_noted_on_a_disk_that_was_mounted_over_the_folder(tmp_path, monkeypatch):

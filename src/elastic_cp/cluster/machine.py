@@ -2,7 +2,8 @@
 
 The data folder holds `lock`, `nodes/<slot>/` and, on a ledger host, `etcd/`.
 A slot beyond the count of nodes still runs if it holds files, but takes no work.
-A machine that finds out late that it is a ledger host starts over as one. One without room to start waits.
+A machine starts over if it finds out late that it is a ledger host, or if its data comes to lie on another
+disk. One without room to start waits.
 """
 
 import asyncio
@@ -21,6 +22,7 @@ from typing import Any
 from elastic_cp import resources
 from elastic_cp.cluster import belonging
 from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.data_disks import DataDisks
 from elastic_cp.cluster.ledger import bare_folder
 from elastic_cp.cluster.ledger.etcd_member import EtcdMember
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost, find_program, ledger_hosts_of
@@ -87,11 +89,12 @@ async def _until_one_ends(*work: Coroutine[Any, Any, object]) -> None:
 
 
 async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions) -> None:
-    """Returns if the machine turns out to be a ledger host, or a ledger host's disk is mounted late."""
+    """Returns if the machine turns out to be a ledger host, or its disks change."""
     hosts = [host.hostname for host in ledger_hosts_of(config)]
     known = addresses.resolve_those_known(hosts)
     address, ledger_host = _find_place(config, options, known)
     listen = addresses.resolve(options.listen) if options.listen else address
+    disks = DataDisks(data_dir, is_ledger_host=ledger_host is not None)
     nodes = _plan_nodes(config, data_dir, options, address, listen, ledger_host is not None)
     unknown = [name for name in hosts if name not in known]
     if ledger_host is None and not nodes and not unknown:
@@ -108,12 +111,21 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions)
     belonging.require_own(config, data_dir)
     if etcd:
         bare_folder.mark(config, etcd)
+
+    async def use_directory() -> None:
+        await belonging.require_own_ledger(config, data_dir)
+        belonging.note_as_own(config, data_dir, is_ledger_host=etcd is not None)
+        await _until_one_ends(note_ledger(), *([_keep_nodes(plan, options.entry)] if nodes else []))
+
+    async def note_ledger() -> None:
+        await belonging.note_ledger(config, data_dir)
+        await asyncio.Future()
+
     lock = await _claim(data_dir)
     try:
-        belonging.note_as_own(config, data_dir, is_ledger_host=etcd is not None)
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
         member = EtcdMember(config, etcd).run() if etcd else _until_ledger_host(config, options)
-        await _until_one_ends(member, *([_keep_nodes(plan, options.entry)] if nodes else []))
+        await _until_one_ends(use_directory(), member, disks.until_changed())
     finally:
         os.close(lock)
 

@@ -17,6 +17,9 @@ from elastic_cp.cluster.storage import files
 from elastic_cp.cluster.storage.mount_points import MountPoints
 from elastic_cp.tensor.input.access import is_within
 
+GIVEN_UP = "no-disk"
+"""The operator's word, as a file in the mount point. No other file says anything about the ledger's disk."""
+
 
 def mark(config: ClusterConfig, etcd: EtcdProcess) -> None:
     """Call it before any file is made in the data directory."""
@@ -26,14 +29,17 @@ def mark(config: ClusterConfig, etcd: EtcdProcess) -> None:
 
 
 def missing(config: ClusterConfig, etcd: EtcdProcess) -> str:
-    """The empty mount point under which the member's folder would lie, or nothing."""
+    """The mount point without its disk under which the member would begin, or nothing."""
     folder, notes = os.path.realpath(etcd.folder), config.path.with_suffix(".mounts") / etcd.host.hostname
     if disks_of(etcd.folder) != disks_of(notes):
         with contextlib.suppress(OSError):
             files.make_folder(notes)
-    return next(
-        (each for each in MountPoints(notes, [folder]).unmounted([folder]) if is_within(folder, each)), ""
-    )
+    points = [
+        each for each in MountPoints(notes, [folder]).plain_folders([folder]) if is_within(folder, each)
+    ]
+    if any(os.path.lexists(etcd.folder / name) for name in ("standing.json", "member")):
+        return ""  # It has begun here, and any finding is stored.
+    return next((each for each in points if not os.path.lexists(os.path.join(each, GIVEN_UP))), "")
 
 
 def standing_under(point: str) -> founding.Standing:

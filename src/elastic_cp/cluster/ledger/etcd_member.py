@@ -93,19 +93,6 @@ class EtcdMember:
         self._unmounted = self._folder.standing.unmounted
 
     async def run(self) -> None:
-        """Returns if the folder comes to lie on another disk. etcd would go on with the hidden files."""
-        serving = asyncio.create_task(self._serve())
-        try:
-            while not serving.done() and not self._folder.has_changed_disks():
-                await asyncio.wait([serving], timeout=LOOK_EVERY_S)
-        finally:
-            serving.cancel()
-            await asyncio.wait([serving])
-        if not serving.cancelled():
-            serving.result()
-        log.warning("%s lies on another disk now, so this machine starts over", self._etcd.folder)
-
-    async def _serve(self) -> None:
         await asyncio.to_thread(self._folder.inspect)
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self._network.close)
@@ -357,8 +344,8 @@ class EtcdMember:
         if self._unmounted:
             return (
                 f"waiting for the ledger's disk, since {self._unmounted} is not mounted; mount it;"
-                " only if it is gone for good, stop this host, empty that folder,"
-                f" run `touch {self._unmounted}/no-disk`, and start again"
+                f" only if it is gone for good, stop this host, remove {self._etcd.folder}/standing.json,"
+                f" run `touch {self._unmounted}/{bare_folder.GIVEN_UP}`, and start again"
             )
         if bare := [name for name, each in reports.items() if each.standing.unmounted and not each.log_end]:
             return f"waiting for the ledger's disks on {', '.join(sorted(bare))}{silent}"
@@ -410,8 +397,16 @@ class EtcdMember:
         """A new identity has cast no votes and acknowledged nothing, so it has nothing to forget."""
         log.warning("this machine has no ledger data; joining the ledger as a new member")
         hosts, (generation, resumptions) = self._fellows.hosts, lines.any_of(serving).standing.line
+        # Now, since the only host that has heard of a life may be away by the time that this member votes.
+        ledger = lines.any_of(serving).ledger
+        heard = [r.standing.lives_seen.get(self._me, ()) for r in reports.values() if r.ledger == ledger]
         self._folder.amend(
-            founding=(), is_blank=False, is_learner=True, generation=generation, resumptions=resumptions
+            founding=(),
+            is_blank=False,
+            is_learner=True,
+            generation=generation,
+            resumptions=resumptions,
+            lives=tuple(sorted(set(self._folder.standing.lives).union(*heard))),
         )
         mine, present = self._etcd.host.peer_url, {hosts[name].peer_url for name in reports}
         async with self._fellows.ledger(serving) as others:

@@ -35,17 +35,21 @@ class MountPoints:
         return cls(node_folder, data_folders, own)
 
     def unmounted(self, roots: Sequence[str]) -> list[str]:
-        """The mount points that lack their disks. Those of `roots` are known from now on. May block."""
+        """The mount points that lack their disks, and have no file that could stand in for those."""
+        return [point for point in self.plain_folders(roots) if not self._holds_a_file(point)]
+
+    def plain_folders(self, roots: Sequence[str]) -> list[str]:
+        """The mount points with nothing mounted. Those of `roots` are known from now on. May block."""
         mounts = whereabouts.mounts()
         real = [os.path.realpath(root) for root in roots if root.startswith("/")]
         known = self._note(mounts, [*self._data_folders, *real]) | _in_fstab()
 
-        def is_hollow(point: str) -> bool:
+        def is_plain(point: str) -> bool:
             """Within a network mount, others come and go as they are used."""
             on_own_disk = bool(mounts[max(each for each in mounts if is_within(point, each))])
-            return on_own_disk and os.path.isdir(point) and not self._holds_a_file(point)
+            return on_own_disk and os.path.isdir(point)
 
-        return list(filter(is_hollow, sorted(known - mounts.keys())))
+        return list(filter(is_plain, sorted(known - mounts.keys())))
 
     def _holds_a_file(self, point: str) -> bool:
         for folder, below, names in os.walk(point):

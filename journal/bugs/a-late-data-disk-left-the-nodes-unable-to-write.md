@@ -1,0 +1,16 @@
+# A data disk that was mounted after the start left the nodes unable to read or write
+
+Status: fixed.
+Cases: a later find
+
+**Found by** independent testing of the core under faults (model-run). b34adea did not have it.
+
+**How it showed.** After a power cut, the disks with `--data-dir` came a few seconds late. No result could be exported and no job ran, until `node` was restarted.
+
+**Cause.** A node refuses a folder that has taken the place of its own. Only a ledger member watched the mounts and had its machine start over, and only for `etcd/`.
+
+**Fix.** The machine watches the mounts of its directory, of `nodes/`, of each node's folder and of `etcd/` (`cluster/data_disks.py`), and the member no longer does. Other mounts within the directory restart nothing.
+
+**Test.** `tests/cluster/test_unmounted_ledger.py`: `a_machine_that_is_no_ledger_host_starts_over_too`, with each of the three as the mount point.
+
+**Cost.** A late disk under `nodes/` restarts that machine's ledger member too.

@@ -1,0 +1,39 @@
+"""Notices a disk that is mounted over a machine's data, or taken from under it.
+
+Whatever runs then holds files that are hidden: etcd would go on with them, and a node refuses all its own.
+"""
+
+import asyncio
+import logging
+import os
+from pathlib import Path
+
+from elastic_cp.tensor.input import whereabouts
+
+LOOK_EVERY_S = 1.0
+
+log = logging.getLogger(__name__)
+
+
+class DataDisks:
+    def __init__(self, data_dir: Path, *, is_ledger_host: bool) -> None:
+        """Make it before anything is read there. Other mounts within the directory do not count."""
+        self._data_dir = data_dir
+        self._ledger = [data_dir / "etcd"] * is_ledger_host
+        mounts = whereabouts.mounts()
+        # Links are followed only now, so that a node's disk that hangs does not stop the ledger member.
+        self._others = [
+            os.path.realpath(each)
+            for each in (data_dir / "lock", data_dir / "nodes", *data_dir.glob("nodes/*"))
+        ]
+        self._at_first = self._among(mounts)
+
+    async def until_changed(self) -> None:
+        while self._among(whereabouts.mounts()) == self._at_first:
+            await asyncio.sleep(LOOK_EVERY_S)
+        log.warning("data in %s lies on another disk now, so this machine starts over", self._data_dir)
+
+    def _among(self, mounts: dict[str, str]) -> whereabouts.Disks:
+        return whereabouts.holding(
+            tuple(mounts.items()), [*self._others, *map(os.path.realpath, self._ledger)]
+        )
