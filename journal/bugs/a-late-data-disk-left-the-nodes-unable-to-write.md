@@ -10,6 +10,7 @@ Cases: a later find
 **Cause.** A node refuses a folder that has taken the place of its own. Only a ledger member watched the mounts and had its machine start over, and only for `etcd/`.
 
 **Fix.** The machine watches the mounts of its directory, of `nodes/`, of each node's folder and of `etcd/` (`cluster/data_disks.py`), and the member no longer does. Other mounts within the directory restart nothing.
+The new test once had the disk arrive as a node was starting, which ended the machine with an error. It now starts over then too.
 
 **Test.** `tests/cluster/test_unmounted_ledger.py`: `a_machine_that_is_no_ledger_host_starts_over_too`, with each of the three as the mount point.
 

@@ -49,13 +49,13 @@ Seconds for `submit` and `wait` of one small job, with the delay injected by str
 
 | | 0.8 s an fsync | 1.4 s |
 |---|---|---|
-| b34adea | 47, 50 | 95, 93 |
+| b34adea | 47, 50 | 95, 93, 90, 89 |
 | Before | 88 | 246, and one `status` of three failed |
 | Writes by own copy; the plain read sent along with the first | 73 | 140 |
 | Both by own copy, but a key that was written meanwhile waits for the plain read | 58 | `submit` failed |
-| Both by own copy. **Built** | 59 | 110 |
+| Both by own copy. **Built** | 59 | 110, 109, 145; and 155, 145 beside other tests. All 15 `status` answered |
 
-Sending the plain read early failed since both requests were often answered by the same member. What is left is the wait for the second member to apply the entry.
+Sending the plain read early failed since both requests were often answered by the same member. What is left, 1.2 to 1.6 times the release, is mostly the wait for the second member to apply the entry.
 At 1.4 s an fsync outlasts etcd's election timeout, so leaders change, and a command can still use up its 30 s.
 
 **Test.** `tests/cluster/test_slow_witnesses.py`, with stand-ins on which a read that needs the leader never ends. Three of its five fail without the fix; the other two guard against a wrong witness.

@@ -4,7 +4,6 @@ Whatever runs then holds files that are hidden: etcd would go on with them, and 
 """
 
 import asyncio
-import logging
 import os
 from pathlib import Path
 
@@ -12,13 +11,10 @@ from elastic_cp.tensor.input import whereabouts
 
 LOOK_EVERY_S = 1.0
 
-log = logging.getLogger(__name__)
-
 
 class DataDisks:
     def __init__(self, data_dir: Path, *, is_ledger_host: bool) -> None:
         """Make it before anything is read there. Other mounts within the directory do not count."""
-        self._data_dir = data_dir
         self._ledger = [data_dir / "etcd"] * is_ledger_host
         mounts = whereabouts.mounts()
         # Links are followed only now, so that a node's disk that hangs does not stop the ledger member.
@@ -28,10 +24,12 @@ class DataDisks:
         ]
         self._at_first = self._among(mounts)
 
+    def have_changed(self) -> bool:
+        return self._among(whereabouts.mounts()) != self._at_first
+
     async def until_changed(self) -> None:
-        while self._among(whereabouts.mounts()) == self._at_first:
+        while not self.have_changed():
             await asyncio.sleep(LOOK_EVERY_S)
-        log.warning("data in %s lies on another disk now, so this machine starts over", self._data_dir)
 
     def _among(self, mounts: dict[str, str]) -> whereabouts.Disks:
         return whereabouts.holding(

@@ -126,8 +126,13 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions)
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
         member = EtcdMember(config, etcd).run() if etcd else _until_ledger_host(config, options)
         await _until_one_ends(use_directory(), member, disks.until_changed())
+    except (ElasticError, OSError):
+        if not disks.have_changed():  # A disk that arrives as the nodes start takes their folders away.
+            raise
     finally:
         os.close(lock)
+    if disks.have_changed():
+        log.warning("data in %s lies on another disk now, so this machine starts over", data_dir)
 
 
 async def _until_ledger_host(config: ClusterConfig, options: MachineOptions) -> None:
