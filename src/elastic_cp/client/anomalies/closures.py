@@ -3,7 +3,8 @@
 Rules:
 - A closure is a run of hours of one day, of all working days or of the weekend, and is scored as a whole.
   So it is found where no one hour tells, and where its day's total hardly moves.
-- Failing those, it is of any choice of working days. The best of so many sums must score higher.
+- Failing those, it is of any choice of working days, whose best must score higher; or it passes midnight.
+- On a day that is quiet as a whole, a label may be as quiet as at the weekend.
 - Counts come in lumps, as where people travel in parties. A closure must have lost enough of those.
 - What the whole network lacks in some hour is no label's closure.
 - Where many labels' hours open too, only a closure that is larger than theirs counts.
@@ -25,11 +26,13 @@ from elastic_cp.client.anomalies.scores import (
     scores,
 )
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.calendar import WORKDAYS
 
 MOST_OPENINGS = 10
 """Of labels. With more, runs of hours come and go in any week, as where one rider makes a stop's morning."""
 SPARED = 3
 """So many labels may move the other way for a cause of their own."""
+_TINY = np.finfo(np.float32).tiny
 _MEDIAN_DEVIATION = 0.6745
 """Of a normal variable's size."""
 
@@ -45,18 +48,25 @@ def lump_size(seen: Array, expected: Array) -> float:
 
 def closures(seen: Array, expected: Array, days: Array, lump: float) -> tuple[Array, Array]:
     """A score for the worst hour of each of `days` in a closure, and what that day lost by it. Else 0."""
-    alike = [days[each] for each in like_days(days)]
-    found, lost = _closures_of(
-        seen, expected, [*days[:, None], *(own for own in alike if len(own) > 1)], lump
-    )
-    choices = [np.array(own) for count in range(2, len(alike[0])) for own in combinations(alike[0], count)]
-    best, its_loss = _closures_of(seen, expected, choices, lump)
-    best = np.sqrt(np.maximum(best**2 - 2 * np.log(len(choices) or 1), 0))  # As likely as one sum's score.
-    is_added = (best >= LEAST_SCORE) & ~found.any(axis=(1, 2), keepdims=True)
-    return found + best * is_added, lost + its_loss * is_added
+    found, lost = _closures_of(seen, expected, _groups(days), lump)
+    working = days[like_days(days)[0]]
+    choices = [np.array(own) for count in range(2, len(working)) for own in combinations(working, count)]
+    of_choices, its_loss = _closures_of(seen, expected, choices, lump)
+    of_choices = np.sqrt(
+        np.maximum(of_choices**2 - 2 * np.log(len(choices) or 1), 0)
+    )  # As rare as one sum's.
+    nights = _groups(days[np.isin(days + 1, days)])
+    of_nights = _closures_of(_shifted(seen, -1), _shifted(expected, -1), nights, lump, parts=2)
+    for own, loss in ((of_choices, its_loss), [_shifted(each, 1) for each in of_nights]):
+        is_added = (own >= LEAST_SCORE) & ~found.any(axis=(1, 2), keepdims=True)
+        found, lost = found + own * is_added, lost + loss * is_added
+    return found, lost
 
 
-def _closures_of(seen: Array, expected: Array, groups: list[Array], lump: float) -> tuple[Array, Array]:
+def _closures_of(
+    seen: Array, expected: Array, groups: list[Array], lump: float, parts: int = 1
+) -> tuple[Array, Array]:
+    """Each day is told as so many `parts`, as one from noon to noon has two dates."""
     found, lost = np.zeros((2, *seen.shape))
     for group in groups:
         now, before = seen[:, group], expected[:, group]
@@ -64,13 +74,35 @@ def _closures_of(seen: Array, expected: Array, groups: list[Array], lump: float)
         runs, own = _runs(now, before, lump)
         for label in np.flatnonzero(runs.any(axis=1)):
             for run in set(runs[label].tolist()) - {0}:
-                gaps = (before[label] - now[label]) * (runs[label] == run)
+                gaps = ((before[label] - now[label]) * (runs[label] == run)).reshape(parts * len(group), -1)
                 by_day = gaps.sum(axis=1)
-                has_lost = by_day >= by_day.mean() / 4
-                cells = label, group[has_lost], gaps.argmax(axis=1)[has_lost]
+                rows = np.flatnonzero(by_day >= by_day.mean() / 4)
+                cells = label, group[rows // parts], rows % parts * gaps.shape[1] + gaps[rows].argmax(axis=1)
                 found[cells] = np.maximum(found[cells], own[run])
-                lost[cells] = np.maximum(lost[cells], by_day[has_lost])
+                lost[cells] = np.maximum(lost[cells], by_day[rows])
     return found, lost
+
+
+def _groups(days: Array) -> list[Array]:
+    return [*days[:, None], *(days[each] for each in like_days(days) if len(each) > 1)]
+
+
+def _shifted(cells: Array, half_days: int) -> Array:
+    return np.roll(cells.reshape(len(cells), -1), half_days * cells.shape[2] // 2, axis=1).reshape(
+        cells.shape
+    )
+
+
+def on_a_holiday(seen: Array, expected: Array) -> Array:
+    """What each label should have at the network's hours. On a day like the weekend, that may be less."""
+    weekend = expected[:, WORKDAYS:].sum(axis=1, keepdims=True)
+    own, resting = (each / np.maximum(each.sum(axis=0), _TINY) for each in (expected, weekend))
+    as_usual, as_resting = (
+        np.sqrt(seen * each / np.maximum(each.sum(axis=(0, 2), keepdims=True), _TINY)).sum(axis=(0, 2))
+        for each in (expected, weekend)
+    )
+    is_like_a_weekend = (as_resting > as_usual)[:, None]
+    return np.asarray(np.where(is_like_a_weekend, np.minimum(own, resting), own) * seen.sum(axis=0))
 
 
 def ordinary_score(seen: Array, expected: Array, days: Array, lump: float) -> float:

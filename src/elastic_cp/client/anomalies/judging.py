@@ -17,6 +17,7 @@ from elastic_cp.client.anomalies.closures import (
     are_borne_out,
     closures,
     lump_size,
+    on_a_holiday,
     ordinary_score,
 )
 from elastic_cp.client.anomalies.question import Question
@@ -24,6 +25,7 @@ from elastic_cp.client.anomalies.scores import (
     DAYS,
     LEAST_DAY_SCORE,
     Habits,
+    are_open,
     cell_scores,
     checked_by_counts,
     day_levels,
@@ -60,23 +62,31 @@ def judge(
         axes = () if asked.is_by_hour else 2 if asked.time else (1, 2)
         return fold(cells, axis=axes, keepdims=True)
 
-    levels, of_days = day_levels(seen.sum(axis=2), expected.sum(axis=2))
+    levels, of_days = day_levels(seen.sum(axis=2), expected.sum(axis=2), shape)
     is_compared, is_ordinary = (expected.sum(axis=(0, 2)) > 0)[:, None], (of_days < LEAST_DAY_SCORE)[:, None]
     scaled = expected * levels[:, None]
     now, before = as_asked(seen if asked.time else seen * is_compared), as_asked(expected)
     gaps, least = now - as_asked(scaled), least_score(now.size)
 
-    found = _scores(asked, seen, expected, model, "none" if is_counted else "excused")
+    found = _scores(asked, shape, seen, expected, model, "none" if is_counted else "excused")
     found *= found >= least
-    shut, lost, ordinary = np.zeros_like(seen), np.zeros_like(seen), 0.0
+    shut, lost, beyond_chance = np.zeros((3, *seen.shape))
     if shape and seen.shape[2] > 1:
-        days = np.flatnonzero(is_compared & is_ordinary)
-        lump = lump_size(seen[:, days], scaled[:, days])
-        shut, lost = closures(seen, expected, days, lump)
-        ordinary = ordinary_score(seen, expected, days, lump) if is_counted else 0.0
+        plain = np.flatnonzero(is_compared & is_ordinary)
+        quiet = np.flatnonzero(is_compared & ~is_ordinary & (levels < 1)[:, None])
+        for days, guide in (
+            (plain, expected),
+            (quiet, on_a_holiday(seen, expected) if len(quiet) else expected),
+        ):
+            lump = lump_size(seen[:, days], scaled[:, days])
+            own, its_loss = closures(seen, guide, days, lump)
+            ordinary = ordinary_score(seen, guide, days, lump) if is_counted else 0.0
+            shut, lost, beyond_chance = shut + own, lost + its_loss, beyond_chance + own * (own > ordinary)
     shut = as_asked(shut, np.max)
-    shut *= (shut >= least) & (asked.is_by_hour | (-gaps >= as_asked(lost) / 2))
-    is_common, shut = (shut > 0) & (shut <= ordinary), shut * (shut > ordinary)
+    is_closure = (shut >= least) & (asked.is_by_hour | (-gaps >= as_asked(lost) / 2))
+    shut = as_asked(beyond_chance, np.max)
+    shut *= is_closure & (shut >= least)
+    is_common = is_closure & (shut == 0)
 
     is_doubtful = np.zeros(now.shape, bool)
     if shape and not is_counted:
@@ -84,7 +94,7 @@ def judge(
         sums = now * is_plain, (now - gaps) * is_plain
         by_mode = (each.reshape([*shape, -1]) for each in (*sums, (found > 0) & is_plain))
         is_moved = only_moved(*by_mode).reshape(now.shape)
-        repeats = _scores(asked, seen, expected, model, "scored")
+        repeats = _scores(asked, shape, seen, expected, model, "scored")
         repeats *= (repeats >= least) & (found == 0)
         is_doubtful = is_moved | (repeats > 0) | (shut > 0)
         found, shut = found * ~is_moved, shut * are_borne_out(*sums, -lost, CHANCE_FOR_A_CLOSURE)
@@ -108,18 +118,23 @@ def judge(
     return Judged(now, before, found, of_days, doubtful, common, after_holidays)
 
 
-def _scores(asked: Question, seen: Array, expected: Array, model: Array | None, habits: Habits) -> Array:
+def _scores(
+    asked: Question, shape: list[int], seen: Array, expected: Array, model: Array | None, habits: Habits
+) -> Array:
     """For the cells that were asked for. `habits` are those of `expected`."""
 
     def against(seen: Array, expected: Array, habits: Habits | None) -> Array:
-        levels, of_days = day_levels(seen.sum(axis=2), expected.sum(axis=2))
+        levels, of_days = day_levels(seen.sum(axis=2), expected.sum(axis=2), shape)
         scaled = expected * levels[:, None]
+        is_open = are_open(*(each.sum(axis=(1, 2)).reshape(shape) for each in (seen, scaled)))
         if not asked.time:
             seen = seen[:, expected.any(axis=(0, 2))]
-            return scores(*(each.sum(axis=(1, 2), keepdims=True) for each in (seen, scaled, expected)))
+            return scores(
+                *(each.sum(axis=(1, 2), keepdims=True) for each in (seen, scaled, expected)), is_open=is_open
+            )
         if habits:
-            return cell_scores(seen, expected, levels, of_days >= LEAST_DAY_SCORE, habits)
-        return scores(seen, scaled, expected)
+            return cell_scores(seen, expected, levels, of_days >= LEAST_DAY_SCORE, habits, is_open)
+        return scores(seen, scaled, expected, is_open=is_open)
 
     def of(reduced: Callable[[Array], Array]) -> Array:
         now, before = reduced(seen), reduced(expected)

@@ -6,6 +6,7 @@ places every day, and because real counts vary more than Poisson's. Both are mea
 
 import bisect
 import functools
+from collections.abc import Sequence
 from statistics import NormalDist
 from typing import Literal
 
@@ -36,21 +37,43 @@ Habits = Literal["none", "excused", "scored"]
 """Of a guide: errors that repeat on like days. Counts have none. A model's do not add to the variation."""
 
 
-def day_levels(seen: Array, model: Array) -> tuple[Array, Array]:
+def day_levels(seen: Array, model: Array, shape: Sequence[int] = ()) -> tuple[Array, Array]:
     """Each day's counts as a multiple of the model's, and their score. The arrays are (labels, days).
 
     Labels that are far from the day's median one do not count, or a hub's outage would pass for a holiday.
+    Where they are the cells of several modes, of this `shape`, each is too small to tell. So neither do
+    those of a label that is shut.
     """
     sums = []
     for observed, expected in zip(seen.T, model.T, strict=True):
-        is_like, telling = np.ones(len(observed), bool), expected >= LEAST_TELLING_COUNT
-        if np.count_nonzero(telling) >= LEAST_VOTERS:
-            median = np.sort(observed[telling] / expected[telling])[np.count_nonzero(telling) // 2]
-            is_like = plain_scores(observed, median * expected) < LEAST_SCORE
-        sums.append((observed[is_like].sum(), expected[is_like].sum()))
+        is_open = (
+            are_open(observed.reshape(shape), expected.reshape(shape)) if len(shape) > 1 else slice(None)
+        )
+        now, before = observed[is_open], expected[is_open]
+        is_like = plain_scores(now, _at_the_median(now, before)) < LEAST_SCORE
+        sums.append((now[is_like].sum(), before[is_like].sum()))
     observed, expected = np.transpose(sums)
     levels = np.divide(observed, expected, out=np.ones_like(observed), where=expected > 0)
     return levels, plain_scores(observed, expected)
+
+
+def _at_the_median(observed: Array, expected: Array) -> Array:
+    """What each label would have at the median one's level. With too few to vote, what it has."""
+    telling = expected >= LEAST_TELLING_COUNT
+    if (voters := np.count_nonzero(telling)) < LEAST_VOTERS:
+        return observed
+    return np.asarray(np.sort(observed[telling] / expected[telling])[voters // 2] * expected)
+
+
+def are_open(observed: Array, expected: Array) -> Array:
+    """Flat: the cells none of whose labels is shut. The arrays have an axis for each mode."""
+    is_open = np.ones(observed.shape, bool)
+    for mode in range(observed.ndim):
+        others = tuple(set(range(observed.ndim)) - {mode})
+        now, before = (each.sum(axis=others, keepdims=True) for each in (observed, expected))
+        usual = _at_the_median(now, before)
+        is_open &= (now > CLOSED * usual) | (plain_scores(now, usual) < LEAST_SCORE)
+    return is_open.ravel()
 
 
 def plain_scores(observed: Array, expected: Array) -> Array:
@@ -63,7 +86,9 @@ def like_days(numbers: Array) -> tuple[Array, Array]:
     return np.flatnonzero(numbers < WORKDAYS), np.flatnonzero(numbers >= WORKDAYS)
 
 
-def cell_scores(seen: Array, model: Array, levels: Array, is_unusual: Array, habits: Habits) -> Array:
+def cell_scores(
+    seen: Array, model: Array, levels: Array, is_unusual: Array, habits: Habits, is_open: Array
+) -> Array:
     """The arrays are (labels, days, hours). Unusual days are judged apart, so as not to blunt the others."""
     found, scaled = np.zeros_like(seen), model * levels[:, None]
     judged = np.flatnonzero(model.any(axis=(0, 2)) & seen.any(axis=(0, 2)))
@@ -73,19 +98,24 @@ def cell_scores(seen: Array, model: Array, levels: Array, is_unusual: Array, hab
 
     if len(days := judged[~is_unusual[judged]]):
         now, usual, guides = seen[:, days], usual_on(days), [model[:, days], scaled[:, days]]
-        found[:, days] = _outside(now, guides + [usual] * (habits == "excused"), _variation(now, usual))
+        found[:, days] = _outside(
+            now, guides + [usual] * (habits == "excused"), _variation(now[is_open], usual[is_open])
+        )
     if len(days := judged[is_unusual[judged]]):
         usual = usual_on(judged)[:, is_unusual[judged]]
         # A holiday may go as any other day does, such as a Sunday.
         totals = scaled[:, days].sum(axis=(0, 2))[:, None]
         alike = (model[:, [day]] * (totals / model[:, day].sum()) for day in judged)
-        found[:, days] = scores(seen[:, days], usual, model[:, days], *alike)
+        found[:, days] = scores(seen[:, days], usual, model[:, days], *alike, is_open=is_open)
     return found
 
 
-def scores(observed: Array, usual: Array, *guides: Array) -> Array:
-    """How far each count lies outside all that might be expected. `usual` is the best guess."""
-    return _outside(observed, [usual, *guides], _variation(observed, usual))
+def scores(observed: Array, usual: Array, *guides: Array, is_open: Array | slice = slice(None)) -> Array:
+    """How far each count lies outside all that might be expected. `usual` is the best guess.
+
+    Only open labels tell how counts vary, or a line that is shut would make its own closure ordinary.
+    """
+    return _outside(observed, [usual, *guides], _variation(observed[is_open], usual[is_open]))
 
 
 def _outside(observed: Array, guides: list[Array], variation: float) -> Array:

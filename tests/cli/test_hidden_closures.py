@@ -1,0 +1,55 @@
+"""Closures that the day's level, a holiday or midnight could hide."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from elastic_cp import anomalies, fit
+from tests.cli.test_repeated_closures import HOURLY, stations
+from tests.client.test_anomalies import HOURS, STATIONS, week
+
+pytestmark = pytest.mark.filterwarnings("ignore::elastic_cp.CellsLeftOut")
+
+
+def by_day_and_hour(rates, seed):
+    rows = week(rates, seed).to_pandas()
+    rows["weekday"], rows["hour"] = divmod(rows["hour-of-week"], 24)
+    return rows[["station", "weekday", "hour", "count"]]
+
+
+def test_a_line_that_is_shut_all_week_is_no_holiday_by_station_and_hour(cluster, tmp_path):
+    rates = np.outer(np.where(np.arange(40) < 12, 7.0, 3.0), np.ones(168))
+    by_day_and_hour(rates, 1).to_parquet(tmp_path / "earlier.parquet")
+    result = fit(tmp_path / "earlier.parquet", 1, modes=["station", "weekday", "hour"], cluster=cluster)
+    rates[:12] = 0
+    assert stations(anomalies(result, by_day_and_hour(rates, 0), ["station", "hour"])) == set(STATIONS[:12])
+
+
+@pytest.fixture(scope="module")
+def commuting(cluster, tmp_path_factory):
+    """S3 has next to nothing on the mornings of the weekend."""
+    rates = np.full((40, 168), 30.0)
+    rates[3, (HOURS >= 120) & (HOURS % 24 < 12)] = 0.1
+    week(rates, 1).to_pandas().to_parquet(path := tmp_path_factory.mktemp("closures") / "earlier.parquet")
+    return fit(path, 2, modes=HOURLY, value="count", cluster=cluster), rates
+
+
+@pytest.mark.parametrize("is_shut", [False, True])
+def test_a_closure_is_found_on_a_holiday_and_a_sundays_quiet_is_none(commuting, is_shut):
+    result, rates = commuting[0], commuting[1].copy()
+    rates[:, :24] = 0.4 * rates[:, -24:]
+    rates[7, 2:12] *= not is_shut
+    found = anomalies(result, week(rates, 0), ["station", "weekday"])
+    assert stations(found) == {None, "S7" if is_shut else None}
+
+
+@pytest.mark.parametrize("by", [HOURLY, ["station", "weekday"]])
+def test_a_closure_across_midnight_is_scored_as_a_whole(cluster, tmp_path, by):
+    """The counts have no noise."""
+    rows = pd.MultiIndex.from_product([STATIONS, HOURS], names=HOURLY).to_frame(index=False).assign(count=8)
+    rows.to_parquet(tmp_path / "earlier.parquet")
+    result = fit(tmp_path / "earlier.parquet", 1, modes=HOURLY, value="count", cluster=cluster)
+    is_shut = (rows["station"] == "S7") & rows["hour-of-week"].between(46, 49)
+    found = anomalies(result, rows[~is_shut], by)
+    assert stations(found) == {"S7"}
+    assert {each.labels[by[1]] // (24 if by == HOURLY else 1) for each in found} == {1, 2}
