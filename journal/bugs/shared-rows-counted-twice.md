@@ -36,6 +36,7 @@ The cost: up to 12 more columns of each file's first rows are read, and a piece'
 Accepting a share of a group would have given up the bound on chance. Instead a timed file that is not in order of time has two more groups: the earliest and the latest of its first 2,048 entries.
 
 **Open.** Such exports where no time is fitted. They have an expected failure in `tests/tensor/test_shared_rows.py`, beside the tests of the above. Two weeks of the same commuters have the same untimed entries, so single entries prove nothing there.
+A time that is not fitted could tell. Reading it everywhere would slow every such fit. Comparing only the files' first 2,048 rows by it would take 8 kB a file, and a new bound on chance for dense files. Neither was built.
 
 **A copy in another order.** A group had to lie within one batch, so a large table beside a copy that was sorted by card, or shuffled, was added up: the check depended on how files are cut. Now each batch reports where it met the entries of a timed
 landmark's first group (`tensor/sightings.py`). The reports are joined with the rest of what the readers saw, and `fit`, `assign`, `inspect` and `anomalies` apply the same rule to a whole file: all 24, and at most 26 in all.
@@ -46,7 +47,7 @@ landmark's first group (`tensor/sightings.py`). The reports are joined with the 
 | Compare the sum of each file's keys | Exact, and needs no times, but finds only whole copies |
 | Report sightings by the 32-bit keys that a landmark had | By calculation 8,600 false ones in 3 billion rows, sent to every block. So a landmark keeps 96 more bytes, and sightings are of whole keys |
 
-A landmark with over 104 sightings is dropped as common, so six or more copies in different orders can pass. The refusal comes after the reading, not during it, and names no line.
+A landmark with over 130 sightings, its own among them, is dropped as common, so six or more copies in different orders can pass. The refusal comes after the reading, not during it, and names no line.
 `tests/tensor/test_scattered_rows.py` has seeded orders, parts and chance meetings; 11 of its 12 seeds fail without the fix. Its first form cut files so finely that no first batch had 24 rows, and so failed with the fix too.
 `tests/cli/test_reordered_copies.py` shows it on a cluster.
 
@@ -60,7 +61,7 @@ also counted twice. b34adea refused both. One differing column overruled any num
 The cost: days of a timetable whose first 256 entries are equal need `--allow-overlap` again, or their date among the modes. Nothing in them differs from an export that was made twice, and a refusal is the smaller harm.
 A test that demanded that they be read now demands the refusal, and that days with 250 equal entries be read. The new tests are in `tests/tensor/test_near_misses.py`.
 
-**Also open.** Without a fitted date, a later part that differs in a column such as `exported` is added up. It has an expected failure there. By reading, so are such copies among small files that are read together, or whose first rows are equal only after a filter.
+**Also open.** Without a fitted date, a later part that differs in a column such as `exported` is added up. It has an expected failure there. But for that name, it is a timetable whose second day begins later. By reading, added up too are such copies among small files that are read together, or whose first rows are equal only after a filter.
 
 **Counts by hour or day, sorted by station or card.** Independent testing of the clients and connectors (model-run) had two such exports with two days in both: 32,149 taps for 28,146. Only timed events had the groups of the earliest and the latest entries.
 Dated slots that are not in order of time have them now. Unlike events, slots can be equal in different rows, as the taps in and the taps out of a day, so a column that is not fitted may rule such a group out. For independent counts the bound on chance holds,
@@ -84,4 +85,8 @@ Buses that have no other column, or only floating point in Parquet, are still re
 Other mixtures, such as `7-9` beside `22+`, still need `--allow-overlap` if the slots share 128 entries.
 
 **That fix took its other cells from the wrong rows.** Independent testing of this fix (model-run): real trips in quarter-hours with an unfitted trip id passed in 6 of 12 fortnights. The cells were those of the file's rows 1 and 256, which need not be shared, and so ruled a true match out. They are now those of the
-earliest and the latest row. The refusal also named a node's copy of an uploaded file, and now names the user's. The same test saw a shuffled copy of real trips pass in 2 of 12 periods where the bike was not fitted, probably because such entries repeat: that is open.
+earliest and the latest row. The refusal also named a node's copy of an uploaded file, and now names the user's. The same test saw a shuffled copy of real trips pass in 2 of 12 periods where the bike was not fitted, because such entries repeat.
+
+**Copies whose entries repeat.** A landmark's entries are now counted in its own file too, and a file that has each of the 24 just as often is a copy. For independent arrivals each count agrees with a chance of at most 0.37, so all do about once in 10^10 (computed).
+Of 24 pairs of shuffled copies of real trips, fitted by station and hour, 16 passed before and none now. No split of those trips into four was refused, in 12 tries. Test: `test_a_shuffled_copy_is_refused_where_entries_repeat`.
+Only 32 landmarks are counted so, since 512 would add 100 kB to every block's report, and no steady log is. Entries that occur three times or more on average are still too common. A shuffled part of repeating entries has an expected failure beside that test.

@@ -51,10 +51,18 @@ def test_files_whose_entries_meet_by_chance_are_read(tmp_path, a_cell):
     assert look(tmp_path, modes=TIMED[1:]) == 4 * rows
 
 
-@pytest.mark.xfail(strict=True, reason="entries that repeat may meet by chance")
 def test_a_shuffled_copy_is_refused_where_entries_repeat(tmp_path):
     rows = [row for row in taps(1500) for _ in range(2)]
     for seed in range(2):
         save(tmp_path / f"{seed}.parquet", random.Random(seed).sample(rows, len(rows)))
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=TIMED[1:])
+
+
+@pytest.mark.xfail(strict=True, reason="entries that repeat may meet by chance, unless each does so as often")
+def test_a_shuffled_part_is_refused_where_entries_repeat(tmp_path):
+    rows = [row for row in taps(1000) for _ in range(4)]
+    for seed, size in enumerate([4000, 2000]):
+        save(tmp_path / f"{seed}.parquet", random.Random(seed).sample(rows, size))
     with pytest.raises(InputError, match=TWICE):
         look(tmp_path, modes=TIMED[1:])

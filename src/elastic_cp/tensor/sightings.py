@@ -3,7 +3,8 @@
 A sighting is one number: the landmark, the file that it was met in, which of its entries it was, and where.
 Joining is a union, so neither the order nor a repetition matters. A landmark that is met more often than a
 few copies explain has common entries, which prove nothing. One mark then stands for all its sightings, so
-that they take a bounded room.
+that they take a bounded room. Entries that repeat prove a copy only if each does so just as often in the
+landmark's own file, so those sightings are kept too.
 """
 
 from collections.abc import Iterable, Iterator
@@ -15,7 +16,8 @@ GROUP = 24
 REPEATS_IN_A_GROUP = 2
 """Where entries repeat more often than this, they are common enough to occur in any file."""
 FILE_NUMBERS = 1 << 24
-_MOST = 4 * (GROUP + REPEATS_IN_A_GROUP)
+OWN_FILE = 0
+_MOST = 5 * (GROUP + REPEATS_IN_A_GROUP)
 _ENTRY_AT, _FILE_AT, _LANDMARK_AT = 25, 30, 54
 _COMMON = (1 << _LANDMARK_AT) - 1
 
@@ -33,12 +35,18 @@ def joined(some: bytes, others: bytes) -> bytes:
 
 
 def whole_groups(sightings: bytes) -> Iterator[tuple[int, int]]:
-    """Each landmark and file that has all of its entries, and hardly any twice."""
+    """Each landmark and file that has all of its entries: hardly any twice, or each as often as its own."""
     numbers = np.frombuffer(sightings, "<u8")
-    pairs, counts = np.unique(numbers >> _FILE_AT, return_counts=True)
-    _, entries = np.unique(np.unique(numbers >> _ENTRY_AT) >> _FILE_AT - _ENTRY_AT, return_counts=True)
-    for pair in pairs[(entries == GROUP) & (counts <= GROUP + REPEATS_IN_A_GROUP)].tolist():
-        yield divmod(pair, FILE_NUMBERS)
+    entries, counts = np.unique(numbers >> _ENTRY_AT, return_counts=True)
+    pairs, starts, sizes = np.unique(entries >> _FILE_AT - _ENTRY_AT, return_index=True, return_counts=True)
+    repeats = {
+        divmod(pair, FILE_NUMBERS): counts[start : start + GROUP].tolist()
+        for pair, start in zip(pairs[sizes == GROUP].tolist(), starts[sizes == GROUP], strict=True)
+    }
+    for (landmark, file), own in repeats.items():
+        is_no_chance = sum(own) <= GROUP + REPEATS_IN_A_GROUP or own == repeats.get((landmark, OWN_FILE))
+        if file != OWN_FILE and is_no_chance:
+            yield landmark, file
 
 
 def _bounded(numbers: np.ndarray) -> bytes:

@@ -41,6 +41,8 @@ FIRST_ROWS = 2048
 """Among which the earliest and the latest are chosen."""
 MOST_LANDMARKS = 512
 """They are stored with the job, and sent to every node."""
+_MOST_COUNTED = 32
+"""Landmarks whose entries are counted in their own files. Every block reports those sightings."""
 ADD_THEM_UP = "fit with --allow-overlap to add them up"
 """Later commands have the option from the result."""
 _SLOT_S = 300
@@ -203,6 +205,8 @@ def search(
         for number, entry in firsts.get(int(keys[row]), ()):
             if may_repeat(row, mark := schema.landmarks[number]) and stands(mark):
                 seen.append((number, _file_number(file_at(row)), entry, int(sums[-1]) + row))
+            elif number < _MOST_COUNTED and not mark.is_steady and _is_own(file_at(row), mark):
+                seen.append((number, sightings.OWN_FILE, entry, int(sums[-1]) + row))
     return batch.with_sightings(sightings.packed(seen))
 
 
@@ -214,16 +218,18 @@ def refuse_scattered(schema: Schema, met: bytes) -> None:
 
 
 def _file_number(file: InputFile | Landmark) -> int:
-    return (
-        xxhash.xxh3_64_intdigest(repr((file.fingerprint, file.partitions)).encode()) % sightings.FILE_NUMBERS
-    )
+    number = xxhash.xxh3_64_intdigest(repr((file.fingerprint, file.partitions)).encode())
+    return 1 + number % (sightings.FILE_NUMBERS - 1)
+
+
+def _is_own(file: InputFile, mark: Landmark) -> bool:
+    return (file.fingerprint, file.partitions) == (mark.fingerprint, mark.partitions)
 
 
 def _may_repeat(file: InputFile, mark: Landmark) -> bool:
     """Not the landmark's own file, nor one that a folder's name sets apart from it."""
     cells = dict(mark.partitions)
-    is_own = (file.fingerprint, file.partitions) == (mark.fingerprint, mark.partitions)
-    return not is_own and all(cells.get(name, cell) == cell for name, cell in file.partitions)
+    return not _is_own(file, mark) and all(cells.get(name, cell) == cell for name, cell in file.partitions)
 
 
 def _is_no_chance(
