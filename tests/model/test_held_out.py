@@ -109,3 +109,19 @@ def test_counted_rows_have_no_wrong_figure_at_too_high_a_rank():
     for seed in (1, 2):
         given, truth = figure_and_truth_of_a_faint_table(seed, 12, 5, counts_rows=True)
         assert given is None or given == pytest.approx(truth, abs=0.02)
+
+
+def test_a_log_link_is_not_blamed_for_slices_of_unlike_sizes():
+    random, shape = np.random.default_rng(0), (200, 150, 100)
+    means = full([random.lognormal(0, 1.5, (n, 1)) * random.dirichlet([0.3] * 2, n) for n in shape])
+    seen = random.poisson(means := means * 0.02 / means.mean())
+    job = Job(tensor := partitioned(seen), Settings(rank=3, loss="poisson-log"), entry_s=1e-7, searchers=0)
+    job, block = job.run(15), (tensor.blocks[0], tensor.block_margins(0))
+    bounds, factors = baseline(job.problem, 0, *block), [rows.astype(float) for rows in job.factors()]
+    whole = held_out.HoldingOut(np.array([rows.sum(axis=0) for rows in factors]), bounds, True)
+    term = held_out.held_out(job.problem, *block, job.read(0), whole)
+    given = figure(bounds, job.replicas[0].score(job.read(0)).loss, [term]).value
+    null = full([margin[:, None] for margin in tensor.margins]) / seen.sum() ** 2
+    model, null, means = (each[null > 0] for each in (full(factors), null, means))
+    truth = (null - np.exp(model) + means * (model - np.log(null))).sum() / (bounds.null - bounds.saturated)
+    assert given == pytest.approx(truth, abs=0.02)

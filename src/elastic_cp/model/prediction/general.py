@@ -161,14 +161,15 @@ def _by_newton(loss: Loss, own: int, factors: Sequence[Array]) -> Fit:
 def _by_steps(problem: Problem, block: Block, margins: Sequence[Array], factors: Sequence[Array]) -> Fit:
     """Fits the slices' rows as the job does."""
     loss, own, alone = loss_of(problem), block.slice_mode, replace(problem, grid=(1,) * len(factors))
-    sizes = margins[own] / (margins[own].mean() + TINY) if loss.nonnegative else np.ones(block.sizes[own])
-    rows = np.outer(sizes, factors[own].mean(axis=0) * (not loss.signed)).astype(np.float32)
+    # A log link begins a row of zeros at its slice's own level, which takes many steps to reach otherwise.
+    sizes = margins[own] / (margins[own].mean() + TINY) * loss.nonnegative
+    rows = np.outer(sizes, factors[own].mean(axis=0)).astype(np.float32)
     # From a neutral row, the steps of a dense slice with large values would end far short of its optimum.
     first = _with(factors, own, rows) if loss.nonnegative or not is_full(block) else list(factors)
 
     def refit(values: Block, start: list[Array] | None) -> list[Array]:
         replica = GeneralReplica(alone, 0, values, list(margins))
-        for _ in range(REFITS if loss.nonnegative else 1):
+        for _ in range(REFITS if loss.nonnegative or (loss.log_link and not is_full(block)) else 1):
             start = _with(factors, own, refit_private(alone, replica, start or first, bool))
         return start or first
 
