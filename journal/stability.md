@@ -116,6 +116,18 @@ The mean's error by loss, with twelve more settings of 10 seeds each:
 
 Over those twelve it was 0.086 off, and passed 14 of 206. The Bernoulli losses were not run.
 
+## Where none is given
+
+Six seeds a row, as real jobs on two nodes. All but the last are a year of bike trips.
+
+| Loss, rank, limit | Mean error | 0.8 or more, of those truly below 0.7 | Given now |
+|---|---|---|---|
+| `poisson`, 12, none | 0.10 | 1 of 8 | Yes |
+| The same, 0.4, 0.6 and 1 s | 0.12, 0.24, 0.23 | 1 of 45, 19 of 45, 5 of 32 | No |
+| `gaussian`, 5 and 12 | 0.16, 0.16 | 0 of 5, 8 of 30 | No |
+| `huber`, 5 and 12 | 0.16, 0.18 | 1 of 8, 1 of 51 | No |
+| `poisson-log`, 6, on 40,000 trips | 0.11 | 0 of 18 | Yes |
+
 ## What is left
 
 - A component that half of all seeds find is in all three other lineages one time in eight. Only more lineages would lower that, and each takes trials from the others.

@@ -19,6 +19,8 @@ No rule can end this altogether: the tensor is one draw, so any finite number of
 **Outliers.** Under `gaussian`, on 150 x 24 x 14 cells with Student's t noise at five times the planted rank, a figure was 0.023 too high.
 A spare component fits an outlying cell through its shared rows, which no refit of the slices shows, and a fit afresh of such a table would outlast the job.
 
+Under `beta`, on half a year of trips against one other half, a figure was 0.024 too high.
+
 **A figure that equals `fit`** was a lead under `huber`. On large counts the optimism is smaller than its standard error, so its estimate can be negative, and the figure is then held to `fit`. In both such fits of 30 under `huber` it was within 0.001 of the truth.
 
 The bias on faint tables [is mended](spare-components-inflated-the-predictive-fit.md).

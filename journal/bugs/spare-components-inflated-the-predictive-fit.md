@@ -31,6 +31,6 @@ The larger sample was added after a first look at the new seeds, which had 138 f
 
 **What failed.** Always holding out cells from a dense table of counted rows: real trips then lost four of ten figures that were right.
 
-**Tests.** The last three in `tests/model/test_held_out.py`.
+**Tests.** Those of faint tables and of counted rows in `tests/model/test_held_out.py`.
 
 **Cost.** About one figure in ten on dense tables is no longer given, and on the real trips 5 of 29. Measuring these small tables takes twice as long, about 0.1 s a version.

@@ -11,4 +11,10 @@ From [the project's own measurements](../stability.md): 13 of 168. On 24 planted
 [The journal](../stability.md#more-witnesses-and-other-losses) has them, and the first check under other losses. Several whole searches would do better, at that many times the cost.
 Giving no figure would lose it for the components that it judges rightly, and none of those rules tells the two apart.
 
+**Mended in part.** A search that the time limit had cut short passed up to 19 of 45, and was 0.24 off. On sparse data under `gaussian` and `huber` it was 0.14 to 0.20 off.
+[Neither has a figure now](../stability.md#where-none-is-given), and an event says why. That also takes it from plain patterns under those two losses.
+The tests are the last in `tests/simulation/test_search_shares.py` and in `tests/cli/test_ranks.py`.
+
+**The rest has no complete fix.** A component that half of all seeds find is in all of k other lineages one time in 2^k, and then looks exactly like one that recurs.
+
 **Test,** expected to fail: `test_no_component_that_varies_between_seeds_is_called_stable`, in `tests/model/test_stability.py`.

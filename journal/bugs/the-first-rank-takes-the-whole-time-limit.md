@@ -20,6 +20,9 @@ Real jobs on one core, as the fits of the ranks, with the kept one in bold:
 | The year, `poisson`, 4 to 32, 4 s | 0.191, 0.211, **0.222**, 0.173 | 0.191, 0.210, **0.215**, 0.223 |
 | The same, 100 s | 0.191, 0.211, **0.227**, 0.241 | The same |
 
+Independent testing of the fits (model-run) also found a rank kept wrongly under a limit, since its fit afresh had had no time. With shares, its two tensors keep the right rank at all 30 tries with limits of 0.6 s or more.
+With less, where no rank is trained and the job ends as stopped, five of six kept the largest.
+
 **What failed.** Sharing only the searches' time left rank 8 at -0.035. Sharing that and the training's, with all searches first, mended the fit but still exported rank 2, since rank 8's fit afresh began too late.
 Returning to a stopped rank with the time left over was not built: a rank's final version could then no longer be final.
 

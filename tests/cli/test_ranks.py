@@ -95,3 +95,10 @@ def test_components_that_another_seed_draws_differently_have_a_low_stability(clu
     figures = results[0].summary.stability
     assert recurs[0] > 0.99 and figures[0] > 0.99
     assert max(recurs[1:]) < 0.8 and max(figures[1:]) < 0.8
+
+
+@pytest.mark.parametrize(("shape", "is_given"), [((200, 60, 50), False), ((200, 6, 5), True)])
+def test_signed_factors_of_a_sparse_tensor_have_no_stability_and_an_event_says_why(cluster, shape, is_given):
+    summary = fit(events(shape, [4000] * 2, 0, spread=0.3), 2, loss="gaussian", cluster=cluster).summary
+    assert bool(summary.stability) == is_given
+    assert any("no stability" in event.text for event in summary.events) != is_given

@@ -7,7 +7,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.searcher import make_searcher
 from elastic_cp.model.search.tournament import HEAT, Trial
-from elastic_cp.model.training.budget import Budget
+from elastic_cp.model.training.budget import Budget, share_after_search
 from elastic_cp.model.training.general import GeneralReplica
 from tests.model.inprocess import Job, Partitioned
 
@@ -40,3 +40,12 @@ def test_a_log_link_that_is_stopped_after_one_pass_has_most_of_its_fit(monkeypat
     monkeypatch.setattr(Budget, "rounds", lambda _, efforts: iter(efforts[:rounds]))
     job = Job(tensor, settings, found, searchers=0, entry_s=1e-6)
     assert np.isfinite(score) and job.run(most_exchanges=1).fit() > 0.9 * later
+
+
+@pytest.mark.parametrize(
+    ("loss", "side", "share"),
+    [("poisson-log", 3000, 3 / 4), ("poisson-log", 10, 1 / 4), ("poisson", 3000, 1 / 4)],
+)
+def test_a_search_leaves_most_of_the_time_only_where_slices_need_many_rounds(loss, side, share):
+    tensor = Partitioned(np.arange(side).repeat(3).reshape(-1, 3), np.ones(side), (side,) * 3, (1, 1, 1))
+    assert share_after_search(tensor.problem(Settings(rank=4, loss=loss))) == share

@@ -7,13 +7,21 @@ from collections.abc import Callable, Iterator, Sequence
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem, Settings
+from elastic_cp.model.solvers.steps import are_listed
 
 REFIT_SHARE = 1 / 4
 """Of a time limit: what the search leaves for a refit of the slice mode, and the most that one may take."""
+SLOW_REFIT_SHARE = 3 / 4
+"""What it leaves under a log link on a sparse tensor, whose slices need many rounds."""
 LEAST_SLICES_PER_ROW = 160
 """Of the longest shared mode, in a share. Fewer would be learnt by heart, which takes passes to undo."""
 LEAST_SHARE_ENTRIES = 1 << 22
 """In a block. Shares cost two exchanges more, which shorter periods would not make up for."""
+
+
+def share_after_search(problem: Problem) -> float:
+    is_slow = loss_of(problem).log_link and not are_listed(problem.shape, problem.totals.nnz)
+    return SLOW_REFIT_SHARE if is_slow else REFIT_SHARE
 
 
 def first_share(problem: Problem) -> float:

@@ -8,7 +8,6 @@ Rules:
 
 from typing import NamedTuple
 
-from elastic_cp.model.training.budget import REFIT_SHARE
 from elastic_cp.protocol.epochs.view import View
 
 
@@ -33,6 +32,7 @@ def of_the_rank(view: View) -> Share | None:
     return Share((limit_s - earlier_s) / waiting, ends_s - view.writer.seconds())
 
 
-def left_to_search_s(view: View) -> float | None:
+def left_but_for_s(view: View, kept_back: float) -> float | None:
+    """What is left of the rank's share, less this part of all of it."""
     share = of_the_rank(view)
-    return None if share is None else max(0.0, share.left_s - REFIT_SHARE * share.limit_s)
+    return None if share is None else max(0.0, share.left_s - kept_back * share.limit_s)

@@ -13,13 +13,16 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.model.control.quorum import Quorum
+from elastic_cp.model.losses import loss_of
+from elastic_cp.model.prediction.smoothing import is_sparse
 from elastic_cp.model.search import continuing, samples, tournament
 from elastic_cp.model.search.tournament import Standings, Trial, Winner
+from elastic_cp.model.training.budget import share_after_search
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Folder, Found, JobRecord, Layout
 from elastic_cp.protocol.core.tasks import abandon, both, every, now
-from elastic_cp.protocol.epochs.time_shares import left_to_search_s
+from elastic_cp.protocol.epochs.time_shares import left_but_for_s
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import messages as m
 from elastic_cp.protocol.search import teams
@@ -86,15 +89,20 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
         found = await _continue(view, layout, searchers)
     while not found.standings.done:
         found = await _generation(view, layout, searchers, quorum, blocks_back, found)
-        if found.standings.done or left_to_search_s(view) == 0:
+        if found.standings.done or _time_left_s(view, layout) == 0:
             break
         await view.writer.write(commit)
     with_samples = [*nodes, *(node for node, opened in view.opened.items() if rank in opened.trials)]
+    why_none = _why_no_stability(view, layout)
     steadiness, _ = await both(
-        _stability(view, nodes[0], found), view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank))
+        _stability(view, nodes[0], Found() if why_none else found),
+        view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank)),
     )
     ended = replace(found.standings, done=True)
     found = replace(found, standings=ended, models=found.models[:1], stability=steadiness)
+    if why_none and not layout.problem.warm:
+        text = f"no stability at rank {rank}: {why_none}"
+        return await view.writer.write(lambda record: view.writer.noted(commit(record), text))
     await view.writer.write(commit)
 
 
@@ -129,6 +137,10 @@ def _found(view: View, rank: int) -> Found:
     return found if all(map(view.inventory.can_read, found.models)) else Found()
 
 
+def _time_left_s(view: View, layout: Layout) -> float | None:
+    return left_but_for_s(view, share_after_search(layout.problem))
+
+
 def _trials(view: View, layout: Layout, searchers: list[int], standings: Standings) -> list[Trial]:
     """A searcher that began a trial of this generation in an earlier epoch goes on with it."""
     begun, parents = {}, (None, *range(len(standings.kept)))
@@ -142,6 +154,14 @@ def _trials(view: View, layout: Layout, searchers: list[int], standings: Standin
     )
     others = (trial for trial in chosen if trial.seed not in begun)
     return [by_block.get(block) or next(others) for block in searchers]
+
+
+def _why_no_stability(view: View, layout: Layout) -> str | None:
+    """Where the lineages say too little of what other seeds find. journal/stability.md has the errors."""
+    problem = layout.problem
+    if loss_of(problem).signed and is_sparse(problem.totals.nnz, problem.shape):
+        return "under this loss, a search of sparse data does not tell it"
+    return "the time limit cut the search short" if _time_left_s(view, layout) == 0 else None
 
 
 async def _stability(view: View, node: Member, found: Found) -> tuple[float, ...]:
@@ -166,7 +186,7 @@ async def _generation(
         own = samples.training_cuts(layout.problem, layout.alike, block)
         setting = _setting(view, layout, block, own, samples.validation_cuts(layout.problem, layout.alike))
         request = m.RunTrial(
-            view.epoch, standings.generations, trial, located, setting, left_to_search_s(view)
+            view.epoch, standings.generations, trial, located, setting, _time_left_s(view, layout)
         )
         return await view.call(view.blocks[block], request)
 

@@ -10,10 +10,11 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.prediction import held_out
 from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.search import samples
+from elastic_cp.model.training.budget import REFIT_SHARE
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.epochs.session import Session
-from elastic_cp.protocol.epochs.time_shares import left_to_search_s
+from elastic_cp.protocol.epochs.time_shares import left_but_for_s
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search.messages import GetExcerpt
 from elastic_cp.protocol.train import messages as m
@@ -52,7 +53,10 @@ async def fit_afresh(view: View, layout: Layout) -> list[HeldOut]:
     blocks = held_out.validated_blocks(problem) if held_out.is_fitted_afresh(problem) else []
     whole = problem, layout.baseline, layout.schema.value is None, layout.layer_sizes, addresses
     return await view.calls(
-        [(view.blocks[b], m.FitAfresh(view.epoch, b, *whole, left_to_search_s(view))) for b in blocks]
+        [
+            (view.blocks[b], m.FitAfresh(view.epoch, b, *whole, left_but_for_s(view, REFIT_SHARE)))
+            for b in blocks
+        ]
     )
 
 
