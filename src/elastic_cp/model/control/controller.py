@@ -34,7 +34,7 @@ from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.choice import can_converge
-from elastic_cp.model.solvers.steps import are_listed
+from elastic_cp.model.solvers.steps import LEAST_STEP, are_listed
 from elastic_cp.model.training.budget import REFIT_SHARE, first_share
 from elastic_cp.model.training.groups import gauged_part
 
@@ -47,6 +47,8 @@ NEAR_REST = 5.0
 """The next step may bring a residual below this to rest."""
 PLATEAU = 1e-3
 """A round that gains or loses less of what is explained. That may be the gauge's sample, not the tensor."""
+NEAR_LEVEL, LEVEL_ROUNDS = 25.0, 24
+"""A plateau that noise cannot feign: a residual below the first, or so many rounds that gain as little."""
 RISE = {True: 2e-5, False: 0.02}
 """A round that loses more has overshot: by whether the zeros' term is exact, or sampled and so noisy."""
 LEAST_CAUTION, CAUTION_RECOVERY = 1 / 16, 1.2
@@ -107,7 +109,8 @@ class Controller:
     def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
         self._problem, self._settings = problem, problem.settings
         self._memory, self._loss = _recall(memory), loss_of(problem)
-        self._rise = RISE[self._loss.closed_form or are_listed(problem.shape, problem.totals.nnz)]
+        self._is_exact = self._loss.closed_form or are_listed(problem.shape, problem.totals.nnz)
+        self._rise = RISE[self._is_exact]
         if self._settings.method == "average" and self._loss.by_counts and not self._settings.period:
             self._memory.step = min(self._memory.step, AVERAGE_STEP)
         self._quorum = Quorum(problem.blocks, GRACE)
@@ -241,13 +244,23 @@ class Controller:
         if len(gauges.rounds) > 1:
             self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1)))
         if not tally.precise:
-            if gauges.gain < PLATEAU:
+            if self._is_plateau():
                 memory.step /= 2
                 gauges.restart()
         elif (residual := gauges.residual) <= 1 and memory.whole > 1:  # A share can miss a few busy slices.
             memory.stage, memory.converged = Stage.FINISH, self._can_converge
         elif math.isfinite(residual):
             self._status["residual"] = residual
+
+    def _is_plateau(self) -> bool:
+        """Below the least step only Huber's threshold falls, and a move with it. What is then left to gain
+        stays there for good, so where zeros are sampled one noisy round must not decide.
+        """
+        gauges = self._gauges
+        if self._is_exact or not self._loss.robust or self._memory.step > LEAST_STEP:
+            return gauges.gain < PLATEAU
+        is_level = gauges.residual <= NEAR_LEVEL or gauges.mean_gain(LEVEL_ROUNDS) < PLATEAU
+        return gauges.gain < PLATEAU and is_level
 
     def _grow_share(self, share: float) -> None:
         share = max(share, self._memory.share)

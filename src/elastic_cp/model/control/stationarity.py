@@ -104,7 +104,13 @@ class Stationarity:
     @property
     def gain(self) -> float:
         """Of the latest round, as a part of what is explained."""
-        return (self.rounds[-2].loss - self.rounds[-1].loss) / self.explained if self.rounds[1:] else np.inf
+        return self.mean_gain(1)
+
+    def mean_gain(self, rounds: int) -> float:
+        """The same over so many rounds. Infinite until there have been as many."""
+        if len(self.rounds) <= rounds:
+            return np.inf
+        return (self.rounds[-1 - rounds].loss - self.rounds[-1].loss) / rounds / self.explained
 
     @property
     def window(self) -> int:
