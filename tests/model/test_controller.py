@@ -175,10 +175,14 @@ def test_nor_is_it_when_the_last_refit_may_be_guessed():
     assert trained >= 5
 
 
-@pytest.mark.parametrize(("power", "verdict"), [(1.5, Verdict.CONVERGED), (0.1, Verdict.CONTINUE)])
-def test_a_groups_pace_counts_for_less_only_if_it_is_falling(power, verdict):
+@pytest.mark.parametrize(
+    ("slices", "power", "verdict"),
+    [(40_000, 1.5, Verdict.CONVERGED), (40_000, 0.1, Verdict.CONTINUE), (2000, 1.5, Verdict.CONTINUE)],
+)
+def test_a_groups_pace_counts_for_less_only_if_it_falls_and_the_slices_are_many(slices, power, verdict):
     growth = np.cumprod(1 + 3e-3 * (np.arange(1, 9) / 7) ** -power)
-    assert run(controller_for(), lambda step: report(quiet_group=growth[step]), steps=8)[0] is verdict
+    controller = controller_for(shape=(slices, 10))
+    assert run(controller, lambda step: report(quiet_group=growth[step]), steps=8)[0] is verdict
 
 
 @pytest.mark.parametrize(("last_gain", "verdict"), [(4e-5, Verdict.CONVERGED), (6e-5, Verdict.CONTINUE)])

@@ -28,7 +28,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.control.quorum import Quorum
-from elastic_cp.model.control.stationarity import SHORT_FIT, Stationarity, Trend
+from elastic_cp.model.control.stationarity import MANY_SLICES, SHORT_FIT, Stationarity, Trend
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
@@ -67,9 +67,9 @@ TIED_RATE = 0.9
 number of workers."""
 AVERAGE_STEP = 1 / 16
 """The largest at which a pass of `average` is precise. Coming down to it takes a third more exchanges."""
-MANY_SLICES, CLOSEST = 1 << 15, 1 / 40
-"""Fewer slices are fitted more closely in proportion, down to this part of the tolerance. Rows that lag hold
-the momentum back, so the pace seems lower than it is. That shows only where a 512th is a few slices."""
+CLOSEST = 1 / 40
+"""Fewer slices than `MANY_SLICES` are fitted more closely in proportion, down to this part of the tolerance.
+Rows that lag hold the momentum back, so the pace seems lower than it is."""
 MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
 LEAST_MASS = 1e-9

@@ -21,6 +21,8 @@ OVERALL_GAIN = 0.01
 """Of the gain over the null model. A fit is at rest if `HORIZON` passes at its present pace gain no more."""
 GROUP_GAIN = 0.12
 """The same for a group. Half of what "converged" allows, since neighbouring labels may gain together."""
+MANY_SLICES = 1 << 15
+"""With fewer, a group may be a handful of them whose gain on the null model is near zero."""
 SHORT_FIT = 5
 """Rounds. The window is a third of those beyond them."""
 LONGEST_WINDOW = 100
@@ -64,6 +66,9 @@ class Stationarity:
         self._first_loss = self._least_loss = np.inf
         self._count = 0
         self._least_window = 1 if loss_of(problem).closed_form else LEAST_NOISY_WINDOW
+        self._has_small_groups = (
+            loss_of(problem).by_counts and problem.shape[problem.slice_mode] < MANY_SLICES
+        )
         self._group_paces = list(earlier.paces)
         self.residual = np.inf
         """At most 1 at rest: what `HORIZON` passes would gain, over what they may."""
@@ -166,8 +171,11 @@ class Stationarity:
         """How many passes at this pace the horizon is worth, for the fastest group.
 
         A group's loss follows the shared rows' error itself, so its pace is the last to fall. It is taken to
-        go on falling by the power of the time by which it has lately fallen, and at most by the first.
+        go on falling by the power of the time by which it has lately fallen, and at most by the first. But
+        a small group's falls as its gain leaves zero, which says nothing of the paces to come.
         """
+        if self._has_small_groups:
+            return HORIZON
         now = self._travelled
         earlier = [(then, its_pace) for then, its_pace in self._group_paces if 0 < then <= now / 2]
         if (
