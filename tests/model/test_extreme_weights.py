@@ -44,6 +44,13 @@ def test_only_a_few_giants_with_next_to_nothing_to_explain_drown_the_others(gian
     assert any(found) == drowns
 
 
+@pytest.mark.parametrize("rank", [1, 2])
+@pytest.mark.parametrize("sizes", [[3, 0, 0, 1, 0], [0, 0, 2, 0, 0], [1e9, 1, 2, 3, 1]])
+def test_empty_or_light_slices_with_no_pattern_to_lose_are_not_drowned(sizes, rank):
+    data = np.multiply.outer(sizes, np.array([[1.0, 2.0], [2.0, 4.0]]))
+    assert fitted(data, (1, 1, 1), rank=rank).verdict is Verdict.CONVERGED
+
+
 @pytest.mark.parametrize("grid", [(2, 1, 1), (1, 2, 1)])
 @pytest.mark.parametrize(("times", "seed"), [(50, 1), (50, 2), (1000, 2)])
 def test_busy_slices_keep_patterns_of_their_own(times, seed, grid):

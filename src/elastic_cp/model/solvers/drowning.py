@@ -11,20 +11,26 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.solvers.faint import FAINT
 
 DWARFED = 1e-5
-"""Of a block's counts: what its slices would hold if each were the median one."""
+"""Of a block's counts: what its slices that have any would hold if each were the median one."""
 LEAST_DEVIANCE = 2e-7
 """The null model's, for each count. Beside a giant, fits end up to 1% short at this, and 35% at a tenth."""
 CHUNK = 1 << 20
 
 
 def is_drowned(problem: Problem, block: Block, margins: Sequence[Array]) -> bool:
-    """Whether the block holds such giants. `margins` are by mode, for its rows."""
+    """Whether the block holds such giants, and others with patterns to lose. `margins` are for its rows."""
     own, total = margins[block.slice_mode], problem.totals.absolute
-    if not len(block.values) or np.median(own) * len(own) >= DWARFED * own.sum():
+    if problem.settings.rank == 1 or not len(block.values):
         return False
-    return bool(problem.blocks * null_deviances(block, margins, total).sum() < LEAST_DEVIANCE * total)
+    median = np.median(own[own > 0])
+    if median * np.count_nonzero(own) >= DWARFED * own.sum():
+        return False
+    deviances, light = null_deviances(block, margins, total), own <= median
+    is_at_stake = deviances[light].sum() > FAINT * own[light].sum()
+    return bool(is_at_stake and problem.blocks * deviances.sum() < LEAST_DEVIANCE * total)
 
 
 def null_deviances(block: Block, margins: Sequence[Array], total: float) -> Array:
