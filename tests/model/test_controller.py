@@ -175,14 +175,10 @@ def test_nor_is_it_when_the_last_refit_may_be_guessed():
     assert trained >= 5
 
 
-@pytest.mark.parametrize(
-    ("slices", "power", "verdict"),
-    [(40_000, 1.5, Verdict.CONVERGED), (40_000, 0.1, Verdict.CONTINUE), (2000, 1.5, Verdict.CONTINUE)],
-)
-def test_a_groups_pace_counts_for_less_only_if_it_falls_and_the_slices_are_many(slices, power, verdict):
+@pytest.mark.parametrize(("power", "verdict"), [(1.5, Verdict.CONVERGED), (0.1, Verdict.CONTINUE)])
+def test_a_groups_pace_counts_for_less_only_if_it_is_falling(power, verdict):
     growth = np.cumprod(1 + 3e-3 * (np.arange(1, 9) / 7) ** -power)
-    controller = controller_for(shape=(slices, 10))
-    assert run(controller, lambda step: report(quiet_group=growth[step]), steps=8)[0] is verdict
+    assert run(controller_for(), lambda step: report(quiet_group=growth[step]), steps=8)[0] is verdict
 
 
 @pytest.mark.parametrize(("last_gain", "verdict"), [(4e-5, Verdict.CONVERGED), (6e-5, Verdict.CONTINUE)])
@@ -236,3 +232,10 @@ def test_a_rest_is_no_convergence_once_a_block_has_reported_giants_that_drown_th
         return report(1 + 1e-3 * (1 - 0.1**step), drowned=not step)
 
     assert run(controller_for(memory), report_at)[0] is Verdict.STOPPED
+
+
+@pytest.mark.parametrize(("slices", "verdict"), [(40_000, Verdict.CONVERGED), (2000, Verdict.CONTINUE)])
+def test_a_falling_pace_is_not_counted_on_where_small_groups_gains_lie_around_zero(slices, verdict):
+    growth = np.cumprod(1 + 3e-3 * (np.arange(1, 9) / 7) ** -1.5)
+    controller = controller_for(shape=(slices, 10))
+    assert run(controller, lambda step: report(quiet_group=growth[step] - 2), steps=8)[0] is verdict

@@ -172,9 +172,9 @@ class Stationarity:
 
         A group's loss follows the shared rows' error itself, so its pace is the last to fall. It is taken to
         go on falling by the power of the time by which it has lately fallen, and at most by the first. But
-        a small group's falls as its gain leaves zero, which says nothing of the paces to come.
+        where small groups' gains lie around zero, it falls as one leaves zero, and that foretells nothing.
         """
-        if self._has_small_groups:
+        if self._has_small_groups and (self.rounds[-1].groups < 0).any():
             return HORIZON
         now = self._travelled
         earlier = [(then, its_pace) for then, its_pace in self._group_paces if 0 < then <= now / 2]
