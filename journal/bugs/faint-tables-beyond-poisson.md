@@ -1,6 +1,6 @@
 # A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice
 
-Status: open in part.
+Status: fixed.
 Cases: fits-12 (other forms)
 
 **Found** while [mending it for `poisson`](faint-tables-converged-at-the-null-model.md), by trying other losses and scales. An independent test (model-run) found the giant slice.
@@ -25,9 +25,21 @@ Cases: fits-12 (other forms)
 
 **What failed.** Capping each giant alone left ten of them at 0.33. Capping by the median slice, with no gate, took two thirds of the weight out of a tensor with Pareto sizes, and `test_samples_are_unbiased_however_uneven_the_slices` caught that; so did a gate of 6. With a gate of 30, ten slices with 20 times the others stayed at 0.45.
 
-**The giants' fix had a bug of its own**, found by an independent test (model-run). Three busy slices with 15 to 50 times the others' counts and patterns of their own were scaled down too. The search then spent a low rank on the light slices, and the fit said "converged" up to 17% below b34adea. The gate asked how heavy the giants were, and not what they had to explain. Now they are scaled only if their deviance from the margins' product is at most a sixteenth of the other slices' (`search/giants.py`), which bounds what the scaling can hide. Giants with more keep their weight, as at b34adea. On the real programs, at 50 times and rank 4, three tensors went from 0.636, 0.658 and 0.722 to 0.735, 0.792 and 0.726, which is what plain EM reaches. The test is `test_busy_slices_keep_patterns_of_their_own`. Sending giants whole, and judging trials at the true weights, were not tried: the first multiplies the sample, and the second would judge by the pieces' noise. It costs one walk over a block's nonzeros for each excerpt, only where heavy slices outweigh the rest twelvefold.
+**The giants' fix had a bug of its own**, found by an independent test (model-run). Three busy slices with 15 to 50 times the others' counts and patterns of their own were scaled down too. The search then spent a low rank on the light slices, and the fit said "converged" up to 17% below b34adea. The gate asked how heavy the giants were, and not what they had to explain. Now they are scaled only if their deviance from the margins' product is at most a sixteenth of the other slices' (`search/giants.py`), which bounds what the scaling can hide. Giants with more keep their weight, as at b34adea. On the real programs, at 50 times and rank 4, three tensors went from 0.636, 0.658 and 0.722 to 0.735, 0.792 and 0.726, which is what plain EM reaches. The test is `test_busy_slices_keep_patterns_of_their_own`. It costs one walk over a block's nonzeros for each excerpt, only where heavy slices outweigh the rest twelvefold.
 
-**Open.** From about 1e8 times the others' counts, a giant still hides their patterns, and the fit says "converged" at 0.2 to 0.4 of 0.59. EM's float32 rounding of the giant is probably the cause; that is inferred. `test_giant_slices_hide_no_pattern` is expected to fail for that size.
+**That gate left a gap**, which an independent test (model-run) found. Giants that were 97 to 99.7% alike kept their weight, and at 200 to 10,000 times the others fits said "converged" at 0.32 to 0.66, for a planted 0.70 to 0.76. No one weight serves:
+
+| Fit, by the giants' weight and their own part | In pieces | Scaled to 2 times | Whole | Whole, at most 120 times | Both ways |
+|---|---|---|---|---|---|
+| 50 times, all their own, rank 4 | 0.735 | 0.637 | 0.735 | 0.735 | 0.735 |
+| 50 times, 10%, rank 9 | 0.641 | 0.644 | 0.719 | 0.719 | 0.709 |
+| 1,000 times, 10%, rank 5 | 0.785 | 0.770 | 0.814 | 0.771 | 0.814 |
+| 1,000 times, 2%, rank 9 | 0.567 | 0.756 | 0.754 | 0.708 | 0.758 |
+| 10,000 times, 0.3%, rank 9 | 0.288 | 0.697 | 0.336 | 0.638 | 0.665 |
+
+So such giants now come whole, if that takes no more entries than their pieces would. Each trial runs at their true weight and with them scaled down, and the loss at the true weight chooses (`search/searcher.py`). On the real programs the finder's four tensors end at 0.732, 0.770, 0.695 and 0.711, for a planted 0.723, 0.759, 0.696 and 0.696. Of 14 other tensors with giants, seven gained, by up to 19%, and one lost 0.2%. A trial takes over twice as long on such tensors alone.
+
+**From 1e8 times the others' counts**, a fit said "converged" up to 35% short, and at 1e11 times at 0.22 of 0.59. The guess was float32's rounding. In fact the search finds every pattern, and training loses them: EM bends them to mend the giant's error, and the giant's counts then hold them there. Without momentum 1e8 times was mended, but not 1e9. EM's pace is then truly nil, so the fit cannot go on. It now ends as `stopped` where a block has such giants and the null model leaves under 2e-7 for each count (`solvers/drowning.py`), even if the fit happens to be good. The first version took empty slices for dwarfed ones, and so refused tiny exact fits; the tests of input caught that. At 1e7 times, eight seeds converge within 1% of their best. `negative-binomial` is right at any size, and `beta` was still far short when it was cut off after 150 exchanges.
 
 **Tests.** tests/model/test_faint_tables.py and tests/model/test_extreme_weights.py. The suite has the kinds `table, fainter` and `giant of 1,000 times`.
 

@@ -38,7 +38,19 @@ The median of a slice failed at 40% of outliers, since some slices then have mor
 
 The limit is a trade-off. Sparse blocks that the model fits closely take 25, 95 and 200 exchanges unraised at 7, 27 and 53 `δ`, where raised they take 13, and reach the same fit. At 106 `δ` they have not converged after 300, and at 265 they are 15% short.
 
-**Open.** Scattered counts of 64 `δ` or more are still raised. Raised at 50 `δ`, the real trips had 0.010 after 846 exchanges, against 0.024 unraised, and 0.018 at b34adea after 268. The size that matters is probably the model's at the nonzeros, not the values'; that was not built. The same test is expected to fail at a `δ` of 0.005.
+**In a large unit the fit was cut short.** Once the steps were at their least size, each round that noise made flat quartered the threshold, and a step moves a cell by about the threshold. So the fit froze, and seemed to rest. Now, where zeros are sampled, the threshold falls only near rest, or after 24 rounds that gain nothing (`_is_plateau` in `control/controller.py`). With values of 1e9 `δ`, in one process:
+
+| The threshold falls after | Half of the real trips, rank 8 | Scattered counts | Exchanges on close-fitting blocks |
+|---|---|---|---|
+| One flat round, as before | 0.0162, converged | -0.038 | 25 |
+| 3 rounds | 0.0174, converged | -0.015 | |
+| Near rest only | 0.0089 after 1,000 | 0.0098 | 53 |
+| Near rest, or 8 rounds | 0.0193 after 1,200 | 0.0048 | |
+| Near rest, or 24 rounds | 0.0220, converged | 0.0090 | about 53 |
+
+Of nine other fits, six gained and three were unchanged. The test is `test_huber_on_scattered_counts_in_a_large_unit_does_not_freeze_below_a_model_of_zeros`.
+
+**Open.** Scattered counts of 64 `δ` or more are still raised, so the fit first falls below zero. It takes hundreds of exchanges to come back, and may end as `stopped`, or about 10% short of what a nearer threshold reaches. A job that is stopped early is therefore below b34adea's. One that runs on is not: in ten comparisons at 67 to 1,000 `δ`, over 600 or 3,000 exchanges, it was above each time, with 0.024 against 0.003 on the real trips at 200 `δ`. Starting 16 times lower lessened the fall from -0.78 to -0.07, but ended lower on all seven sparse fits of counts, and left one slice in a large unit at 0.86 of 0.99. With 64 times, or unraised, it was worse still. `test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum` is expected to fail at a `δ` of 0.005.
 
 A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. `test_huber_keeps_its_patterns_beside_a_slice_of_outliers[0]` is expected to fail.
 

@@ -1,6 +1,6 @@
 # `poisson-log` failed as diverging on ordinary sparse counts, and gave no result
 
-Status: fixed.
+Status: open in part.
 Cases: fits-11
 
 **Found by** independent testing of the fits (model-run), on 4,000 riders with 3 taps each and on a real week of bike trips. Good versions had been saved.
@@ -18,6 +18,8 @@ Cases: fits-11
 | 8,192 and own cells, at twice the time | 0.874 | 240 | 0 |
 
 The first two rows have the old gauge. This tensor's optimum is at infinity, so a larger pool always gains.
+
+**Open.** The case's jobs run for all 3,000 passes, and end as `stopped`. That verdict is true. After 300 passes the fit swings between 0.64 and 0.81, and the last refit makes it 0.84. With a quarter of the step it hardly swings, but has only 0.75 after 1,100 passes and still gains, so a shorter step is no cure. `test_a_log_link_comes_to_rest_on_riders_of_three_taps` in tests/model/test_open_optima.py is expected to fail.
 
 **Test.** `test_a_log_link_keeps_gaining_on_slices_of_a_few_entries` in tests/model/test_magnitudes.py, and tests/simulation/test_diverging.py. The older scenario of a failing job now diverges before its first version.
 

@@ -1,32 +1,40 @@
 # A converged fit of a small tensor fails the audit on a 512th of its slices
 
-Status: open.
+Status: open in part.
 Cases: fits-14, fits-15, fits-16, fits-17a, fits-17b
 
 **Found by** the suite, and again by independent testing of the fits (model-run). After "converged", 200 passes may gain 25% on any 512th. With 600 to 2,000 slices, that is one to four of them, and they gained from 26% to 1,800%. The whole gained at most 0.2%.
 
-**Cause.** There are two.
+**Cause.** Two real shortfalls under `poisson`, which are mended, and the ratio itself.
 
-- The ratio divides by the group's gain on the null model, which passes through zero. One rider had gained 0.01, where the mean is 10.6, and gained 0.01 more: 93%. Against at least a tenth of the mean group's gain, every case but one is within 25%.
-- That one is real (fits-16, seed 4, 139% either way). The fit stops, and goes on to gain if it is made to. It looks like a saddle, which the audit leaves sooner since it lifts entries off zero. That is inferred.
+- **The slices' rows lagged.** A visit mostly took one inner step, which moved a row less than its tolerance. So the momentum carried only the shared rows. On one tensor 40 exchanges went as far as 85 plain passes, while the rule counted 509, and took the pace for a sixth of what it was. The audit then left a saddle that the fit never reached the end of, and one group gained 124% even against a tenth of the mean group's gain.
+- **A falling pace was counted on.** A group's pace is a ratio to its gain, so it falls steeply as a small group's gain leaves zero: by 1,000 times in three rounds. The rule took that fall to go on, and stopped after 5 or 6 exchanges.
+- **The ratio divides by a gain that passes through zero.** One rider had gained 0.04, where the mean is 10.6, and gained 0.01 more.
 
-**Tried.** Forbidding rest until the steps are worth so many plain passes. The worst 512th, by the documented ratio and, in brackets, the softer:
+**Fix.** Below 32,768 slices the rows' tolerance falls in proportion, to a fortieth (`CLOSEST` in `control/controller.py`), and while any group's gain is negative, the fastest group's pace counts as measured (`control/stationarity.py`). Larger tensors take the same steps as before.
 
-| Fit | As it is | 400 passes | 3,000 |
+Fits that fail the audit, in one process on fresh seeds:
+
+| Tensor | Before | Closer rows | Both changes |
 |---|---|---|---|
-| 2,000 riders | 1,497% (69%) | 2% | 2% |
-| 600 riders, seed 2 | 399% (45%) | 399% (45%) | 22% (22%) |
-| 600 riders, seed 4 | 38% (10%) | 38% (10%) | 25% (8%) |
-| 600 riders, seed 5 | 93% (11%) | 74% (10%) | 25,274% (7%) |
+| 600 riders, 20 seeds | 8 | 0 | 1 |
+| The bike trips, 12 | 5 | 2 | 2 |
+| 2,000 riders, 12 | 1 | 2 | 2 |
 
-So longer training mends the second cause, and no amount of it meets the documented ratio. It was not kept: a least length can be afforded only on small tensors, which is a special case, and it would have changed every small job's number of exchanges without a run of the fault tests. The softer ratio is a weaker promise, so it was not put in the place of the documented one.
+On the real programs, fits-16's saddle (139%) was still there with closer rows alone (154%), and is at 2% with both.
 
-After the later changes to the solvers, all five cases still fail on the real programs: by 25 to 302%, and against a tenth of the mean group's gain by at most 21%, but for the saddle's 139%. The whole gained at most 0.18%.
+**What failed.** The first guess was that the audit leaves the saddle because it lifts entries off zero. With a lift of 1e-12 it gains nearly as much, and lifting the fit's start did not help. Forbidding rest before 400 or 3,000 passes mended the saddle, and still left 25,274% on one seed. Watching every slice alone took twice the exchanges, and failed 4 of 27 fits against 5. Counting every small tensor's pace as measured mended two more fits (19 and 27%), but took a small warm start from five exchanges to six, past what a test holds it to.
 
-Dividing by the sum of the slices' absolute gains would not help, since a group is often one slice. Under `gaussian` a fitted slice's gain is the sum of its model's squares, so it is never negative, and is small only where no component reaches the slice. So any measure that passes those groups asks less of them than the documented one, and none was put in its place.
+**Open.** A group whose gain is nearly zero still fails, and no stopping rule can prevent that: the gain can be as small as one likes, while float32 rows and the audit's own lift move it by a fixed amount. For the same reason, any measure that such a group passes asks less of it than the documented one. So none was put in its place. Three were considered:
 
-Lifting the start further off zero did not mend the saddle. With 1e-4, 0.01 and 0.05 of the margins mixed into the search's rows, 2, 3 and 1 of six seeds rested there after 5 to 9 exchanges, with 60 to 69% by the softer ratio. The others went on for 26 to 65.
+| Denominator | Why not |
+|---|---|
+| At least a tenth of the mean group's gain, as in the suite | It asks 20 times less of the two quietest bikes. |
+| The model's divergence from the null model, which is never negative | It is the size of a mean group's gain wherever the model fits badly, and would have passed the saddle. |
+| At least the gain's standard error | It is the mildest change, but still weaker. Where no component reaches a slice under `huber`, that is zero too. |
 
-**What might work.** Lift the center's small entries, as the audit does, when the fit first rests, and accept rest only if it returns.
+Three smaller parts are real. One fit of 2,000 riders in twelve left 27% on a group with a clear gain. The two quietest bikes, with six trips, can go from a gain of 2 to 2.7 where the mean is 364, after a stretch in which no pace shows it. And where zeros are sampled the rule watches groups of 256 slices: under `huber`, two of seven small fits left 26 and 47% against a tenth of the mean gain. Cases fits-17a and fits-17b are of the ratio alone, with 9% and 1% by that measure.
 
-**Test.** `test_no_512th_of_a_few_riders_gains_a_quarter_more` and `test_no_512th_gains_a_quarter_more_under_huber` in tests/model/test_open_optima.py, expected to fail. The bike trips and `gaussian` with `tied` have no test of their own: the trips are not in the repository, and no small tensor showed the other.
+**Test.** `test_rows_that_lag_do_not_make_a_few_riders_seem_at_rest` in tests/model/test_open_optima.py, and `test_a_falling_pace_is_not_counted_on_where_small_groups_gains_lie_around_zero` in tests/model/test_controller.py. `test_no_512th_of_a_few_riders_gains_a_quarter_more` and `test_no_512th_gains_a_quarter_more_under_huber` are expected to fail. The first had seeds that now mostly pass, so it has weaker patterns and more seeds.
+
+**Cost.** Those fits take 4 to 60% more exchanges, and 1.3 to 2.1 times the processor time after the search. On `neighbourhoods` and `lines` with 8,000 riders, and on the bike trips, six real jobs with the closer rows ended 0.004 to 0.15% above b34adea.
