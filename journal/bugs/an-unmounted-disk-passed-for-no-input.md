@@ -31,6 +31,11 @@ saw a job converge on two thirds of its rows, although `fstab` named the disk. T
 **A link into the missing disk failed the job.** The same tester made the data folder a link to a disk that came 15 s late. The broken link was reported as bad input before anyone asked about mounts. A path that cannot be
 read and leads under a missing disk is now that disk's fault, so the job waits.
 
+**A missing own disk passed for the way to a shared folder.** That tester's random faults met this unaimed, at their first power cut: with input both shared and on own disks, one machine lacked the server and another its own disk. The
+folder was judged shared from some machines, and the missing disk excused by the files of others. Only the sharers' files excuse it now, and a machine names all its missing disks, where an excused one had hidden the rest.
+
+**Only the node that had listed remembered a late mount,** so another node of its machine left the disk out. The nodes of a machine now read each other's notes, and the first one notes a mount [as it comes](a-late-mount-was-not-known-once-its-machine-died.md).
+
 **What no fix covers.** A disk that the node has never seen and `fstab` does not name, as after wiping the node's folder; and a mount point that holds files of its own, which is what moving the data there also leaves.
 A local cluster does not look, since its user sees the same folder.
 

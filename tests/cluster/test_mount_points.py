@@ -94,7 +94,27 @@ def test_a_disk_that_comes_or_goes_during_a_listing_is_missed(data, arrives):
             mount(data, *[DISK] * arrives)
 
     listing = reader._listing(ListInputs((str(data),)), on_step)
-    assert listing.unmounted.path == str(data / "a disk")
+    assert [each.path for each in listing.unmounted] == [str(data / "a disk")]
+
+
+def test_every_missing_disk_is_named(data):
+    (data / "other").mkdir()
+    mount(data, DISK, ("/other", "xfs"))
+    reader = reader_of(data)
+    mount(data)
+    listing = reader._listing(ListInputs((str(data),)), lambda _: None)
+    assert [each.path for each in listing.unmounted] == [str(data / "a disk"), str(data / "other")]
+
+
+def test_a_disk_that_one_node_has_seen_is_missed_by_all(data):
+    folders = [data.parent / "machine" / "nodes" / slot for slot in "01"]
+    for folder in folders:
+        folder.mkdir(parents=True)
+    one, other = (MountPoints.of_node(folder, [str(data)]) for folder in folders)
+    mount(data, DISK)
+    assert not one.unmounted([])
+    mount(data)
+    assert other.unmounted([]) == [str(data / "a disk")]
 
 
 @pytest.mark.parametrize("pattern", ["taps", "taps/week", "taps/*.csv", "taps/monday.csv", ""])
@@ -131,4 +151,4 @@ def test_it_counts_only_where_the_search_leads(data, pattern, name):
     (data / "taps" / "link").symlink_to(disk := str(data / "a disk"))
     found = reach.leads_into(str(data / pattern), [disk], None)
     names = [name] if pattern else ["a disk", "taps/link"]
-    assert found in [(disk, str(data / each)) if each else None for each in names]
+    assert found in [{disk: str(data / each)} if each else {} for each in names]

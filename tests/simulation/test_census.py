@@ -75,14 +75,18 @@ def test_a_servers_folder_is_not_shared_with_a_machine_that_had_its_own_disk_the
 
 
 def test_a_disk_that_is_not_mounted_is_waited_for_unless_the_others_share_it(waited_for):
-    def lacks(point):
-        return {"m3": Listing(unmounted=Trouble("not mounted", point))}
+    def lacks(*points):
+        return {"m3": Listing(unmounted=tuple(Trouble("not mounted", point) for point in points))}
 
     own = {"m2": Listing((replace(FILE, path="/data/week/b.csv"),), Whereabouts("u", "other"))}
     assert waited_for(ON_A_DISK, own | lacks("/data")) == ["m3"]
     assert waited_for(Listing(), lacks("/data")) == ["m3"]
     assert waited_for(ON_A_SERVER, lacks("/data/week/late")) == ["m3"]
     assert waited_for(ON_A_SERVER, lacks("/data")) == []
+    assert waited_for(ON_A_SERVER, lacks("/data", "/data/week/late")) == ["m3"]
+    mine = (replace(FILE, path="/data/week/own/b.csv"),)
+    without_the_server = {"m4": replace(lacks("/data/week/a.csv")["m3"], files=mine)}
+    assert waited_for(ON_A_SERVER, without_the_server | lacks("/data/week/own")) == ["m3"]
     assert waited_for(ON_A_DISK, {"m2": Listing()} | lacks("/data"), FILE.path) == []
 
 

@@ -1,7 +1,7 @@
 """Tells a disk that is not mounted from a folder without input.
 
-A mount point is known from `/etc/fstab`, or since this node has seen something mounted there. One that is now
-a plain folder with no file in it, but for those that this machine's nodes have made, may stand for any input.
+A mount point is known from `/etc/fstab`, or since a node of the machine has seen a mount there. One that is
+now a plain folder with no file in it, but for those that the nodes have made, may stand for any input.
 """
 
 import codecs
@@ -19,20 +19,27 @@ FSTAB = Path("/etc/fstab")
 
 
 class MountPoints:
-    def __init__(self, node_folder: Path, data_folders: Sequence[str], own: Collection[str] = ()) -> None:
+    def __init__(
+        self,
+        node_folder: Path,
+        data_folders: Sequence[str],
+        own: Collection[str] = (),
+        fellows: Path | None = None,
+    ) -> None:
         """It touches no mount, since one may hang. What lies at the real paths `own` shows no disk."""
-        self._own = own
+        self._own, self._fellows = own, fellows
         self._path, self._writing = node_folder / "mount-points", threading.Lock()
         self._data_folders = [folder for folder in data_folders if folder.startswith("/")]
-        self._saved = set(map(os.fsdecode, _content(self._path).split(b"\0"))) - {""}
+        self._saved = _noted_in(self._path)
         self._seen = set(self._saved)
         self._note(whereabouts.mounts(), self._data_folders)
 
     @classmethod
     def of_node(cls, node_folder: Path, data_folders: Sequence[str]) -> "MountPoints":
+        """Any node may be asked for its machine, so it knows what the others have seen."""
         data_dir = node_folder.parent.parent
         own = [os.path.realpath(data_dir / name) for name in ("lock", "etcd", "nodes")]
-        return cls(node_folder, data_folders, own)
+        return cls(node_folder, data_folders, own, node_folder.parent)
 
     def unmounted(self, roots: Sequence[str]) -> list[str]:
         """The mount points that lack their disks, and have no file that could stand in for those."""
@@ -43,6 +50,8 @@ class MountPoints:
         mounts = whereabouts.mounts()
         real = [os.path.realpath(root) for root in roots if root.startswith("/")]
         known = self._note(mounts, [*self._data_folders, *real]) | _in_fstab()
+        for path in self._fellows.glob(f"*/{self._path.name}") if self._fellows else ():
+            known |= _noted_in(path)
 
         def is_plain(point: str) -> bool:
             """Within a network mount, others come and go as they are used."""
@@ -66,6 +75,10 @@ class MountPoints:
                     files.write_durably(self._path, b"\0".join(map(os.fsencode, sorted(self._seen))))
                     self._saved = set(self._seen)
             return set(self._seen)
+
+
+def _noted_in(path: Path) -> set[str]:
+    return set(map(os.fsdecode, _content(path).split(b"\0"))) - {""}
 
 
 def _in_fstab() -> set[str]:

@@ -9,7 +9,7 @@ waited for, unless it is where the others see one shared folder.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -103,21 +103,22 @@ def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequenc
     unknown = {name for name, each in troubles.items() if not has_no_more(name) or is_of_its_own(each.path)}
     if not (listings and placement.share_a_host(known)):
         unknown |= {machine for machine in disks.keys() - answers.keys() if not has_no_more(machine)}
-    lacking = _unmounted(answers, copies) if searched else {}
+    lacking = _unmounted(answers) if searched else {}
     return Census(sources, unmatched, sorted({*unknown, *lacking}), troubles | lacking, bare)
 
 
-def _unmounted(answers: Mapping[str, Listing], paths: Collection[str]) -> dict[str, Trouble]:
+def _unmounted(answers: Mapping[str, Listing]) -> dict[str, Trouble]:
     """By machine, the missing disks that are not just their way to the others' shared folder."""
-    lacking = {machine: answer.unmounted for machine, answer in answers.items() if answer.unmounted}
     others = [answer for answer in answers.values() if answer.files and not answer.unmounted]
     is_shared = whereabouts.are_one(each.whereabouts for each in others) and (
         len(others) > 1 or not others[0].whereabouts.disk
     )
+    shared = others[0].files if is_shared else ()
     return {
         machine: trouble
-        for machine, trouble in lacking.items()
-        if not (is_shared and any(is_within(path, trouble.path) for path in paths))
+        for machine, answer in answers.items()
+        for trouble in answer.unmounted
+        if not any(is_within(file.path, trouble.path) for file in shared)
     }
 
 

@@ -22,6 +22,7 @@ async def keep_noting(host: Host, mount_table: Callable[[], object]) -> Never:
     while True:
         before, table = table, mount_table()
         if table != before:
+            await host.threads.mounted(lambda: host.unmounted([]))  # So that a new one will be missed.
             disks = noted | dict(await host.threads.mounted(host.disks))
             if disks != noted:
                 await registry.note_mounts(replace(host.me, disks=tuple(sorted(disks.items()))))

@@ -128,7 +128,7 @@ async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) ->
         node.machine for node in (view.usable if sees_input else members.known()) if node.works
     }
     for machine, answer in answers.items():
-        if (trouble := answer.trouble or answer.unmounted) and trouble.is_fault:
+        if (trouble := answer.trouble or next(iter(answer.unmounted), None)) and trouble.is_fault:
             blind.faults[machine] = trouble.text
     if faulty := census.machine_at_fault(
         refusal

@@ -42,8 +42,8 @@ class Listing(msgspec.Struct, frozen=True):
     trouble: Trouble | None = None
     outside: tuple[str, ...] = ()
     """The patterns that were passed over."""
-    unmounted: Trouble | None = None
-    """Beside the files, a disk is missing that may have more."""
+    unmounted: tuple[Trouble, ...] = ()
+    """Beside the files, the missing disks that may have more."""
     disks: tuple[tuple[str, str], ...] = ()
     """As in `Member`, but as they are now."""
 

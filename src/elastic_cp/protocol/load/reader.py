@@ -98,13 +98,13 @@ class Reader:
                     return m.Listing(trouble=self._not_mounted(point, cause.path), outside=outside)
             return m.Listing(trouble=self._trouble(cause, roots.values()), outside=outside)
 
-    def _unmounted(self, roots: Mapping[str, str], missed: Sequence[str]) -> m.Trouble | None:
+    def _unmounted(self, roots: Mapping[str, str], missed: Sequence[str]) -> tuple[m.Trouble, ...]:
         """`roots` are by pattern. A disk that was `missed` before the search may have come too late."""
         points = sorted({*missed, *self._host.unmounted(list(roots.values()))}) if roots else []
+        names: dict[str, str] = {}
         for pattern in roots if points else ():
-            if found := reach.leads_into(pattern, points, self._host.data_folders):
-                return self._not_mounted(*found)
-        return None
+            names = reach.leads_into(pattern, points, self._host.data_folders) | names
+        return tuple(self._not_mounted(point, names[point]) for point in sorted(names))
 
     def _not_mounted(self, point: str, reached_as: str) -> m.Trouble:
         text = "its disk is not mounted (if that is gone for good, put any file in its mount point)"

@@ -27,13 +27,14 @@ class _Followed(Search):
         return super()._walk(folder, above)
 
 
-def leads_into(pattern: str, folders: Sequence[str], allowed: Sequence[str] | None) -> tuple[str, str] | None:
-    """One of these real folders in which files are looked for, and the name by which it is reached."""
+def leads_into(pattern: str, folders: Sequence[str], allowed: Sequence[str] | None) -> dict[str, str]:
+    """Those of these real folders in which files are looked for, each with a name by which it is reached."""
+    found: dict[str, str] = {}
     for place, folder in product(
         [] if objects.is_url(pattern) else _Followed(allowed).places(pattern), folders
     ):
-        if is_within(os.path.realpath(place), folder):
+        if folder not in found and is_within(os.path.realpath(place), folder):
             while place != (above := os.path.dirname(place)) and is_within(os.path.realpath(above), folder):
                 place = above
-            return folder, place
-    return None
+            found[folder] = place
+    return found
