@@ -20,7 +20,7 @@ A limit that finds the noon pattern takes up to a fifth of a real week from the 
 A fix probably has to fit a free component beside the fixed ones in both periods, and the earlier input is not at hand.
 
 **The report is fixed.** It was wrong to look for the new pattern among the cards. A Poisson fit matches every label's total, so the new pattern shows as labels with more than the earlier patterns explain,
-and the client has those. `pages/misfit.py` adds up that excess in each mode. The page says how many counts fit no earlier pattern, and gives no figure for a component whose change twice as many could have made.
+and the client has those. `results/misfit.py` adds up that excess in each mode. The page says how many counts fit no earlier pattern, and gives no figure for a component whose change twice as many could have made.
 
 For twelve planted patterns (1,500 and 6,000 taps; at night, in the peak and at noon; of new cards and of old) no component's rise was listed. Eleven had moved one, and their excess was 96 to 99% of the truth.
 Of 24 real weeks of bike trips, three had a component that could not be told, all in or after weeks with holidays or storms.
@@ -30,7 +30,20 @@ Independent testing of that fix (model-run) found two gaps.
 - A new line whose stops were in a hidden mode was given as an old pattern's +14%. Hidden modes now count too, since a sum names nobody. They may be drivers or vehicles, which take turns in any week, so such a mode is passed over if other labels have lost half as much. Taking the losses off the gains left a false remainder in a week that had grown.
 - After Labor Day the commuters' pattern was given -12%, though commuting rose by a fifth: counts that fit no pattern pull their bikes' other trips along. They had been allowed to explain only a rise, and now explain a fall of their own size too: 752 stood against a fall of 402. That bound rests on this one case; twice the size withheld a true fall of two thirds in tests/client/test_report.py. More falls now cannot be told.
 
-**Still open.** `after` in result.json's `changes` includes those counts. Which component took them depends on each card's other taps, so only the nodes could take them out.
-A new pattern that adds under a quarter to every label is not noticed.
+## `result.json` is fixed
 
-**Tests.** tests/client/test_doubtful_changes.py; and `a_new_patterns_taps_are_not_credited...` in tests/cli/test_what_changed.py, expected to fail.
+The page withheld such figures while `changes` gave them to programs. `results/changes.py` now decides once, at the export, and `after` is null where it cannot be told. The page only reads that.
+An earlier release's result is judged when it is opened or stripped; its own file stays as it is. Leaving the entry out was rejected: a program that goes by position would take another component's figure in silence.
+Which modes may take turns no longer depends on `--show-mode` and `--hide-mode`. Beside a cut day, only the four largest changes had been checked; now all are.
+
+Only a change that mattered had been doubted. But after Labor Day the commuters' pattern, which had no Monday, was given 4,528 to 4,565, while the new fit gave it 5,718.
+So a small change is withheld too if the fit kept the pattern, gives it a change that matters, and the unexplained counts could be the difference.
+Trusting the weights of redrawn components too withheld more figures that were right, since a search merges and splits components.
+
+**Cost.** In 50 pairs of real weeks and 11 of months, counted without the nodes' new calendar, 42 of 244 figures are null; five of them by the new rule. With that calendar, the months' 13 become 7.
+It also withholds right figures beside a large new pattern: 7 of 16 after `--change new-fare` in `lines`, and one of three in four of nine planted cases. Two ordinary generated weeks lost none.
+
+**Still open.** A new pattern that adds under a quarter to every label, or under five deviations, is not noticed, as 300 planted taps in the peak were not.
+A figure that is given beside unexplained counts has the right direction, but may include up to twice as many.
+
+**Tests.** tests/client/test_doubtful_changes.py; and in tests/cli/test_what_changed.py `a_new_patterns_taps_are_not_credited...`, and `a_new_pattern_that_is_spread_thinly...`, which is expected to fail.

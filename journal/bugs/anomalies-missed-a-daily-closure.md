@@ -1,6 +1,6 @@
 # `anomalies` said "no anomalies" when a station was shut at the same hours of every working day
 
-Status: open in part.
+Status: fixed.
 Cases: none; `daily_closure`, of the last test of the analyst's figures.
 
 **Found by** independent testing of the analyst's figures (model-run). The release before misses it too.
@@ -42,5 +42,18 @@ The tester's script for the third read the table, which has only 30 cells. With 
 
 **Tests.** `parties_that_stay_at_home...`, `so_it_is_by_weekday_and_hour` and `so_are_all_of_a_line...`, which all failed first.
 
-**Still open.** At a station too quiet for one day to tell, a closure on two to four working days is missed without a word: the open day fills the sum of all five. The same tester saw it with 54 of a station's 166 trips.
-Summing every choice of days would find it, but was not tried, since each further sum is another chance of a false cell. `so_is_one_that_spares_a_working_day` is expected to fail for four days.
+## On only some working days
+
+At a station too quiet for one day to tell, a closure on two to four working days was missed without a word: the open day filled the sum of all five. The same tester saw it with 54 of a station's 166 trips.
+A label without any other closure is now tried on all 25 such choices of days. The square of its score is lowered by 2 ln 25, so that the best of them is as rare by chance as one sum.
+
+| With the earlier input | Before | Every choice | **And the lower score** |
+|---|---|---|---|
+| Bike weeks 0 to 24: found of 140 closures of 25 to 90 trips; cells in the weeks as they were | 54; 9 | 109; 9 | **101; 9** |
+| Weeks 25 to 49, looked at afterwards: of 140 | 60; 10 | 117; 10 | **110; 10** |
+| Stations listed in 370 simulated weeks without a closure, most with parties or shifting habits | 300 | 418 | **331** |
+| `lines`: found of 180; cells in an ordinary week | 162; 1 | 173; 1 | **173; 1** |
+
+What is still missed is near the limit of what counts can tell: about 25 lost trips. In `neighbourhoods`, hours as busy fall silent in any week, and none of 180 is listed under any rule.
+
+**Test.** `so_is_one_that_spares_a_working_day`. **Cost.** Judging 6,000 stations took 1.2 s, against 0.5 s.

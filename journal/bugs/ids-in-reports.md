@@ -34,11 +34,18 @@ The rule asked `calendar.days_of`, which answers only where every label is an IS
 Under the name of a time, labels are now read with the input's own spellings, and judged if most are dates. Where day and month can be swapped, a calendar under either order is one.
 `hour` and `starttime` became plain names for a time, so that a period's hours stay shown. Test: `dates_are_judged_alike_however_they_are_spelled`.
 
-**What it cannot see.** Short numbers or words under the name of a place, where no other mode is the same people; and people's dates that fill a calendar under a name such as `start_date`, or that are spelled so that only `--time-format` could read them.
+Dates such as `1975年1月6日`, `06JAN1975` and `06011975` were still shown. Labels are now read with the job's `--time-format`, Excel's and Unix's numbers included, and with any marks between day, month and year.
+Those with the names of months in another language cannot be shown to be a calendar, and are hidden. A first rule for them also hid `1st quarter 2024`, so they must have several such names.
+Conversely, over 20 stops like `Cardiff Bay stand 7` or `Ticket gate 12` were hidden as cards with numbers. A short number after a word such as stand or platform is now the place's.
+
+**What it cannot see.** Short numbers or words under the name of a place, where no other mode is the same people; and people's dates that fill a calendar under a name such as `start_date`.
 
 **Tests.** tests/cli/test_private_dates.py, and tests/client/test_privacy.py. Its other half keeps dates, times and stops' codes such as `de:08111:6115:1:1` from being taken for contacts.
 
 **Cost.** More modes are hidden by default, such as stop codes of nine digits or more that begin with 0, stops with UUIDs or codes of ten digits, over 20 numbered fares, and `Datum:date`. `--show-mode` and `--omit-mode` overrule that.
 
-**Still open.** A year of cards' start dates and a year of trips' dates are the same labels under the same name. Only the fact that each card has one of them tells them apart, and no result records it.
-`test_cards_that_are_numbered_and_named_as_stations_are` and `test_peoples_dates_that_fill_a_calendar_under_a_plain_name_are_kept_back` are expected to fail, as is `test_so_are_scattered_dates_in_a_spelling_that_needs_a_format`.
+**Still open, and no fix exists.** A year of cards' start dates and a year of trips' dates are the same labels under the same name, and cards numbered from 5000 under `origin` are the labels of stations.
+Counting in the load whether each card has one label would not settle it. It holds for harmless modes, such as a card's fare or a weekly ticket's origin. And it fails for ids: with no other mode of people there is no card to count by.
+A table of stations' counts and one of people's can be the same file, byte for byte, so any rule that shows the first shows the second. Only hiding every mode by default would be safe, and would leave no report.
+Likewise `06011975`, in a job without a format, is as good a number as any.
+`test_cards_that_are_numbered_and_named_as_stations_are` and `test_peoples_dates_that_fill_a_calendar_under_a_plain_name_are_kept_back` are expected to fail.

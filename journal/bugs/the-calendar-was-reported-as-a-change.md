@@ -1,12 +1,12 @@
 # A month with one Monday fewer was reported as "Monday has 18% fewer taps"
 
-Status: open in part. Cases: pages-3.
+Status: fixed. Cases: pages-3.
 
 **Found by** independent testing of the pages (model-run), on planted months and on real bike trips. Each Monday was 3.5% busier.
 
 **Cause.** Sums by weekday were compared, and nobody counted the days. Stations and components had the same fault: a beach gains a quarter from a fifth weekend.
 
-**Fix.** A warm start records how many of each weekday the earlier period had. `client/pages/periods.py` scales the earlier rows of the mode of days to the present calendar, and so every earlier count. Days are compared one for one.
+**Fix.** A warm start records how many of each weekday the earlier period had. `client/results/periods.py` scales the earlier rows of the mode of days to the present calendar, and so every earlier count. Days are compared one for one.
 From September to October 2014 the bike trips' report now has "A Thursday ... from 1,283 to 1,404", which is what pandas gives, and no fall.
 
 **What would have failed.** Counting the dates that have rows makes two Mondays of a week whose last trips pass midnight, and would have invented a fall of 50%. Totals by date cannot be gathered in a load,
@@ -70,8 +70,21 @@ Independent testing of those fixes (model-run) broke three, at equal rates. Each
 
 **Cost.** Beside a cut fewer real changes are listed, and no rise if the earlier period has no whole date of one of this period's weekdays. The reader codes each batch's hours and sums its values by them; that was not timed.
 
-**Still open.** `changes` in result.json has the calendar's bias, as it has [a new pattern's](a-new-pattern-is-credited-to-old-ones.md).
-With one pattern of Mondays and Tuesdays and one of Tuesdays, a second Monday takes the second pattern from 2,000 to 0, though its day is as it was. The nodes would have to scale the earlier rows of days to the new calendar before they divide.
-`test_another_calendar_moves_no_taps_between_the_earlier_patterns`, in tests/cli/test_what_changed.py, is expected to fail.
+## The nodes' counts, months, and many late rows
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `changes` in result.json had the calendar's bias. A second Monday took a pattern of Tuesdays from 2,000 to 0. | The nodes divided the input among patterns that had the earlier calendar. | They first scale the rows of days to the new one (`Layout.rescaling`). `expected` is the earlier count on those days. Where the days are not known, a figure that the calendar may have made [is null](a-new-pattern-is-credited-to-old-ones.md). |
+| Two half-years by month gave "Monday is new", a station +84% for a true +58%, and 148 missing days. | The first of each month was taken for a day. | Dates that all begin, or all end, a month have no weekdays (`calendar.are_months`). |
+| 93 late rows of the day before, 7% of a day, gave Subscribers -11% and an anomaly. Found by independent testing of the clients (model-run); b34adea was right. | A date with over 5% of its weekday's rows, and no empty hours, was whole. | First dates with under 20% of the day a week later are no days. One with up to 80% is partial, if whole weeks follow: days are not compared, and `anomalies` names it. |
+
+Three real weeks were each repeated over three pairs of calendars, and the truth was summed with pandas from the earlier factors. The worst component was 10.5% off, and is now 2.1% off; between two months, 2.8% and 0.4%.
+Calling every thin first or last day partial was dropped. A weekly export with late rows would never have had its days compared, and a wet last Sunday is a day.
+
+**Tests.** `another_calendar_moves_no_taps...` and `the_starts_of_months...` in tests/cli/test_what_changed.py; `a_thin_day_before_the_week...` and `a_fair_part_of_a_day...` in tests/cli/test_uneven_days.py.
+
+**Cost.** A period that really begins with a storm loses that day from its count. One of 8, 15 or 29 days that begins with a quiet day gets no comparison of days: 5 to 11% of those in 2014. A warm export's long mode passes through the client if it has up to 100,000 labels, since it may tell the days.
+
+**Limits.** More late rows than that, at all hours, are the same rows as a holiday's, and count as a day.
 By reading, the report takes a day with a hole in the middle of a period for a whole one,
 and `anomalies` counts the last night of a format 1 fortnight as a day where that result's input cannot be read. A test that was written to show false anomalies from that found none, and is kept.

@@ -4,8 +4,8 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from elastic_cp import anomalies, fit
-from tests.cli.test_repeated_closures import HOURLY, stations
+from elastic_cp import CellsLeftOut, anomalies, fit
+from tests.cli.test_repeated_closures import HOURLY, exact_model, stations
 from tests.client.test_anomalies import HOURS, STATIONS, week
 
 pytestmark = pytest.mark.filterwarnings("ignore::elastic_cp.CellsLeftOut")
@@ -53,3 +53,11 @@ def test_a_closure_across_midnight_is_scored_as_a_whole(cluster, tmp_path, by):
     found = anomalies(result, rows[~is_shut], by)
     assert stations(found) == {"S7"}
     assert {each.labels[by[1]] // (24 if by == HOURLY else 1) for each in found} == {1, 2}
+
+
+def test_an_outage_is_found_on_a_day_that_the_earlier_week_lacks(tmp_path):
+    rates = np.full((40, 168), 5.0)
+    result = exact_model(tmp_path, rates * (HOURS // 24 != 2))
+    rates[7, HOURS // 24 == 2] = 0
+    with pytest.warns(CellsLeftOut, match="far less on Wednesday"):
+        assert stations(anomalies(result, week(rates, 0), ["station", "weekday"])) == {None, "S7"}

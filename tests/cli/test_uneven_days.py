@@ -6,8 +6,8 @@ import re
 import pandas as pd
 import pytest
 
-from elastic_cp import Result, anomalies, fit
-from tests.cli.travellers import BY_HOUR, MONDAY, taps, text_of, what_changed
+from elastic_cp import DaysLeftOut, Result, anomalies, fit
+from tests.cli.travellers import BY_HOUR, MONDAY, later, taps, text_of, what_changed
 
 HOUR, WEEK = pd.Timedelta(hours=1), pd.Timedelta(weeks=1)
 NOT_COMPARED = "Days were not compared"
@@ -173,3 +173,26 @@ def test_late_taps_are_no_day_of_a_table_of_counts(cluster):
     counts = rows.groupby(["station", rows["time"].dt.floor("h")]).size().reset_index(name="taps")
     result = fit(counts, 1, modes=["station", "time:hour-of-week"], value="taps", cluster=cluster)
     assert result.summary.weekdays == [1] * 7
+
+
+def after_late_rows(cluster, *shares):
+    """A week from Wednesday, and the next with these shares of the days before it."""
+    late = [taps(f"2025-03-{11 - n}", days=1, seed=n + 1, scale=share) for n, share in enumerate(shares)]
+    earlier = fit(taps("2025-03-05"), 3, modes=BY_HOUR, cluster=cluster)
+    rows = pd.concat([*late, later(taps("2025-03-05"))])
+    return earlier, rows, what_changed(fit(rows, warm_start=earlier, cluster=cluster))
+
+
+@pytest.mark.filterwarnings("error::elastic_cp.DaysLeftOut")
+@pytest.mark.parametrize("shares", [[0.07], [0.15, 0.06]])
+def test_a_thin_day_before_the_week_is_no_day_of_it(cluster, shares):
+    earlier, rows, opening = after_late_rows(cluster, *shares)
+    assert NOT_COMPARED not in opening and "calendars differ" not in opening and "fewer" not in opening
+    assert not anomalies(earlier, rows, ["station", "weekday"])
+
+
+def test_a_fair_part_of_a_day_before_the_week_is_not_counted_as_a_whole_one(cluster):
+    earlier, rows, opening = after_late_rows(cluster, 0.4)
+    assert NOT_COMPARED in opening and "fewer" not in opening
+    with pytest.warns(DaysLeftOut, match="Tuesday 2025-03-11 but what may be late"):
+        assert not anomalies(earlier, rows, ["station", "weekday"])

@@ -212,3 +212,13 @@ def test_the_starts_of_months_are_not_compared_by_weekday(cluster, mode):
     assert not anomalies(result, halves[0], ["station"])
     with pytest.raises(InputError, match="are new"):
         anomalies(result, halves[0], ["station", mode.rpartition(":")[2]])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no label has a quarter more than is explained")
+def test_a_new_pattern_that_is_spread_thinly_is_not_credited_either(cluster):
+    """New cards add 15% to every label. The counts add up to the input's, so some pattern has 15% more."""
+    rows = later(taps())
+    shuffled = {name: rows[name].sample(frac=1, random_state=n).to_numpy() for n, name in enumerate(rows)}
+    new = pd.DataFrame(shuffled)[: int(0.15 * len(rows))].assign(card=lambda own: 1000 + own["card"])
+    changes = warm(cluster, taps(), pd.concat([rows, new])).summary.changes
+    assert all(each.after is None or each.after < 1.05 * each.before for each in changes)

@@ -8,6 +8,7 @@ Rules:
 
 import contextlib
 import functools
+import itertools
 import operator
 import re
 import statistics
@@ -28,6 +29,7 @@ EPOCH = date(1970, 1, 1)
 
 MOST_DATES = 100_000
 _DAYTIME = sum(1 << hour for hour in range(5, HOURS_A_DAY))
+_MORNING = (1 << 12) - 1
 _LEAST_HOURS_CUT, _LEAST_ROWS_CUT = 3, 50
 """The rows are those that the hours would have had, at the day's own rate."""
 _STRAY, _PART = 0.05, (0.2, 0.8)
@@ -127,16 +129,26 @@ def partial_days(days: DayHours) -> tuple[int, ...]:
     """The first and the last, if the input has only a part of them, so that they count as neither 0 nor 1.
 
     Beyond the cut, such a day lacks hours that its weekday's other dates all have. They are of the daytime,
-    and so are some of its own; or else it has a fair part of their amount, as with night service.
+    and so are some of its own; or else it has a fair part of their amount, as with night service. Or it is
+    a thin start.
     """
-    partial = []
+    partial = set(thin_start(days))
     for day, own, beyond in _ends(days):
         others = _others(days, day)[0]
         lacking, usual = _in_all(others) & beyond, min((each.amount for each in others), default=0)
         is_part = _PART[0] * usual < own.amount < _PART[1] * usual
         if _is_a_cut(own, lacking if is_part else lacking & _DAYTIME * _has_daytime(own)):
-            partial.append(day)
-    return tuple(partial)
+            partial.add(day)
+    return tuple(sorted(partial))
+
+
+def thin_start(days: DayHours) -> list[int]:
+    """The first day, if it has only a fair part and whole weeks follow: very many late rows, or a holiday."""
+    if not (ends := _ends(days)) or ends[0][0] in (slight := slight_days(days)):
+        return []
+    (first, own, _), last = ends[0], max(day for day, _ in days if day not in slight)
+    usual = min((each.amount for each in _others(days, first)[0]), default=0)
+    return [first] if own.amount < _PART[1] * usual and (last - first) % DAYS_A_WEEK == 0 else []
 
 
 def weekday_hours(days: DayHours) -> WeekdayHours:
@@ -173,9 +185,16 @@ def _without_strays(days: DayHours) -> DayHours:
     for day, own in days:
         most[_weekday(day)] = max(most[_weekday(day)], own.amount)
     first, *_, last = [day for day, own in days if own.amount >= _STRAY * max(most)] * 2
-    return tuple(
-        (day, own) for day, own in days if first <= day <= last or own.amount >= _STRAY * most[_weekday(day)]
-    )
+    kept = {
+        day: own for day, own in days if first <= day <= last or own.amount >= _STRAY * most[_weekday(day)]
+    }
+
+    def is_late(each: tuple[int, Day]) -> bool:
+        """Less than a fair part of the day a week later. With no morning, it may be cut instead."""
+        own, following = each[1], kept.get(each[0] + DAYS_A_WEEK)
+        return bool(following and own.amount < _PART[0] * following.amount and own.hours & _MORNING)
+
+    return tuple(itertools.dropwhile(is_late, kept.items()))
 
 
 def _ends(days: DayHours) -> list[tuple[int, Day, int]]:

@@ -131,14 +131,15 @@ def after_a_holiday(seen: Array, scaled: Array, day: int) -> tuple[Array, Array]
     """The scores of closures on a day that was far quieter before, and what each label should have had.
 
     These arrays are (labels, days). The input's own like days stand in for the earlier one. `scaled` is that
-    at this day's total, and must show the label open.
+    at this day's total, and must show the label open. If it lacks the day, its like days must.
     """
     (alike,) = (days[days != day] for days in like_days(np.arange(seen.shape[1])) if day in days)
     alike = alike[seen[:, alike].any(axis=0)]
     if not len(alike):
         return np.zeros(len(seen)), scaled[:, day]
     usual = np.median(seen[:, alike] * (seen[:, day].sum() / seen[:, alike].sum(axis=0)), axis=1)
-    is_shut = (seen[:, day] <= CLOSED * np.minimum(usual, scaled[:, day])) & (scaled[:, day] > CLOSED * usual)
+    before = scaled[:, day] if scaled[:, day].any() else np.median(scaled[:, alike], axis=1)
+    is_shut = (seen[:, day] <= CLOSED * np.minimum(usual, before)) & (before > CLOSED * usual)
     return scores(seen[:, day], usual) * is_shut, usual
 
 

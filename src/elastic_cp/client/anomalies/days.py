@@ -57,13 +57,15 @@ class Timeline:
             week[day % DAYS_A_WEEK] += hours
         return week
 
-    def by_weekday(self) -> list[dict[int, Array]]:
-        """A slight day is part of its weekday's first, as the night after a week that began at dawn is."""
-        days = tuple(
+    def day_hours(self) -> calendar.DayHours:
+        return tuple(
             (day, calendar.Day(sum(1 << int(h) for h in np.flatnonzero(own)), round(own.sum()), own.sum()))
             for day, own in self.days.items()
         )
-        slight = set(calendar.slight_days(days))
+
+    def by_weekday(self) -> list[dict[int, Array]]:
+        """A slight day is part of its weekday's first, as the night after a week that began at dawn is."""
+        slight = set(calendar.slight_days(self.day_hours()))
         weekdays: list[dict[int, Array]] = [{} for _ in DAY_NAMES]
         for day in sorted(self.days, key=lambda day: day in slight):
             own = weekdays[day % DAYS_A_WEEK]
@@ -90,7 +92,8 @@ def date_of(day: int) -> datetime.date:
 
 def partial_days(timeline: Timeline, usual: Array, *, at_edges: bool) -> dict[int, str]:
     """By weekday, with what it lacks. `usual` is (days, hours), and `at_edges` if its every hour is right."""
-    found = {}
+    thin = calendar.thin_start(timeline.day_hours())
+    found = {day % DAYS_A_WEEK: f"{_written(day)} but what may be late rows" for day in thin}
     for weekday, own in enumerate(timeline.by_weekday()):
         for day, hours in own.items():
             edges = [at_edges and neighbour not in timeline.days for neighbour in (day - 1, day + 1)]

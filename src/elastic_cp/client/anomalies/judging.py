@@ -102,7 +102,7 @@ def judge(
             found += own * are_borne_out(*sums, gaps * (own > 0), CHANCE_FOR_A_HABIT)
     found = np.maximum(found, shut)
 
-    is_after = ~is_ordinary[:, 0] & (levels > 1)
+    is_after = ~is_ordinary[:, 0] & ((levels > 1) | ~is_compared[:, 0])
     after_holidays = np.flatnonzero(is_after).tolist() if shape and len(levels) == DAYS else []
     for day in after_holidays:
         own, usual = after_a_holiday(seen.sum(axis=2), scaled.sum(axis=2), day)
