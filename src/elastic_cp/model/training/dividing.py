@@ -17,6 +17,8 @@ from elastic_cp.model.training.slice_rows import CHUNK_ENTRIES, INNER, slice_of_
 
 LONG = 1 << 20
 """Entries. Sorting a longer slice would take too much memory, so it is fitted thoroughly instead."""
+CLOSE = INNER._replace(tolerance=1e-4)
+"""About as closely as any fit leaves its own rows, so that its input gets the same counts again."""
 THOROUGH = Inner(200, 1e-5)
 NEGLIGIBLE = 1e-4
 LARGEST_PRODUCT_BITS = 40
@@ -48,7 +50,7 @@ def divided(
         kernel = Kernel(run, rank, totals[0]) if is_long else Kernel(_canonical(run, keys), rank)
         kernel.borrow_shared(lender)
         kernel.set_slices(own, np.ones(rank), own)
-        kernel.set_inner(THOROUGH if is_long else INNER)
+        kernel.set_inner(THOROUGH if is_long else CLOSE)
         kernel.refit(len(run.values), drop_negligible=True)
         if not is_long or len(run.values) * rank <= alike_patterns.MOST_NUMBERS:
             for slices, shares in alike_patterns.shares(run, shared, mean_patterns, stopped):
