@@ -77,9 +77,10 @@ def test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum(thresh
     while job.exchanges < 16:
         job.step()
         assert job.fit() > -0.005
+    assert job.fit() > threshold / 20
 
 
 def test_huber_on_scattered_counts_in_a_large_unit_does_not_freeze_below_a_model_of_zeros():
     cells, values = events((300, 40, 60), [1000] * 20, spread=0.3)
     tensor = Partitioned(cells, 1e9 * values, (300, 40, 60), (2, 1, 1))
-    assert Job(tensor, Settings(rank=4, loss="huber"), entry_s=1e-5, searchers=2).run(300).fit() > -0.01
+    assert Job(tensor, Settings(rank=4, loss="huber"), entry_s=1e-5, searchers=2).run(300).fit() > 0.001
