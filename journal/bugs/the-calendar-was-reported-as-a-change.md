@@ -77,14 +77,16 @@ Independent testing of those fixes (model-run) broke three, at equal rates. Each
 | `changes` in result.json had the calendar's bias. A second Monday took a pattern of Tuesdays from 2,000 to 0. | The nodes divided the input among patterns that had the earlier calendar. | They first scale the rows of days to the new one (`Layout.rescaling`). `expected` is the earlier count on those days. Where the days are not known, a figure that the calendar may have made [is null](a-new-pattern-is-credited-to-old-ones.md). |
 | Two half-years by month gave "Monday is new", a station +84% for a true +58%, and 148 missing days. | The first of each month was taken for a day. | Dates that all begin, or all end, a month have no weekdays (`calendar.are_months`). |
 | 93 late rows of the day before, 7% of a day, gave Subscribers -11% and an anomaly. Found by independent testing of the clients (model-run); b34adea was right. | A date with over 5% of its weekday's rows, and no empty hours, was whole. | First dates with under 20% of the day a week later are no days. One with up to 80% is partial, if whole weeks follow: days are not compared, and `anomalies` names it. |
+| Unchanged months of service days from 04:00 gave a Sunday -9% and 1,015 taps of no pattern. A lead of the same testing. | The last night, with 5 to 20% of a day, was no day, and the first day counted as whole without its night. | Where the input ends at the hour at which it began, and not after whole weeks, both dates are partial. |
 
 Three real weeks were each repeated over three pairs of calendars, and the truth was summed with pandas from the earlier factors. The worst component was 10.5% off, and is now 2.1% off; between two months, 2.8% and 0.4%.
 Calling every thin first or last day partial was dropped. A weekly export with late rows would never have had its days compared, and a wet last Sunday is a day.
 
-**Tests.** `another_calendar_moves_no_taps...` and `the_starts_of_months...` in tests/cli/test_what_changed.py; `a_thin_day_before_the_week...` and `a_fair_part_of_a_day...` in tests/cli/test_uneven_days.py.
+**Tests.** `another_calendar_moves_no_taps...` and `the_starts_of_months...` in tests/cli/test_what_changed.py; `a_thin_day_before_the_week...`, `a_fair_part_of_a_day...` and `months_of_service_days_have...` in tests/cli/test_uneven_days.py.
 
-**Cost.** A period that really begins with a storm loses that day from its count. One of 8, 15 or 29 days that begins with a quiet day gets no comparison of days: 5 to 11% of those in 2014. A warm export's long mode passes through the client if it has up to 100,000 labels, since it may tell the days.
+**Cost.** A period that really begins with a storm loses that day from its count. One of 8, 15 or 29 days that begins with a quiet day gets no comparison of days: 5 to 11% of those in 2014. Nor do months of service days with busy nights; counting each hour's dates would keep that, and was not built. A warm export's long mode passes through the client if it has up to 100,000 labels, since it may tell the days.
 
-**Limits.** More late rows than that, at all hours, are the same rows as a holiday's, and count as a day.
+**Limits.** A week that is cut in the afternoon, with a few late rows before its start, is taken for cut: its first weekday is not judged, and that is said.
+More late rows than that, at all hours, are the same rows as a holiday's, and count as a day.
 By reading, the report takes a day with a hole in the middle of a period for a whole one,
 and `anomalies` counts the last night of a format 1 fortnight as a day where that result's input cannot be read. A test that was written to show false anomalies from that found none, and is kept.

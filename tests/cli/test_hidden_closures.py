@@ -61,3 +61,9 @@ def test_an_outage_is_found_on_a_day_that_the_earlier_week_lacks(tmp_path):
     rates[7, HOURS // 24 == 2] = 0
     with pytest.warns(CellsLeftOut, match="far less on Wednesday"):
         assert stations(anomalies(result, week(rates, 0), ["station", "weekday"])) == {None, "S7"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each cent is taken for an event of its own")
+def test_an_ordinary_week_in_cents_has_no_anomalies(tmp_path):
+    rows = week(rates := np.full((40, 168), 1.0), 0).to_pandas()
+    assert not anomalies(exact_model(tmp_path, 250 * rates), rows.assign(count=250 * rows["count"]), HOURLY)

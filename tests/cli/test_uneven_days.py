@@ -3,6 +3,7 @@
 import json
 import re
 
+import numpy as np
 import pandas as pd
 import pytest
 
@@ -196,3 +197,17 @@ def test_a_fair_part_of_a_day_before_the_week_is_not_counted_as_a_whole_one(clus
     assert NOT_COMPARED in opening and "fewer" not in opening
     with pytest.warns(DaysLeftOut, match="Tuesday 2025-03-11 but what may be late"):
         assert not anomalies(earlier, rows, ["station", "weekday"])
+
+
+def test_months_of_service_days_have_the_nights_of_other_weekdays_than_their_days(cluster):
+    """The nights are a twelfth of a day, and twice that at the weekend."""
+
+    def month(first, days):
+        rows = taps(first, days + 1, scale=2)
+        nights = rows[rows.index % np.where(rows["time"].dt.day_of_week > 4, 6, 12) == 0]
+        rows = pd.concat([rows, nights.assign(time=nights["time"].dt.normalize() + HOUR)])
+        return rows[(rows["time"] - 4 * HOUR - pd.Timestamp(first)).dt.days.between(0, days - 1)]
+
+    opening = what_changed(warm(cluster, month("2025-05-01", 31), month("2025-06-01", 30)))
+    assert NOT_COMPARED in opening and "fit none" not in opening
+    assert not re.search("(more|fewer) taps", opening.split("Counts were not compared")[1])

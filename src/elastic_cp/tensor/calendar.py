@@ -29,7 +29,7 @@ EPOCH = date(1970, 1, 1)
 
 MOST_DATES = 100_000
 _DAYTIME = sum(1 << hour for hour in range(5, HOURS_A_DAY))
-_MORNING = (1 << 12) - 1
+_MORNING, _ALL_DAY = (1 << 12) - 1, (1 << HOURS_A_DAY) - 1
 _LEAST_HOURS_CUT, _LEAST_ROWS_CUT = 3, 50
 """The rows are those that the hours would have had, at the day's own rate."""
 _STRAY, _PART = 0.05, (0.2, 0.8)
@@ -130,10 +130,12 @@ def partial_days(days: DayHours) -> tuple[int, ...]:
 
     Beyond the cut, such a day lacks hours that its weekday's other dates all have. They are of the daytime,
     and so are some of its own; or else it has a fair part of their amount, as with night service. Or it is
-    a thin start.
+    a thin start. Days that run on past midnight are cut at both ends, unless they make whole weeks.
     """
-    partial = set(thin_start(days))
-    for day, own, beyond in _ends(days):
+    partial, ends = set(thin_start(days)), _ends(days)
+    if ends and _ends_meet(_without_strays(days)) and _is_a_cut(ends[1][1], ends[1][2] & _ALL_DAY):
+        partial |= {day for day, *_ in ends}
+    for day, own, beyond in ends:
         others = _others(days, day)[0]
         lacking, usual = _in_all(others) & beyond, min((each.amount for each in others), default=0)
         is_part = _PART[0] * usual < own.amount < _PART[1] * usual
@@ -237,9 +239,14 @@ def _weekday(day: int) -> int:
     return (day + EPOCH.weekday()) % DAYS_A_WEEK
 
 
+def _ends_meet(days: DayHours) -> bool:
+    """The last day ends at the hour at which the first began, or before."""
+    opening, closing = days[0][1].hours, days[-1][1].hours
+    return opening != closing and closing < 2 * (opening & -opening)
+
+
 def _ends_complete(days: DayHours) -> bool:
-    (first, (opening, *_)), (last, (closing, *_)) = days[0], days[-1]
-    return opening != closing and closing < 2 * (opening & -opening) and not (last - first) % DAYS_A_WEEK
+    return _ends_meet(days) and not (days[-1][0] - days[0][0]) % DAYS_A_WEEK
 
 
 def rescaled(rows: Array, hours: Array, ratios: Array) -> Array:
