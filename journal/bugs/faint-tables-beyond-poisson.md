@@ -37,9 +37,9 @@ Cases: fits-12 (other forms)
 | 1,000 times, 2%, rank 9 | 0.567 | 0.756 | 0.754 | 0.708 | 0.758 |
 | 10,000 times, 0.3%, rank 9 | 0.288 | 0.697 | 0.336 | 0.638 | 0.665 |
 
-So such giants now come whole, if that takes no more entries than their pieces would. Each trial runs at their true weight and with them scaled down, and the loss at the true weight chooses (`search/searcher.py`). On the real programs the finder's four tensors end at 0.732, 0.770, 0.695 and 0.711, for a planted 0.723, 0.759, 0.696 and 0.696. Of 14 other tensors with giants, seven gained, by up to 19%, and one lost 0.2%. A trial takes over twice as long on such tensors alone.
+So such giants now come whole, if that takes no more entries than their pieces would. Each trial runs at their true weight and with them scaled down, and the loss at the true weight chooses (`search/searcher.py`). On the real programs the finder's four tensors end at 0.732, 0.770, 0.695 and 0.711, for a planted 0.723, 0.759, 0.696 and 0.696. Of 14 other tensors with giants, five gained, by up to 19%, and one lost 0.2%. A trial takes over twice as long on such tensors alone.
 
-**From 1e8 times the others' counts**, a fit said "converged" up to 35% short, and at 1e11 times at 0.22 of 0.59. The guess was float32's rounding. In fact the search finds every pattern, and training loses them: EM bends them to mend the giant's error, and the giant's counts then hold them there. Without momentum 1e8 times was mended, but not 1e9. EM's pace is then truly nil, so the fit cannot go on. It now ends as `stopped` where a block has such giants and the null model leaves under 2e-7 for each count (`solvers/drowning.py`), even if the fit happens to be good. The first version took empty slices for dwarfed ones, and so refused tiny exact fits; the tests of input caught that. At 1e7 times, eight seeds converge within 1% of their best. `negative-binomial` is right at any size, and `beta` was still far short when it was cut off after 150 exchanges.
+**From 1e8 times the others' counts**, a fit said "converged" up to 35% short, and at 1e11 times at 0.22 of 0.59. The guess was float32's rounding. In fact the search finds every pattern, and training loses them: EM bends them to mend the giant's error, and the giant's counts then hold them there. Without momentum 1e8 times was mended, but not 1e9. EM's pace is then truly nil, so the fit cannot go on. It now ends as `stopped` where a block has such giants and the null model leaves under 2e-7 for each count (`solvers/drowning.py`), even if the fit happens to be good. The first version took empty slices for dwarfed ones, and so refused tiny exact fits; the tests of input caught that. At 1e7 times, eight seeds converge within 1% of their best. `negative-binomial` is right up to 1e11 times, and `beta` was still far short when it was cut off after 150 exchanges.
 
 **Tests.** tests/model/test_faint_tables.py and tests/model/test_extreme_weights.py. The suite has the kinds `table, fainter` and `giant of 1,000 times`.
 

@@ -25,7 +25,7 @@ On the real programs, fits-16's saddle (139%) was still there with closer rows a
 
 The closer rows showed that `assign` stopped too soon: it gave a card 0.28 and 0.80 where the optimum and the result have 1 and 0. Its tolerance is now 1e-4, which took at most 8% more time at ranks 4 and 16.
 
-**What failed.** The first guess was that the audit leaves the saddle because it lifts entries off zero. With a lift of 1e-12 it gains nearly as much, and lifting the fit's start did not help. Forbidding rest before 400 or 3,000 passes mended the saddle, and still left 25,274% on one seed. Watching every slice alone took twice the exchanges, and failed 4 of 27 fits against 5. Counting every small tensor's pace as measured mended two more fits (19 and 27%), but took a small warm start from five exchanges to six, past what a test holds it to.
+**What failed.** The first guess was that the audit leaves the saddle because it lifts entries off zero. With a lift of 1e-12 it gains nearly as much, and lifting the fit's start did not help. Forbidding rest before 400 or 3,000 passes mended the saddle, and still left 25,274% on one seed. Watching every slice alone took twice the exchanges on 2,000 riders, and failed 4 of 27 fits against 5. Counting every small tensor's pace as measured mended two more fits (19 and 27%), but took a small warm start from five exchanges to six, past what a test holds it to.
 
 **Open.** A group whose gain is nearly zero still fails, and no stopping rule can prevent that: the gain can be as small as one likes, while float32 rows and the audit's own lift move it by a fixed amount. For the same reason, any measure that such a group passes asks less of it than the documented one. So none was put in its place. Three were considered:
 
