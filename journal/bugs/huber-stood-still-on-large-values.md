@@ -50,7 +50,7 @@ The limit is a trade-off. Sparse blocks that the model fits closely take 25, 95 
 
 Of nine other fits, six gained and three were unchanged. The test is `test_huber_on_scattered_counts_in_a_large_unit_does_not_freeze_below_a_model_of_zeros`.
 
-**Open.** Scattered counts of 64 `δ` or more are still raised, so the fit first falls below zero. It takes hundreds of exchanges to come back, and may end as `stopped`, or about 10% short of what a nearer threshold reaches. A job that is stopped early is therefore below b34adea's. One that runs on is not: in ten comparisons before that last fix, at 67 to 1,000 `δ`, over 600 or 3,000 exchanges, it was above each time, with 0.024 against 0.003 on the real trips at 200 `δ`. Starting 16 times lower lessened the fall from -0.78 to -0.07, but ended lower on six of seven sparse fits of counts, and left one slice in a large unit at 0.86 of 0.99. With 64 times, or unraised, it was worse still. `test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum` is expected to fail at a `δ` of 0.005.
+**Open.** Scattered counts of 64 `δ` or more are still raised, so the fit first falls below zero. It takes hundreds of exchanges to come back, and may end as `stopped`, or short of what a nearer threshold reaches: by about 10% on the real trips at 1e9 `δ`. Where there is next to nothing to explain, the last fix helps only in part. On the real programs two seeds of the scattered counts at 1e9 `δ` converge at 0.0035 and 0.0015 after over 2,000 exchanges, where about 0.011 can be reached. Before, they ended at -0.045 and 0.0051, and b34adea at 0. A job that is stopped early is therefore below b34adea's. One that runs on is not: in ten comparisons before that last fix, at 67 to 1,000 `δ`, over 600 or 3,000 exchanges, it was above each time, with 0.024 against 0.003 on the real trips at 200 `δ`. Starting 16 times lower lessened the fall from -0.78 to -0.07, but ended lower on six of seven sparse fits of counts, and left one slice in a large unit at 0.86 of 0.99. With 64 times, or unraised, it was worse still. `test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum` is expected to fail at a `δ` of 0.005.
 
 A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. `test_huber_keeps_its_patterns_beside_a_slice_of_outliers[0]` is expected to fail.
 
