@@ -14,4 +14,8 @@ The new test once had the disk arrive as a node was starting, which ended the ma
 
 **Test.** `tests/cluster/test_unmounted_ledger.py`: `a_machine_that_is_no_ledger_host_starts_over_too`, with each of the three as the mount point.
 
-**Cost.** A late disk under `nodes/` restarts that machine's ledger member too.
+**A regression,** found by independent testing of the operator's tools (model-run). When a disk under `nodes/` was unmounted, the whole machine started over. Its nodes could not start,
+that counted as a first start, and the command ended, with its ledger member. Now only the nodes start over for their own disks, since a member that restarts while another host is down stops the ledger.
+After the first start, or under a known bare mount point, a node that fails is left to its parent, which tries it again while the others run. Test: `the_member_and_other_nodes_outlast_a_nodes_disk`.
+
+**Cost.** One node's disk restarts all nodes of that machine.

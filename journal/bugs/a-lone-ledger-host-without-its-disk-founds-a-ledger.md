@@ -14,7 +14,7 @@ It took a lone host, or all three without their disks.
 a note beside the cluster file, written only if the two are on different mounts. Such a host is not blank, so nothing is founded. `status` names the mount point, and the machine starts over when it is mounted.
 The finding is stored in the bare folder, because at the next start that is no longer empty.
 
-**Not taken.** Waiting for the disk before starting at all: one host of three would then keep the ledger from starting, where today it joins empty.
+**Not taken.** Waiting for the disk before starting at all: one host of three would then keep the ledger from starting. It answers the others, but [does not join them](logs-under-bare-mount-points-won-a-plain-resume.md).
 A mark that says "founded": it would end the documented fresh start by emptying the data directories. The note holds the mount point instead, so an emptied disk still begins anew.
 
 **The first fix was short,** as an independent tester (model-run) showed with real mounts.
@@ -30,6 +30,6 @@ The message no longer says to empty the mount point, which may hold other files.
 **What is left.** A disk that is not in `/etc/fstab`, where the cluster file's folder is read-only too, or a data directory that was moved away. The host then has no byte that differs from a first start,
 so the only fix is that no ledger is ever founded without a command. That would break the documented setup, and was not built.
 
-**Test.** `tests/cluster/test_unmounted_ledger.py`. `a_host_starts_over_for_a_disk_that_it_did_not_miss` now names its file `no-disk`, or the host would miss the disk. The rest is its one expected failure, which waits for the log line that either outcome writes.
+**Test.** `tests/cluster/test_unmounted_ledger.py`. `a_host_starts_over_for_a_disk_that_it_did_not_miss` now names its file `no-disk`, or the host would miss the disk. The rest is an expected failure, which waits for the log line that either outcome writes.
 
 **Cost.** A first start under a bare mount point of `/etc/fstab` waits until it is mounted, removed or given up.

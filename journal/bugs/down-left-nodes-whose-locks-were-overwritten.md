@@ -16,3 +16,6 @@ A process counts only if the folder's path leads to the same folder in its conta
 **Cost.** `up` and `down` look at the first 256 open files of each process. Copying over a running ledger can still damage it, so the manual still says never to.
 
 **A regression.** The first form compared paths as text, so `down` through a bind mount of the folder failed, as an independent tester (model-run) found. It now compares the folders' devices and inodes. Test: `...through_a_bind_mount...`.
+
+**A second one.** That comparison touched the folder of every open file named `lock`, so a stranger's on a dead mount hung `up` and `down`, as independent testing of the operator's tools (model-run) found.
+A folder is now touched only if the process's mount table puts it on a device on the way to ours. The open file's own mount would not do, since the dead one may lie over it. Test: `a_strangers_lock_on_another_mount_is_not_touched`.

@@ -4,12 +4,14 @@ import contextlib
 import os
 import subprocess
 import sys
+import tempfile
 
 import msgspec
 import psutil
 import pytest
 
 from elastic_cp.cluster import local
+from elastic_cp.cluster.processes import lock_holders
 from elastic_cp.cluster.storage import disk
 from elastic_cp.errors import ElasticError
 from tests.cluster.waiting import eventually, has_ended
@@ -89,3 +91,18 @@ def test_down_stops_the_nodes_through_a_bind_mount_of_their_folder(tmp_path):
         assert not local.running(folder)
     finally:
         local.down(folder)
+
+
+def test_a_strangers_lock_on_another_mount_is_not_touched(tmp_path, monkeypatch):
+    """That mount may hang."""
+    if os.stat("/dev/shm").st_dev == tmp_path.stat().st_dev:
+        pytest.skip("it needs a second mount")
+    touched, identity = [], lock_holders._identity
+    monkeypatch.setattr(lock_holders, "_identity", lambda path: touched.append(str(path)) or identity(path))
+    with (
+        tempfile.TemporaryDirectory(dir="/dev/shm") as other,
+        open(f"{other}/lock", "w+") as lock,
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=lock),
+    ):
+        assert not lock_holders.find(tmp_path)
+    assert not any(other in each for each in touched)

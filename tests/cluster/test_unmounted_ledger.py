@@ -1,4 +1,4 @@
-"""Ledger hosts that start without their disks found no second ledger."""
+"""Hosts that start without their disks found no second ledger, and keep nothing that a disk would hide."""
 
 import asyncio
 import os
@@ -7,14 +7,19 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+import uvloop
 
+from elastic_cp.cluster.config import connect
 from elastic_cp.cluster.data_disks import DataDisks
 from elastic_cp.cluster.ledger import founding
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
+from elastic_cp.cluster.ledger.operating import members_out
+from elastic_cp.cluster.storage import disk, mount_points
 from elastic_cp.tensor.input import whereabouts
 from tests.cluster.machines import Machines
 from tests.cluster.test_ledger_disks import advice, kill, start
 from tests.cluster.test_machines import count_up
+from tests.cluster.test_resuming import resume
 from tests.cluster.waiting import eventually
 
 MOUNTS_IN_FILES = """
@@ -161,7 +166,7 @@ def test_a_machine_that_is_no_ledger_host_starts_over_too(machines, tmp_path, pa
 
 def test_a_disk_of_input_within_the_data_directory_restarts_nothing(tmp_path, monkeypatch):
     async def is_noticed(point):
-        disks = DataDisks(tmp_path, is_ledger_host=True)
+        disks = DataDisks.of_machine(tmp_path, is_ledger_host=True)
         list_mounts(tmp_path, [SimpleNamespace(data_dir=tmp_path / point)])
         watching = asyncio.create_task(disks.until_changed())
         await asyncio.sleep(0)
@@ -182,17 +187,17 @@ def test_nothing_is_noted_on_a_disk_that_was_mounted_over_the_folder(tmp_path, m
 def test_a_disk_is_missed_where_that_cannot_be_written_down(machines, tmp_path):
     cluster = machines(1)
     cluster[0].data_dir.mkdir()
-    (cluster[0].data_dir / "etcd").symlink_to((disk := tmp_path / "disk") / "ledger")
-    (disk / "ledger").mkdir(parents=True)
-    list_mounts(tmp_path, [SimpleNamespace(data_dir=disk)])
+    (cluster[0].data_dir / "etcd").symlink_to((point := tmp_path / "disk") / "ledger")
+    (point / "ledger").mkdir(parents=True)
+    list_mounts(tmp_path, [SimpleNamespace(data_dir=point)])
     with cluster:
         count_up(cluster)
         kill(*cluster)
-        (disk / "ledger").rename(tmp_path / "away")
+        (point / "ledger").rename(tmp_path / "away")
         list_mounts(tmp_path, [])
-        start(*cluster, until=f"{disk} is not mounted")
-        (tmp_path / "away").rename(disk / "ledger")
-        list_mounts(tmp_path, [SimpleNamespace(data_dir=disk)])
+        start(*cluster, until=f"{point} is not mounted")
+        (tmp_path / "away").rename(point / "ledger")
+        list_mounts(tmp_path, [SimpleNamespace(data_dir=point)])
         assert count_up(cluster) == 2
 
 
@@ -206,6 +211,118 @@ def test_the_remedy_for_a_disk_that_is_gone_works_where_the_folder_must_stay(mac
         Path(re.search("`touch (.*)`", cluster[0].log())[1]).touch()
         start(*cluster)
         assert count_up(cluster) == 1
+
+
+def test_a_host_without_its_disk_joins_only_once_the_disk_is_given_up(machines, tmp_path):
+    async def notes():
+        async with connect(cluster.config) as (network, _):
+            return "\n".join(await members_out(cluster.config, network))
+
+    with machines(3) as cluster:
+        bare, *others = cluster
+        bare.kill()
+        bare.wipe()
+        bare.data_dir.mkdir()
+        list_mounts(tmp_path, others)
+        count_up(cluster)
+        start(bare)
+        eventually(lambda: "is not mounted" in bare.log() or "joining" in bare.log())
+        assert f"{bare.data_dir} is not mounted" in uvloop.run(notes())
+        assert count_up(cluster) == 2 and not (bare.data_dir / "etcd/member").exists()
+        bare.kill()
+        (bare.data_dir / "etcd/standing.json").unlink()
+        (bare.data_dir / "no-disk").touch()
+        start(bare, until="this member serves")
+
+
+def test_hosts_without_their_disks_stay_out_of_a_resumption(machines, tmp_path):
+    with machines(3) as cluster:
+        count_up(cluster)
+        sound, *bare = cluster
+        kill(*bare)
+        for machine in bare:
+            machine.wipe()
+            machine.data_dir.mkdir()
+        list_mounts(tmp_path, [sound])
+        sound.kill()
+        start(*bare, until="is not mounted")
+        start(sound)
+        resume(cluster, lose_history=True)
+        assert count_up(cluster) == 2
+        assert not any((machine.data_dir / "etcd/member").exists() for machine in bare)
+
+
+@pytest.mark.parametrize("part", ["nodes", "nodes/0"])
+def test_the_member_and_other_nodes_outlast_a_nodes_disk(machines, tmp_path, part):
+    cluster, point = Machines(tmp_path, count=1, ledgers=1, nodes=2), tmp_path / "disk"
+    machine = cluster[0]
+    (point / "data").mkdir(parents=True)
+    (link := machine.data_dir / part).parent.mkdir(parents=True)
+    link.symlink_to(point / "data")
+    list_mounts(tmp_path, [SimpleNamespace(data_dir=point)])
+    with cluster:
+        (point / "data").rename(tmp_path / "away")
+        list_mounts(tmp_path, [])
+        eventually(lambda: "a node could not start" in machine.log())
+        eventually(lambda: machine.process.poll() or machine.log().count("m0-0 ended") >= 2)
+        assert machine.process.poll() is None and len(machine.members()) == (part == "nodes/0")
+        (tmp_path / "away").rename(point / "data")
+        list_mounts(tmp_path, [SimpleNamespace(data_dir=point)])
+        cluster.wait_ready()
+        assert machine.log().count("and a ledger member") == 1
+
+
+@pytest.fixture
+def bare_point(tmp_path, monkeypatch):
+    monkeypatch.setattr(whereabouts, "_MOUNTS", tmp_path / "mounts")
+    monkeypatch.setattr(mount_points, "FSTAB", tmp_path / "fstab")
+    (point := tmp_path / "point").mkdir()
+    mount_points.FSTAB.write_text(f"UUID=1 {point} xfs nofail 0 2\n")
+    return point
+
+
+def test_a_node_saves_nothing_under_a_bare_mount_point_until_its_disk_is_given_up(bare_point):
+    (folder := bare_point / "nodes/0").mkdir(parents=True)
+    for _ in range(2):  # The second time the folder is not empty.
+        store = disk.FolderDisk(folder, 1, disk.missing_disk(folder, None))
+        with pytest.raises(OSError, match=f"{bare_point} is not mounted"):
+            asyncio.run(store.write("job/file", b"saved"))
+        assert asyncio.run(store.list("")) == [] and asyncio.run(store.free_bytes())
+    (bare_point / "no-disk").touch()
+    asyncio.run(store.write("job/file", b"saved"))
+    assert asyncio.run(store.read("job/file")) == b"saved"
+
+
+def test_nodes_that_have_always_lain_under_a_bare_mount_point_go_on_saving(bare_point):
+    (bare_point / "nodes/0/files").mkdir(parents=True)
+    assert not any(disk.missing_disk(bare_point / "nodes" / slot, None) for slot in "01")
+
+
+def test_a_machine_tells_its_nodes_of_the_missing_disk(machines, tmp_path):
+    cluster = Machines(tmp_path, count=2, ledgers=1)
+    cluster[1].data_dir.mkdir()
+    (tmp_path / "fstab").write_text(f"UUID=1 {cluster[1].data_dir} xfs nofail 0 2\n")
+    with cluster:
+        eventually(lambda: all("the nodes are listening" in machine.log() for machine in cluster))
+        assert [(machine.data_dir / "nodes/0/files").exists() for machine in cluster] == [True, False]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks as if the ledger had always lain there"
+)
+def test_a_log_that_a_disk_has_hidden_is_not_served_again(machines, tmp_path):
+    cluster = machines(1)
+    list_mounts(tmp_path, [])
+    with cluster:
+        kill(*cluster)
+        cluster[0].data_dir.rename(tmp_path / "hidden")
+        list_mounts(tmp_path, cluster)
+        start(*cluster, until="this member serves")
+        unmount(cluster)
+        (tmp_path / "hidden").replace(cluster[0].data_dir)
+        start(*cluster)
+        eventually(lambda: "this member serves" in cluster[0].log() or "is not mounted" in cluster[0].log())
+        assert "is not mounted" in cluster[0].log()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing differs from a first start")

@@ -5,6 +5,7 @@ Whatever runs then holds files that are hidden: etcd would go on with them, and 
 
 import asyncio
 import os
+from collections.abc import Sequence
 from pathlib import Path
 
 from elastic_cp.tensor.input import whereabouts
@@ -13,16 +14,22 @@ LOOK_EVERY_S = 1.0
 
 
 class DataDisks:
-    def __init__(self, data_dir: Path, *, is_ledger_host: bool) -> None:
-        """Make it before anything is read there. Other mounts within the directory do not count."""
-        self._ledger = [data_dir / "etcd"] * is_ledger_host
+    """Make it before anything is read there. Other mounts within the directory do not count."""
+
+    def __init__(self, paths: Sequence[Path], ledger: Sequence[Path] = ()) -> None:
+        self._ledger = ledger
         mounts = whereabouts.mounts()
         # Links are followed only now, so that a node's disk that hangs does not stop the ledger member.
-        self._others = [
-            os.path.realpath(each)
-            for each in (data_dir / "lock", data_dir / "nodes", *data_dir.glob("nodes/*"))
-        ]
+        self._others = [os.path.realpath(each) for each in paths]
         self._at_first = self._among(mounts)
+
+    @classmethod
+    def of_machine(cls, data_dir: Path, *, is_ledger_host: bool) -> "DataDisks":
+        return cls([data_dir / "lock"], [data_dir / "etcd"] * is_ledger_host)
+
+    @classmethod
+    def of_nodes(cls, data_dir: Path) -> "DataDisks":
+        return cls([data_dir / "nodes", *data_dir.glob("nodes/*")])
 
     def have_changed(self) -> bool:
         return self._among(whereabouts.mounts()) != self._at_first

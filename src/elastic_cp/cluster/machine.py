@@ -3,7 +3,7 @@
 The data folder holds `lock`, `nodes/<slot>/` and, on a ledger host, `etcd/`.
 A slot beyond the count of nodes still runs if it holds files, but takes no work.
 A machine starts over if it finds out late that it is a ledger host, or if its data comes to lie on another
-disk. One without room to start waits.
+disk. If only the nodes' data does, only they start over. One without room to start waits.
 """
 
 import asyncio
@@ -30,7 +30,7 @@ from elastic_cp.cluster.network import addresses
 from elastic_cp.cluster.processes.backoff import Backoff
 from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
 from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
-from elastic_cp.cluster.storage import files
+from elastic_cp.cluster.storage import disk, files
 from elastic_cp.errors import ElasticError, InputError
 
 LOOK_EVERY_S = 2.0
@@ -71,8 +71,10 @@ async def _until_stopped(config: ClusterConfig, data_dir: Path, options: Machine
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    is_first = True
     while not stop.is_set():
-        await _until_one_ends(stop.wait(), _serve(config, data_dir, options))
+        await _until_one_ends(stop.wait(), _serve(config, data_dir, options, is_first=is_first))
+        is_first = False
 
 
 async def _until_one_ends(*work: Coroutine[Any, Any, object]) -> None:
@@ -88,14 +90,28 @@ async def _until_one_ends(*work: Coroutine[Any, Any, object]) -> None:
         task.result()
 
 
-async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions) -> None:
+async def _while_unchanged(disks: DataDisks, *work: Coroutine[Any, Any, object]) -> None:
+    try:
+        await _until_one_ends(*work, disks.until_changed())
+    except (ElasticError, OSError):
+        if not disks.have_changed():  # A disk that arrives as the nodes start takes their folders away.
+            raise
+
+
+async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions, *, is_first: bool) -> None:
     """Returns if the machine turns out to be a ledger host, or its disks change."""
     hosts = [host.hostname for host in ledger_hosts_of(config)]
     known = addresses.resolve_those_known(hosts)
     address, ledger_host = _find_place(config, options, known)
     listen = addresses.resolve(options.listen) if options.listen else address
-    disks = DataDisks(data_dir, is_ledger_host=ledger_host is not None)
-    nodes = _plan_nodes(config, data_dir, options, address, listen, ledger_host is not None)
+    disks = DataDisks.of_machine(data_dir, is_ledger_host=ledger_host is not None)
+
+    def look_at_nodes() -> tuple[DataDisks, list[NodePlan]]:
+        belonging.require_own(config, data_dir)
+        found = DataDisks.of_nodes(data_dir)
+        return found, _plan_nodes(config, data_dir, options, address, listen, ledger_host)
+
+    node_disks, nodes = look_at_nodes()
     unknown = [name for name in hosts if name not in known]
     if ledger_host is None and not nodes and not unknown:
         raise InputError("this machine is not a ledger host, so it needs at least one node")
@@ -107,15 +123,26 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions)
         log.warning("cannot find %s; if that is this machine, its member starts later", ", ".join(unknown))
     elif (data_dir / "etcd").exists():
         log.warning("%s holds a ledger, but no ledger host's name leads to this machine", data_dir)
-    plan = Plan(cluster_file=str(config.path), nodes=nodes, ends_with_launcher=True, restart=True)
-    belonging.require_own(config, data_dir)
     if etcd:
         bare_folder.mark(config, etcd)
+
+    async def follow_node_disks() -> None:
+        """The member runs on meanwhile, since it could not start again while another host is down."""
+        nonlocal node_disks, nodes, is_first
+        while True:
+            await _while_unchanged(node_disks, use_directory())
+            if disks.have_changed():
+                return
+            log.warning("nodes' data in %s lies on another disk now, so each node starts over", data_dir)
+            (node_disks, nodes), is_first = await asyncio.to_thread(look_at_nodes), False
 
     async def use_directory() -> None:
         await belonging.require_own_ledger(config, data_dir)
         belonging.note_as_own(config, data_dir, is_ledger_host=etcd is not None)
-        await _until_one_ends(note_ledger(), *([_keep_nodes(plan, options.entry)] if nodes else []))
+        plan = Plan(cluster_file=str(config.path), nodes=nodes, ends_with_launcher=True, restart=True)
+        must_start = is_first and not any(each.lacks_disk for each in nodes)
+        keeping = [_keep_nodes(plan, options.entry, must_start=must_start)] if nodes else []
+        await _until_one_ends(note_ledger(), *keeping)
 
     async def note_ledger() -> None:
         await belonging.note_ledger(config, data_dir)
@@ -125,10 +152,7 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions)
     try:
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
         member = EtcdMember(config, etcd).run() if etcd else _until_ledger_host(config, options)
-        await _until_one_ends(use_directory(), member, disks.until_changed())
-    except (ElasticError, OSError):
-        if not disks.have_changed():  # A disk that arrives as the nodes start takes their folders away.
-            raise
+        await _while_unchanged(disks, follow_node_disks(), member)
     finally:
         os.close(lock)
     if disks.have_changed():
@@ -176,7 +200,7 @@ def _plan_nodes(
     options: MachineOptions,
     address: str,
     listen: str,
-    on_ledger_host: bool,
+    ledger_host: LedgerHost | None,
 ) -> list[NodePlan]:
     count = resources.cores() if options.nodes is None else options.nodes
     first_port = config.file.node_port if options.port is None else options.port
@@ -189,20 +213,25 @@ def _plan_nodes(
     if keeping:
         log.info("%d more nodes run without work, since they hold files", len(keeping))
     machine = options.machine or socket.gethostname()
-    return [
+    notes = bare_folder.notes_of(config, ledger_host) if ledger_host else None
+    nodes = [
         NodePlan(
             id=f"{machine}-{slot}",
             machine=machine,
             data_dir=str(data_dir / "nodes" / str(slot)),
             nodes_on_host=count or len(keeping),
             works=slot < count,
-            on_ledger_host=on_ledger_host,
+            on_ledger_host=ledger_host is not None,
+            lacks_disk=disk.missing_disk(data_dir / "nodes" / str(slot), notes),
             listen=listen,
             advertise=address,
             port=first_port + slot,
         )
         for slot in (*range(count), *keeping)
     ]
+    for point in sorted({each.lacks_disk for each in nodes} - {""}):
+        log.warning("nodes save no files under %s, since it lacks its disk", point)
+    return nodes
 
 
 async def _claim(data_dir: Path) -> int:
@@ -224,21 +253,16 @@ async def _claim(data_dir: Path) -> int:
     return lock
 
 
-async def _keep_nodes(plan: Plan, entry: Sequence[str]) -> None:
+async def _keep_nodes(plan: Plan, entry: Sequence[str], *, must_start: bool) -> None:
     """The parent restarts its nodes; this restarts the parent. Only the first start may fail for good."""
     backoff = Backoff()
-    has_started = False
     while True:
         launch, status = Launch(plan, entry), None
         try:
-            await _until_listening(launch)
-            has_started = True
+            await _until_listening(launch, must_start=must_start)
+            must_start = False
             status = await asyncio.to_thread(launch.process.wait)
             log.warning("the nodes' parent ended with status %d", status)
-        except ElasticError as error:
-            if not has_started:
-                raise
-            log.error("%s", error)
         finally:
             launch.stop()
         if status == _NAME_IS_TAKEN:
@@ -249,12 +273,15 @@ async def _keep_nodes(plan: Plan, entry: Sequence[str]) -> None:
         await asyncio.sleep(backoff.after_end_s())
 
 
-async def _until_listening(launch: Launch) -> None:
-    """A node that lacks room is left to the parent, which tries it again, while the others serve."""
+async def _until_listening(launch: Launch, *, must_start: bool) -> None:
+    """A node that lacks room, or need not start, is left to the parent, which tries it again."""
     try:
         await asyncio.to_thread(launch.wait)
         log.info("the nodes are listening")
     except ElasticError as error:
-        if not any(f"[Errno {number}]" in str(error) for number in _NO_ROOM):
+        if any(f"[Errno {number}]" in str(error) for number in _NO_ROOM):
+            log.warning("waiting for room, since %s", error)
+        elif must_start:
             raise
-        log.warning("waiting for room, since %s", error)
+        else:
+            log.error("%s", error)

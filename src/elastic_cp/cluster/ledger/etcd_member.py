@@ -4,6 +4,7 @@ with a log         vote when `resuming` allows it
 no log             take part in the founding, or else join as a learner, with a vote once it has caught up
 a flaw, or a line  that is not the one that serves: set the log aside, but only while the others serve
 another ledger's   stay out, and leave the data alone
+no disk            stay out, since the disk would hide this log, and its absence bring the log back
 fails at once      after three times that is a flaw, but the data is kept unless the program is not at fault
 """
 
@@ -47,6 +48,7 @@ from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.server import serve
 from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.cluster.processes.backoff import STEADY_S, Backoff
+from elastic_cp.cluster.storage.mount_points import GIVEN_UP
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Request
 from elastic_cp.protocol.core.tasks import every, first
@@ -90,7 +92,6 @@ class EtcdMember:
             raise InputError(f"this machine cannot serve the ledger: {error}") from error
         if point := bare_folder.missing(config, etcd):  # The finding could not be stored.
             self._folder.standing = bare_folder.standing_under(point)
-        self._unmounted = self._folder.standing.unmounted
 
     async def run(self) -> None:
         await asyncio.to_thread(self._folder.inspect)
@@ -316,7 +317,7 @@ class EtcdMember:
                 log.info("founding the ledger")
                 self._folder.amend(founding=marks, is_blank=False)
                 return hosts, hashlib.sha256("".join(marks).encode()).hexdigest()
-            if serving := await self._fellows.serving(reports):
+            if not self._folder.standing.unmounted and (serving := await self._fellows.serving(reports)):
                 with contextlib.suppress(LedgerUnavailable):
                     if await vetting.is_safe_to_join(self._fellows, serving):
                         return await self._join(serving, reports), None
@@ -341,11 +342,11 @@ class EtcdMember:
 
     def _why_not_joining(self, reports: Reports) -> str:
         silent = self._fellows.silent(reports)
-        if self._unmounted:
+        if point := self._folder.standing.unmounted:
             return (
-                f"waiting for the ledger's disk, since {self._unmounted} is not mounted; mount it;"
+                f"waiting for the ledger's disk, since {point} is not mounted; mount it;"
                 f" only if it is gone for good, stop this host, remove {self._etcd.folder}/standing.json,"
-                f" run `touch {self._unmounted}/{bare_folder.GIVEN_UP}`, and start again"
+                f" run `touch {point}/{GIVEN_UP}`, and start again"
             )
         if bare := [name for name, each in reports.items() if each.standing.unmounted and not each.log_end]:
             return f"waiting for the ledger's disks on {', '.join(sorted(bare))}{silent}"

@@ -161,7 +161,7 @@ async def resume_ledger(config: ClusterConfig, *, lose_history: bool) -> None:
 def _have_joined(reports: Reports, hosts: int) -> bool:
     members = lines.current(reports, hosts)
     ledgers = {0, *(each.ledger for each in members.values())}
-    expected = {name: each for name, each in reports.items() if each.ledger in ledgers}
+    expected = {n: r for n, r in reports.items() if r.ledger in ledgers and not r.standing.unmounted}
     return bool(members) and all(
         name in members and each.votes and not each.standing.is_learner for name, each in expected.items()
     )

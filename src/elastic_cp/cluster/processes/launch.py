@@ -24,6 +24,8 @@ class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
     """They share its memory and its disk."""
     works: bool = True
     on_ledger_host: bool = False
+    lacks_disk: str = ""
+    """The bare mount point above its folder. It saves nothing there."""
     killed_for_memory: bool = False
     """Whether that is how its previous start ended."""
     listen: str = "127.0.0.1"

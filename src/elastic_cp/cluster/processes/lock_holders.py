@@ -4,12 +4,15 @@ What a lock file says cannot be trusted. A node writes down the id that it has i
 be a stranger's in this one, and a backup that is copied into the folder overwrites the file or replaces it.
 """
 
+import codecs
 import contextlib
 import itertools
 import os
 import stat
 from collections.abc import Iterator
 from pathlib import Path
+
+from elastic_cp.tensor.input.access import is_within
 
 FIRST_FILES = 256
 """A node opens its lock before its connections, of which it may have thousands."""
@@ -21,15 +24,31 @@ def find(folder: Path) -> dict[int, bool]:
     """By process id, whether its lock file has been removed, so that it keeps no other node out."""
     parent, found = _identity(folder / "nodes"), {}
     ours = set(map(_identity, folder.glob("nodes/*"))) - {None}
+    folders = [os.path.realpath(each) for each in (folder / "nodes", *folder.glob("nodes/*"))]
+    devices = {device for each in folders for device in _devices_above(each, "self")}
     for pid in {int(each.name) for each in Path("/proc").glob("[0-9]*")} - {os.getpid()}:
         with contextlib.suppress(OSError):
             for name in _open_locks(pid):
+                if not devices.issuperset(_devices_above(name, str(pid))[-1:]):
+                    continue  # Another mount may hang.
                 # Two paths may lead to one folder, and in another container one path may lead elsewhere.
                 place = Path(f"/proc/{pid}/root{name}").parent
                 if _identity(place) in ours or (parent and _identity(place.parent) == parent):
                     found[pid] = name.endswith(_REMOVED)
                     break
     return found
+
+
+def _devices_above(path: str, process: str) -> list[bytes]:
+    """Of the mounts on the way to the path, as the process sees them, the nearest last. It touches none."""
+    try:
+        rows = [
+            line.split(b" ") for line in Path(f"/proc/{process}/mountinfo").read_bytes().split(b"\n")[:-1]
+        ]
+    except OSError:
+        return []
+    mounts = {os.fsdecode(codecs.escape_decode(row[4])[0]): row[2] for row in rows}
+    return [mounts[point] for point in sorted(mounts) if is_within(path, point)]
 
 
 def _identity(folder: Path) -> tuple[int, int] | None:

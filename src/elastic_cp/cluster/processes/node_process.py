@@ -90,7 +90,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         me=me,
         network=network,
         ledger=ledger,
-        disk=disk.FolderDisk(Path(me.data_dir), plan.nodes_on_host),
+        disk=disk.FolderDisk(Path(me.data_dir), plan.nodes_on_host, plan.lacks_disk),
         threads=ThreadPools(),
         data_folders=config.data_folders,
         wall_clock=time.time,

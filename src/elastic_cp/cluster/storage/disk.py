@@ -1,7 +1,7 @@
 """A node's data folder.
 
 lock        held while a node runs here; contains its Member
-files/      what the protocol stores
+files/      what the protocol stores; not made under a mount point that lacks its disk
 scratch/    files that are being written; emptied at each start
 node.log
 mount-points    where input disks have been seen
@@ -27,9 +27,10 @@ from typing import TypeVar
 
 import msgspec
 
-from elastic_cp.cluster.storage import files
+from elastic_cp.cluster.storage import files, mount_points
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.tensor.input.access import is_within
 
 T = TypeVar("T")
 
@@ -64,10 +65,19 @@ def occupant(folder: Path) -> Member | None:
         return None
 
 
+def missing_disk(folder: Path, notes: Path | None) -> str:
+    """The bare mount point under which a node would begin to save files, which the disk would then hide."""
+    if not (point := mount_points.missing_disk(folder, notes)):
+        return ""
+    begun = (os.path.realpath(each) for each in folder.parent.glob("*/files"))
+    return "" if any(is_within(each, point) for each in begun) else point
+
+
 class FolderDisk:
     """A Disk. The caller must have claimed the folder."""
 
-    def __init__(self, folder: Path, nodes_on_host: int = 1) -> None:
+    def __init__(self, folder: Path, nodes_on_host: int = 1, lacks_disk: str = "") -> None:
+        self._lacks_disk = lacks_disk
         self._nodes_on_host = nodes_on_host
         self._folder = folder
         self._opened = os.open(folder, os.O_RDONLY)
@@ -83,7 +93,8 @@ class FolderDisk:
         for left in (*self._scratch.iterdir(), *folder.glob(".writing-*"), folder / "witness.json"):
             with contextlib.suppress(OSError):
                 left.unlink()
-        files.make_folder(self._root)
+        if not lacks_disk:
+            files.make_folder(self._root)
         # An earlier process may have died between making a name and syncing it.
         for path, _, _ in os.walk(self._root):
             files.sync(Path(path))
@@ -110,7 +121,7 @@ class FolderDisk:
         return str(self._locate(name))
 
     async def free_bytes(self) -> int:
-        return (await self._off_loop(shutil.disk_usage, self._root)).free
+        return (await self._off_loop(shutil.disk_usage, self._scratch)).free
 
     def _locate(self, name: str) -> Path:
         parts = name.removesuffix("/").split("/")
@@ -131,6 +142,9 @@ class FolderDisk:
                 raise OSError(errno.ESTALE, "another folder has taken this node's place", str(self._folder))
 
     def _write(self, path: Path, data: bytes | memoryview) -> None:
+        if (point := self._lacks_disk) and not mount_points.is_given_up(point):
+            word = f"{point}/{mount_points.GIVEN_UP}"
+            raise OSError(errno.ENODEV, f"{point} is not mounted; mount it, or give it up: `touch {word}`")
         temporary = files.write_temporary(self._scratch, data, self._nodes_on_host)
         try:
             with self._tree_lock:

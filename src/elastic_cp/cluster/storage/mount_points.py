@@ -16,6 +16,9 @@ from elastic_cp.tensor.input import whereabouts
 from elastic_cp.tensor.input.access import is_within
 
 FSTAB = Path("/etc/fstab")
+GIVEN_UP = "no-disk"
+"""The operator's word, as a file in the mount point. No other file speaks of a machine's own disk."""
+_NOTE = "mount-points"
 
 
 class MountPoints:
@@ -28,7 +31,7 @@ class MountPoints:
     ) -> None:
         """It touches no mount, since one may hang. What lies at the real paths `own` shows no disk."""
         self._own, self._fellows = own, fellows
-        self._path, self._writing = node_folder / "mount-points", threading.Lock()
+        self._path, self._writing = node_folder / _NOTE, threading.Lock()
         self._data_folders = [folder for folder in data_folders if folder.startswith("/")]
         self._saved = _noted_in(self._path)
         self._seen = set(self._saved)
@@ -52,13 +55,7 @@ class MountPoints:
         known = self._note(mounts, [*self._data_folders, *real]) | _in_fstab()
         for path in self._fellows.glob(f"*/{self._path.name}") if self._fellows else ():
             known |= _noted_in(path)
-
-        def is_plain(point: str) -> bool:
-            """Within a network mount, others come and go as they are used."""
-            on_own_disk = bool(mounts[max(each for each in mounts if is_within(point, each))])
-            return on_own_disk and os.path.isdir(point)
-
-        return list(filter(is_plain, sorted(known - mounts.keys())))
+        return _plain_among(known, mounts)
 
     def _holds_a_file(self, point: str) -> bool:
         for folder, below, names in os.walk(point):
@@ -75,6 +72,26 @@ class MountPoints:
                     files.write_durably(self._path, b"\0".join(map(os.fsencode, sorted(self._seen))))
                     self._saved = set(self._seen)
             return set(self._seen)
+
+
+def missing_disk(folder: Path, notes: Path | None) -> str:
+    """The bare mount point above the folder, if its disk is not given up. It may be noted in `notes`."""
+    real, known = os.path.realpath(folder), _in_fstab() | (_noted_in(notes / _NOTE) if notes else set())
+    points = _plain_among({each for each in known if is_within(real, each)}, whereabouts.mounts())
+    return next((each for each in points if not is_given_up(each)), "")
+
+
+def is_given_up(point: str) -> bool:
+    return os.path.lexists(os.path.join(point, GIVEN_UP))
+
+
+def _plain_among(points: set[str], mounts: dict[str, str]) -> list[str]:
+    def is_plain(point: str) -> bool:
+        """Within a network mount, others come and go as they are used."""
+        on_own_disk = bool(mounts[max(each for each in mounts if is_within(point, each))])
+        return on_own_disk and os.path.isdir(point)
+
+    return list(filter(is_plain, sorted(points - mounts.keys())))
 
 
 def _noted_in(path: Path) -> set[str]:

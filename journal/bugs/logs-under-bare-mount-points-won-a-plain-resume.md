@@ -1,0 +1,27 @@
+# Logs under bare mount points won a plain `resume`, and jobs were lost
+
+Status: open. No such log is made any more where the mount point is known.
+Cases: a later find
+
+**Found by** independent testing of the operator's tools (model-run), with real mounts.
+
+**How it showed.** In two ways. Each of three ledger hosts once started before its disk, and later all did. Or all restarted in turn without their disks, a job ran, and the disks were mounted.
+Both times `status` advised `resume` without a flag, and `jobs` was then empty.
+
+**Cause.** A host that knew of its missing disk joined the others from the bare folder. It then had two logs, of which the mount showed one, and either passed for its only log.
+
+**Fix.** Such a host does not join. It still answers, so the others start and serve without it, and `status` has a note with the mount point. `resume` does not wait for it.
+
+| Option | |
+|---|---|
+| Join while most voters are on their disks | Hidden logs would still gather, one host at a time. |
+| Join, but let such a log be no witness | The whole ledger could still move under the mount points, where the disks hide it. |
+| **Stay out** | Chosen. It adds no rule to the choice among logs. |
+
+**What is left.** A log that lies there already: b34adea joined from a bare folder, and so does a host after `no-disk`. If a disk hides it and is later missing, it is used again.
+It looks like a ledger that has always lain there, or was moved there, and those must go on. With such logs on most hosts, and none with its disk, the loss remains. No fix for that was built.
+
+**Test.** `tests/cluster/test_unmounted_ledger.py`: `a_host_without_its_disk_joins_only_once_the_disk_is_given_up`, `hosts_without_their_disks_stay_out_of_a_resumption`.
+The rest is the expected failure `a_log_that_a_disk_has_hidden_is_not_served_again`.
+
+**Cost.** Until its disk is mounted or given up, the ledger has one member less, and two such hosts of three stop it. A replacement without the separate disk that its name had needs `no-disk` too.
