@@ -3,13 +3,14 @@ and with its bug put back, so a story that no longer reaches its bug fails.
 """
 
 import asyncio
+import contextlib
 import math
 
 import pytest
 
 from elastic_cp.protocol.core import registry
-from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Entry
+from elastic_cp.protocol.core.peers import Peers, TryPath
+from elastic_cp.protocol.core.ports import Entry, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs.view import JobWriter, View
 from elastic_cp.protocol.jobs import election, watching
@@ -296,3 +297,30 @@ async def test_a_deposed_leader_does_not_tell_the_nodes_below_it_what_to_keep(wo
     await finished(world, job)
     await asyncio.sleep(5)
     world.ledger.stranded.clear()
+
+
+async def _greet_once(peers, key, address, *_, urgent):
+    with contextlib.suppress(Unreachable):
+        await peers.call(address, TryPath())
+        peers._failing.pop(key, None)
+
+
+@guards(Peers, "_greet", _greet_once, shows_as="sound path", machines=3)
+async def test_two_lost_messages_do_not_hide_which_machine_is_cut_off(world):
+    """The repeated shuffle waits for the victim. While it is reported too, all three look equally cut off."""
+    sound, victim = followers(world)
+    to_lose, mends = ["Shuffle", "TryPath"], []
+
+    def lose(flight):
+        if to_lose and (flight.kind, flight.caller.place, flight.callee) == (to_lose[0], world.leader, sound):
+            if to_lose.pop(0) == "Shuffle":
+                mends.append(world.wires.cut([victim], [world.leader, sound], urgent_pass=True))
+            world.scheduler.after(flight.caller.silence_s, world.wires._fail, flight, "lost")
+            return 1000.0
+        return None
+
+    world.wires.delays.append(lose)
+    job = await users.submit(world)
+    await within(world, 60, lambda: world.records[job].state == "converged", "a sound path stays reported")
+    assert not to_lose
+    mends[0]()

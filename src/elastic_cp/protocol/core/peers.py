@@ -125,7 +125,7 @@ class Peers:
                 await asyncio.sleep(delay_s)
                 delay_s = min(2 * delay_s, LONGEST_RETRY_S)
                 if greeting is None or greeting.done():
-                    greeting = asyncio.create_task(self._greet(key, address, urgent=request.urgent))
+                    greeting = asyncio.create_task(self._greet(key, address, delay_s, urgent=request.urgent))
         finally:
             self._failing.pop(key, None)
             if greeting is not None:
@@ -136,12 +136,20 @@ class Peers:
             await self.press(address, TryPath())
         del self._avoided[address]
 
-    async def _greet(self, key: object, address: str, *, urgent: bool) -> None:
-        """A repeat may rightly wait long for its answer. A greeting after it shows that it got through."""
-        with contextlib.suppress(Unreachable, Refused):
-            greeting: Request[Any] = GreetUrgently() if urgent else TryPath()
-            await self.call(address, greeting)
-            self._failing.pop(key, None)
+    async def _greet(self, key: object, address: str, delay_s: float, *, urgent: bool) -> None:
+        """A repeat may rightly wait long for its answer. A greeting after it shows that it got through.
+
+        It is repeated too, or one that is lost would leave a sound path reported for all of that wait.
+        """
+        greeting: Request[Any] = GreetUrgently() if urgent else TryPath()
+        with contextlib.suppress(Refused):
+            while key in self._failing:
+                try:
+                    await self.call(address, greeting)
+                    self._failing.pop(key, None)
+                except Unreachable:
+                    await asyncio.sleep(delay_s)
+                    delay_s = min(2 * delay_s, LONGEST_RETRY_S)
 
     def unreachable(self) -> tuple[str, ...]:
         """Peers whose calls have failed and have not got through since."""
