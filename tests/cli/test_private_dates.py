@@ -1,9 +1,11 @@
 """A result's `dates` come from one mode, and are shown and shared only as that mode's column may be."""
 
+import numpy as np
 import pandas as pd
 import pytest
 
 from elastic_cp import InputError, Result, fit
+from elastic_cp.client.results.dates import may_be_peoples
 from tests.cli.travellers import BY_HOUR, taps, text_of
 
 
@@ -44,3 +46,25 @@ def test_the_same_version_without_a_mode_is_another_result(cluster, tmp_path):
         with pytest.raises(InputError, match="overwritten"):
             read()
     assert not (result.path / "report.html").exists()
+
+
+@pytest.mark.parametrize("parts", [["time:date", "time:hour"], ["time:hour-of-week"]])
+def test_a_row_from_a_reset_clock_does_not_hide_a_weeks_dates(cluster, tmp_path, parts):
+    rows = taps(scale=0.2)
+    stray = pd.concat([rows[:1].assign(time=pd.Timestamp("2000-01-01 00:03")), rows])
+    first = fit(stray, 2, modes=["card", "station", *parts], cluster=cluster)
+    second = fit(rows, warm_start=first, cluster=cluster)
+    for name, result in {"first": first, "second": second}.items():
+        assert list(result.hidden_modes()) == ["card"]
+        assert "2025-03-05" in (result.strip(tmp_path / name).path / "result.json").read_text()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_peoples_dates_do_not_pass_for_a_run_with_strays(seed):
+    draw = np.random.default_rng(seed)
+    for people in (8, 30, 300, 3_000, 300_000):
+        born = {0, 1, 2, *draw.integers(0, 60 * 365, people).tolist()}
+        assert may_be_peoples("date", born, has_hours=False)
+    students = {*range(6 * 365), *draw.integers(0, 60 * 365, 1_500).tolist()}
+    assert may_be_peoples("date", students, has_hours=False)
+    assert may_be_peoples("date_of_birth", [0, *range(9_000, 9_007)], has_hours=True)

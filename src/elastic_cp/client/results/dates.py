@@ -4,6 +4,8 @@ They are taken for people's unless all of these hold:
 - The column's name does not speak of people.
 - The dates follow each other as a calendar's do, and span less than a generation.
 - The name says that they are events'. Or else they have hours too, and are those of a few months at most.
+
+Where at least half of the dates make one run of days, of a few months at most, only that run is judged.
 """
 
 import itertools
@@ -28,6 +30,8 @@ from elastic_cp.tensor.input.columns.time_spellings import (
 MOST_DAYS, MOST_UNNAMED_DAYS = 15 * 365, 100
 USUAL_STEPS, LEAST_USUAL = 3, 0.8
 """So many lengths of step make this share of a calendar's, be it of working days or of months."""
+LEAST_RUN, LONGEST_STEP = 3, 3
+"""Of dates in a row, which may skip a weekend."""
 MOST_READ = 10_000
 _MAY_BE_A_DAY = r"^(19|20)\d{6}$|\d[-/. ]\w+[-/., ]+\d\d|[A-Za-z]{3} \d\d?,? \d{4}"
 _CLOCK = r"(?:\D+\d\d?){0,3}\D*$"
@@ -47,7 +51,7 @@ _Readings = tuple[list[set[int]], bool]
 
 def may_be_peoples(column: str, days: Collection[int], *, has_hours: bool) -> bool:
     """`days` are counted from any one date."""
-    days = sorted(days)
+    days = _without_reset_clocks(sorted(days))
     steps = Counter(later - earlier for earlier, later in itertools.pairwise(days))
     usual = sum(count for _, count in steps.most_common(USUAL_STEPS))
     strays = len(days) // 10  # As from a validator whose clock was reset.
@@ -55,6 +59,14 @@ def may_be_peoples(column: str, days: Collection[int], *, has_hours: bool) -> bo
     if speaks_of_people(column) or usual + 1 < LEAST_USUAL * steps.total():
         return True
     return span > MOST_DAYS if speaks_of_events(column) else not (has_hours and span <= MOST_UNNAMED_DAYS)
+
+
+def _without_reset_clocks(days: list[int]) -> list[int]:
+    """Of a short period, even one stray date is over a tenth. People's dates do not crowd into one run."""
+    runs = np.split(days, np.flatnonzero(np.diff(days) > LONGEST_STEP) + 1)
+    run: list[int] = max(runs, key=len).tolist()
+    is_period = len(run) >= max(LEAST_RUN, len(days) / 2) and run[-1] - run[0] <= MOST_UNNAMED_DAYS
+    return run if is_period else days
 
 
 def spell_peoples_dates(mode: str, labels: pa.Array, time_format: str | None) -> bool:
