@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date
@@ -96,6 +97,7 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
         flag = "--" + name.replace("_", "-")
         try:
             plain = _lists(value) if name == "leave_out" and value else value
+            plain = _day(flag, value) if name in ("since", "until") else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
             values[name] = msgspec.convert(plain, _CHECKED_AS.get(name, int))
         except (msgspec.ValidationError, AttributeError) as error:
@@ -121,6 +123,15 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
 def settled(options: Options) -> Options:
     """Checked, and with each list read. A pipe or a generator would be empty for whoever read it next."""
     return cast(Options, {name: value for name, value in checked(1, options).items() if name != "rank"})
+
+
+def _day(flag: str, given: object) -> object:
+    """A midnight stands for its date, whether it is Python's, pandas' or numpy's."""
+    if not (found := re.fullmatch(r"(\d{4}-\d\d-\d\d)(?:[ T]([\d:.]+)(?:Z|[+-][\d:]+)?)?", str(given))):
+        return given if given is None else str(given)
+    if re.search("[1-9]", found[2] or ""):
+        raise InputError(f"{flag} takes a date without a time of day, such as {found[1]}, not {given}")
+    return found[1]
 
 
 def _has_controls(text: str) -> bool:

@@ -18,13 +18,16 @@ from elastic_cp.tensor.arrays import as_numpy, text_array
 from elastic_cp.tensor.input.columns.time_spellings import EPOCH_DAY, MIDNIGHT, ORDERS, DateOrder, day_number
 
 _MAY_BE_A_DAY = re.compile(r"(.*[-/. ]){2}.*|(19|20)[0-9]{6}")
+_COMMENT = re.compile(r"#(?![0-9].*#$)")
+"""Unlike `#1/31/2024#`, which is how Access writes a date."""
 _LONGEST_DAY = len("Wednesday, 10 September 2025")
 _NO_DATE = "\0no date"
 
 
 def meanings(labels: Iterable[str]) -> Iterator[str]:
     """What to list beside the labels."""
-    for label in (re.sub(MIDNIGHT, "", each.strip()) for each in labels if re.search("[0-9]", each)):
+    lines = (each.strip() for each in labels if re.search("[0-9]", each))
+    for label in (re.sub(MIDNIGHT, "", line) for line in lines if not _COMMENT.match(line)):
         may_be_a_day = len(label) <= _LONGEST_DAY and _MAY_BE_A_DAY.fullmatch(label)
         ways = product(ORDERS, (False, True)) if may_be_a_day else ()
         days = {way: day_number(label, way[0], is_stated=way[1]) for way in ways}
@@ -37,9 +40,12 @@ def meanings(labels: Iterable[str]) -> Iterator[str]:
 
 
 def require_dates(mode: str, listed: str) -> None:
-    """Words without a digit, such as a heading, are passed over."""
+    """Comments, and words without a digit such as a heading, are passed over."""
     if left_out.among(text_array([_NO_DATE]), listed)[0]:
-        raise InputError(f"--leave-out {mode}: not every line is read as a date; write them like 2024-01-31")
+        raise InputError(
+            f"--leave-out {mode}: not every line is read as a date; write them like 2024-01-31, "
+            "and begin other lines with #"
+        )
 
 
 def among(days: pa.Array, listed: str, order: DateOrder | None, *, is_stated: bool) -> list[np.ndarray]:
