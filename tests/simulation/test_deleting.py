@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.records import Inputs, JobRecord
 from elastic_cp.tensor.source import Schema
 from tests.simulation import users
-from tests.simulation.scenarios import play, request, scenario, training
+from tests.simulation.scenarios import play, reply, request, scenario, training
+from tests.simulation.test_abandoned_uploads import files_of
 from tests.simulation.world import World
 
 NOTHING = Inputs((), Schema(modes=(), value=None))
@@ -42,3 +44,28 @@ def test_a_listing_that_ends_after_the_deletion_leaves_no_name(kind):
         assert await registry.inputs(record) == NOTHING and world.records[job].deleted
 
     play(story, World(0))
+
+
+@scenario(machines=3)
+async def test_a_deletion_ends_an_upload_and_takes_the_files_that_came_after_it(world):
+    world.wires.delays.append(lambda flight: flight.kind == "Put" and 0.7)
+    sending = asyncio.create_task(users.submit(world, upload=True, warm=True))
+    await world.when(reply("Put"))
+    (job,) = world.records
+    await world.control.delete(job)
+    with pytest.raises(InputError, match="was deleted"):
+        await sending
+    await asyncio.sleep(5)
+    assert not files_of(world, job)
+    world.wires.delays.clear()
+
+
+@scenario(machines=3)
+async def test_a_client_stops_sending_soon_after_a_deletion(world):
+    world.wires.delays.append(lambda flight: flight.kind == "Put" and 1000.0)
+    sending = asyncio.create_task(users.submit(world, upload=True))
+    await asyncio.sleep(3)
+    await world.control.delete(*world.records)
+    await asyncio.wait([sending], timeout=5)
+    assert sending.done() and "was deleted" in str(sending.exception())
+    world.wires.delays.clear()

@@ -106,7 +106,8 @@ class Control:
         if sending:
             complete = None
             try:
-                complete = await first(self._send_files(job, uploads, warm_start), self._show_life(job))
+                watches = self._show_life(job), self._notice_deletion(job)
+                complete = await first(self._send_files(job, uploads, warm_start), *watches)
                 await self.registry.update_job(job, lambda record: complete(_existing(job, record)))
             except Stalled:
                 if complete is None:  # It can never run. If the ledger is away, the leader deletes it later.
@@ -115,7 +116,10 @@ class Control:
                     submissions.undone(job)
                 raise
             except (ElasticError, OSError, asyncio.CancelledError):
-                await self.delete(job)
+                try:
+                    await self.delete(job)
+                except InputError:  # Someone else has, and files may have reached the nodes since.
+                    await self.ask_leader(Nudge(job))
                 submissions.undone(job)
                 raise
         with contextlib.suppress(LedgerUnavailable):  # The job is queued, so the caller must learn its id.
@@ -294,6 +298,16 @@ class Control:
             await asyncio.sleep(RENEW_HOLD_S)
             with contextlib.suppress(LedgerUnavailable):
                 await self.update(job, lambda record: replace(record))
+
+    async def _notice_deletion(self, job: str) -> Never:
+        """Each look is too brief to count as a stall, which is for the upload itself to judge."""
+        while True:
+            await asyncio.sleep(ASK_TIMEOUT_S)
+            with contextlib.suppress(TimeoutError, LedgerUnavailable, Stalled):
+                async with asyncio.timeout(ASK_TIMEOUT_S):
+                    record = await self.registry.job(job)
+                if record and record.deleted:
+                    _existing(job, record)
 
     async def ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
         (lease, read_at), due_at = self._lease, now() + timeout_s

@@ -79,6 +79,10 @@ class Catalog:
         """Changes whenever a job's retention does."""
         return f"{self._term}.{self._serial}"
 
+    def sweep_again(self) -> None:
+        """For files that an upload may have brought after their job was deleted."""
+        self._serial += 1
+
     def heard_from_ledger(self) -> None:
         """It has shown that the lease is as this leader left it."""
         if now() - self._heard_at > OUTAGE_S:
