@@ -1,6 +1,6 @@
 # Logs under bare mount points won a plain `resume`, and jobs were lost
 
-Status: open. No such log is made any more where the mount point is known.
+Status: open in part. No such log is made any more where the mount point is known.
 Cases: a later find
 
 **Found by** independent testing of the operator's tools (model-run), with real mounts.
@@ -18,10 +18,12 @@ Both times `status` advised `resume` without a flag, and `jobs` was then empty.
 | Join, but let such a log be no witness | The whole ledger could still move under the mount points, where the disks hide it. |
 | **Stay out** | Chosen. It adds no rule to the choice among logs. |
 
-**What is left.** A log that lies there already: b34adea joined from a bare folder, and so does a host after `no-disk`. If a disk hides it and is later missing, it is used again.
-It looks like a ledger that has always lain there, or was moved there, and those must go on. With such logs on most hosts, and none with its disk, the loss remains. No fix for that was built.
+b34adea has left such logs too. One is not used if the host has noted a disk at that mount point and `/etc/fstab` still names it. The member then waits in an empty folder, `etcd/waiting/`.
+
+**What is left.** An earlier hidden log where one of those two signs is lacking, or beside a forgotten `no-disk`. Its files are those of a ledger that has always lain there, or was moved or restored there, and those must go on.
+With such logs on most hosts, and their disks missing together, the loss remains.
 
 **Test.** `tests/cluster/test_unmounted_ledger.py`: `a_host_without_its_disk_joins_only_once_the_disk_is_given_up`, `hosts_without_their_disks_stay_out_of_a_resumption`.
-The rest is the expected failure `a_log_that_a_disk_has_hidden_is_not_served_again`.
+`a_log_that_a_disk_has_hidden_is_not_served_again` has the rest as an expected failure.
 
 **Cost.** Until its disk is mounted or given up, the ledger has one member less, and two such hosts of three stop it. A replacement without the separate disk that its name had needs `no-disk` too.

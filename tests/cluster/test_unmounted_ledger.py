@@ -307,22 +307,33 @@ def test_a_machine_tells_its_nodes_of_the_missing_disk(machines, tmp_path):
         assert [(machine.data_dir / "nodes/0/files").exists() for machine in cluster] == [True, False]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks as if the ledger had always lain there"
-)
-def test_a_log_that_a_disk_has_hidden_is_not_served_again(machines, tmp_path):
+AS_IF_MOVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="as if it had been moved there")
+
+
+@pytest.mark.parametrize("is_in_fstab", [True, pytest.param(False, marks=AS_IF_MOVED)])
+def test_a_log_that_a_disk_has_hidden_is_not_served_again(machines, tmp_path, is_in_fstab):
     cluster = machines(1)
     list_mounts(tmp_path, [])
     with cluster:
         kill(*cluster)
         cluster[0].data_dir.rename(tmp_path / "hidden")
         list_mounts(tmp_path, cluster)
+        (tmp_path / "fstab").write_text(f"UUID=1 {cluster[0].data_dir} xfs nofail 0 2\n" * is_in_fstab)
         start(*cluster, until="this member serves")
+        count_up(cluster, 3)
         unmount(cluster)
         (tmp_path / "hidden").replace(cluster[0].data_dir)
         start(*cluster)
         eventually(lambda: "this member serves" in cluster[0].log() or "is not mounted" in cluster[0].log())
         assert "is not mounted" in cluster[0].log()
+        kill(*cluster)
+        (cluster[0].data_dir / "no-disk").touch()
+        start(*cluster)
+        assert count_up(cluster) == 1
+        kill(*cluster)
+        mount(cluster)
+        start(*cluster)
+        assert count_up(cluster) == 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing differs from a first start")

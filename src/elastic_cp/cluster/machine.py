@@ -118,7 +118,8 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
     etcd = None
     if ledger_host is not None:
         program, also = find_program(options.etcd or "etcd"), addresses.aliases(ledger_host.hostname, listen)
-        etcd = EtcdProcess(program, ledger_host, listen, data_dir / "etcd", config.keys, also)
+        folder = bare_folder.folder_to_use(config, ledger_host, data_dir / "etcd")
+        etcd = EtcdProcess(program, ledger_host, listen, folder, config.keys, also)
     elif unknown:
         log.warning("cannot find %s; if that is this machine, its member starts later", ", ".join(unknown))
     elif (data_dir / "etcd").exists():

@@ -15,7 +15,14 @@ from elastic_cp.cluster.ledger import founding
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
 from elastic_cp.cluster.ledger.member_folder import disks_of
 from elastic_cp.cluster.storage import files
-from elastic_cp.cluster.storage.mount_points import MountPoints, missing_disk
+from elastic_cp.cluster.storage.mount_points import MountPoints, is_surely_missing, missing_disk
+
+
+def folder_to_use(config: ClusterConfig, host: LedgerHost, folder: Path) -> Path:
+    """One without a log, if the folder's is only what the host's disk would hide."""
+    point = missing_disk(folder, notes := notes_of(config, host))
+    is_uncovered = point and is_surely_missing(point, notes) and os.path.lexists(folder / "member")
+    return folder / "waiting" if is_uncovered else folder
 
 
 def mark(config: ClusterConfig, etcd: EtcdProcess) -> None:

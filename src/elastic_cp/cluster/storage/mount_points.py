@@ -81,6 +81,11 @@ def missing_disk(folder: Path, notes: Path | None) -> str:
     return next((each for each in points if not is_given_up(each)), "")
 
 
+def is_surely_missing(point: str, notes: Path) -> bool:
+    """Whether a disk has been seen at this bare mount point, and the system still expects it."""
+    return point in _noted_in(notes / _NOTE) & _in_fstab()
+
+
 def is_given_up(point: str) -> bool:
     return os.path.lexists(os.path.join(point, GIVEN_UP))
 
