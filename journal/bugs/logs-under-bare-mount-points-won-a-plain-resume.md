@@ -20,6 +20,9 @@ Both times `status` advised `resume` without a flag, and `jobs` was then empty.
 
 b34adea has left such logs too. One is not used if the host has noted a disk at that mount point and `/etc/fstab` still names it. The member then waits in an empty folder, `etcd/waiting/`.
 
+**A regression,** found by the same testing. The stored finding was obeyed for good, so a host never joined from a new disk to which its bare folder had been copied.
+It is now dropped at a start where the folder lacks no disk. Test: `a_host_joins_from_a_new_disk_to_which_the_bare_folder_was_copied`.
+
 **What is left.** An earlier hidden log where one of those two signs is lacking, or beside a forgotten `no-disk`. Its files are those of a ledger that has always lain there, or was moved or restored there, and those must go on.
 With such logs on most hosts, and their disks missing together, the loss remains.
 

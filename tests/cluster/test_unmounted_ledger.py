@@ -235,6 +235,21 @@ def test_a_host_without_its_disk_joins_only_once_the_disk_is_given_up(machines, 
         start(bare, until="this member serves")
 
 
+def test_a_host_joins_from_a_new_disk_to_which_the_bare_folder_was_copied(machines, tmp_path):
+    with machines(3) as cluster:
+        bare, *others = cluster
+        bare.kill()
+        bare.wipe()
+        bare.data_dir.mkdir()
+        list_mounts(tmp_path, others)
+        start(bare, until="is not mounted")
+        bare.kill()
+        list_mounts(tmp_path, cluster)
+        start(bare)
+        eventually(lambda: "is not mounted" in bare.log() or "this member serves" in bare.log())
+        assert "is not mounted" not in bare.log()
+
+
 def test_hosts_without_their_disks_stay_out_of_a_resumption(machines, tmp_path):
     with machines(3) as cluster:
         count_up(cluster)

@@ -44,6 +44,11 @@ def missing(config: ClusterConfig, etcd: EtcdProcess) -> str:
     return missing_disk(etcd.folder, notes)
 
 
+def is_bare(config: ClusterConfig, etcd: EtcdProcess) -> bool:
+    """Now. A stored finding may have been copied to a disk, or the mount point given up since."""
+    return bool(missing_disk(etcd.folder, notes_of(config, etcd.host)))
+
+
 def notes_of(config: ClusterConfig, host: LedgerHost) -> Path:
     return config.path.with_suffix(".mounts") / host.hostname
 

@@ -92,6 +92,9 @@ class EtcdMember:
             raise InputError(f"this machine cannot serve the ledger: {error}") from error
         if point := bare_folder.missing(config, etcd):  # The finding could not be stored.
             self._folder.standing = bare_folder.standing_under(point)
+        elif self._folder.standing.unmounted and not bare_folder.is_bare(config, etcd):
+            with contextlib.suppress(OSError):
+                self._folder.amend(unmounted="")  # It may join, but is still not blank.
 
     async def run(self) -> None:
         await asyncio.to_thread(self._folder.inspect)
