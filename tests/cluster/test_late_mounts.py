@@ -59,12 +59,11 @@ def test_an_absent_machine_is_judged_by_all_that_it_mounted(
             return seen[-1]
 
         threads = SimpleNamespace(mounted=at_once)
-        host = SimpleNamespace(
-            me=absent, ledger=ledger, disks=lambda: seen[-1], threads=threads, unmounted=list
-        )
-        await first(late_mounts.keep_noting(host, look), is_over.wait())
+        host = SimpleNamespace(me=absent, ledger=ledger, disks=lambda: seen[-1], threads=threads)
+        points = SimpleNamespace(recall=list, sources=lambda: ({}, {}, set()))
+        await first(late_mounts.Noting(points).run(host, look), is_over.wait())
         last = replace(absent, incarnation="later") if restarts else absent
         known = [*(member(name, SERVER) for name in answers), last]
         return await late_mounts.as_last_seen(Registry(ledger), known, answers)
 
-    assert census.take(["/data/week"], answers, asyncio.run(story())).unknown == ["m3"] * is_waited_for
+    assert census.take(["/data/week"], answers, *asyncio.run(story())).unknown == ["m3"] * is_waited_for

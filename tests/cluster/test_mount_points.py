@@ -30,7 +30,11 @@ def node(data):
 
 def reader_of(data):
     host = SimpleNamespace(
-        data_folders=[str(data)], unmounted=node(data).unmounted, disks=tuple, me=SimpleNamespace(machine="m")
+        data_folders=[str(data)],
+        unmounted=node(data).unmounted,
+        disks=tuple,
+        sources=whereabouts.sources_behind,
+        me=SimpleNamespace(machine="m"),
     )
     return Reader(host, None)
 
@@ -126,6 +130,27 @@ def test_a_link_into_a_missing_disk_is_a_fault_and_no_bad_input(data, pattern, t
     mount(data)
     listing = reader._listing(ListInputs((str(data / pattern),)), lambda _: None)
     assert listing.trouble.is_fault == is_fault
+    assert (f"remove the link {data / 'taps'})" in listing.trouble.text) == is_fault
+    (data / "taps").unlink()
+    (data / "a disk" / "no-disk").touch()
+    listing = reader._listing(ListInputs((str(data / pattern),)), lambda _: None)
+    assert not (listing.trouble or listing.unmounted)
+
+
+def test_a_listing_names_the_servers_of_named_files_beside_those_of_its_folders(data):
+    (named := data / "a disk" / "monday.csv").write_text("card,station\n1,2\n")
+    (data / "other").mkdir()
+    mount(data, (DISK[0], "nfs4"))
+    listing = reader_of(data)._listing(ListInputs((str(named), str(data / "other"))), lambda _: None)
+    assert whereabouts.mounted_from()[str(named.parent)] in listing.sources
+
+
+def test_the_files_of_another_disk_do_not_hide_the_missing_one_above_it(data):
+    (data / "a disk" / "week" / "other.db").touch()
+    mount(data, DISK, beneath := (f"{DISK[0]}/week", "xfs"))
+    points = node(data)
+    mount(data, beneath)
+    assert points.unmounted([str(data)]) == [str(data / "a disk")]
 
 
 def test_a_mount_that_comes_on_demand_is_not_missed(data):

@@ -18,7 +18,7 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.load.census import Census, differs
 from elastic_cp.protocol.load.messages import Listing, ListInputs, Trouble
-from elastic_cp.tensor.input import whereabouts
+from elastic_cp.tensor.input import access, whereabouts
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.search import Search, unmatched
 from elastic_cp.tensor.source import InputFile
@@ -49,6 +49,9 @@ class Comparison:
         lacking = [*self._lacking(found), *(url for url in seen if not seen[url])]
         if not lacking and (found.unknown or not found.unmatched):
             return []  # The job waits for a machine that may hold files.
+        may_be_read = (access.is_allowed(path, data_folders) for path in lacking)
+        if all(seen.values()) and self._lacks_a_disk_here(found) and all(may_be_read):
+            return []  # Its listing ended early, and the job waits for it.
         try:
             files = local_files(self._patterns)
         except InputError as error:
@@ -84,10 +87,24 @@ class Comparison:
         return found
 
     def _own_among_silent(self, found: Census) -> list[str]:
-        silent = set(found.unknown) - found.troubles.keys()
-        nodes = [node.member for node in self._run(self._control.nodes())] if silent else []
+        return self._own_among(set(found.unknown) - found.troubles.keys())
+
+    def _lacks_a_disk_here(self, found: Census) -> bool:
+        """Whether this machine's nodes stop at a link into a missing disk, which the command sees too."""
+
+        def is_broken_here(trouble: Trouble | None) -> bool:
+            if not trouble or not trouble.point:
+                return False
+            return os.path.islink(trouble.path) and not os.path.exists(trouble.path)
+
+        return bool(
+            self._own_among({name for name in found.unknown if is_broken_here(found.troubles.get(name))})
+        )
+
+    def _own_among(self, machines: set[str]) -> list[str]:
+        nodes = [node.member for node in self._run(self._control.nodes())] if machines else []
         mine = (node for node in nodes if addresses.is_mine(sockets.split_address(node.address)[0]))
-        return sorted(silent.intersection(node.machine for node in mine))
+        return sorted(machines.intersection(node.machine for node in mine))
 
     def _look(self) -> Census:
         def is_enough(answer: Listing) -> bool:

@@ -69,16 +69,24 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
 
     async def main() -> None:
         async with connect(config) as (network, ledger):
-            node = make_node(host := make_host(config, plan, me, network, ledger))
+            host, noting = make_host(config, plan, me, network, ledger), None
+            if not config.is_local:  # Its user sees the same folders.
+                host, noting = _with_mounts(config, host)
+            node = make_node(host)
             async with serve(listener, node.handle, config.key, config.server_tls):
                 log.info("%s (incarnation %s) listens on %s", me.id, me.incarnation, me.address)
                 on_ready()
-                if config.is_local or Path(me.data_dir).name != "0":
-                    await node.run()
+                if noting:
+                    table = _mount_table if Path(me.data_dir).name == "0" else None
+                    await first(node.run(), noting.run(host, table))
                 else:
-                    await first(node.run(), late_mounts.keep_noting(host, whereabouts.mounts))
+                    await node.run()
 
     uvloop.run(main())
+
+
+def _mount_table() -> object:
+    return whereabouts.mounts(), whereabouts.mounted_from()
 
 
 def _disks(config: ClusterConfig) -> whereabouts.Disks:
@@ -86,7 +94,7 @@ def _disks(config: ClusterConfig) -> whereabouts.Disks:
 
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:
-    host = Host(
+    return Host(
         me=me,
         network=network,
         ledger=ledger,
@@ -98,10 +106,15 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         release_memory=resources.release_memory,
         disk_bytes=shutil.disk_usage(me.data_dir).total,
     )
-    if config.is_local:  # Its user sees the same folders.
-        return host
+
+
+def _with_mounts(config: ClusterConfig, host: Host) -> tuple[Host, late_mounts.Noting]:
+    points = MountPoints.of_node(Path(host.me.data_dir), config.data_folders or ())
+    noting = late_mounts.Noting(points)
     return dataclasses.replace(
         host,
-        unmounted=MountPoints.of_node(Path(me.data_dir), config.data_folders or ()).unmounted,
+        unmounted=points.unmounted,
         disks=lambda: _disks(config),
-    )
+        sources=whereabouts.sources_behind,
+        listing=noting.listing,
+    ), noting

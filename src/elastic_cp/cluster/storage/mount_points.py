@@ -8,7 +8,7 @@ import codecs
 import contextlib
 import os
 import threading
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
 from elastic_cp.cluster.storage import files
@@ -34,7 +34,7 @@ class MountPoints:
         self._path, self._writing = node_folder / _NOTE, threading.Lock()
         self._data_folders = [folder for folder in data_folders if folder.startswith("/")]
         self._saved = _noted_in(self._path)
-        self._seen = set(self._saved)
+        self._seen, self._recalled = set(self._saved), set[str]()
         self._note(whereabouts.mounts(), self._data_folders)
 
     @classmethod
@@ -48,19 +48,35 @@ class MountPoints:
         """The mount points that lack their disks, and have no file that could stand in for those."""
         return [point for point in self.plain_folders(roots) if not self._holds_a_file(point)]
 
+    def recall(self, points: Iterable[str]) -> None:
+        """Adds those of the machine's note in the ledger. It touches no disk."""
+        self._recalled = set(points)
+
+    def sources(self) -> tuple[dict[str, str], dict[str, str], set[str]]:
+        """For that note: the servers in the data folders, all known mounts, and the own disks in fstab."""
+        reached, known = whereabouts.sources(self._data_folders), self._known(whereabouts.mounts(), [])
+        servers = {name: source for name, source in reached.items() if whereabouts.is_a_server(source)}
+        mounted, linked = whereabouts.mounted_from().items(), set(servers.values())
+        own = {point for point, kind in _fstab().items() if whereabouts.is_one_computers(kind)}
+        return servers, {point: each for point, each in mounted if point in known or each in linked}, own
+
     def plain_folders(self, roots: Sequence[str]) -> list[str]:
         """The mount points with nothing mounted. Those of `roots` are known from now on. May block."""
         mounts = whereabouts.mounts()
         real = [os.path.realpath(root) for root in roots if root.startswith("/")]
-        known = self._note(mounts, [*self._data_folders, *real]) | _in_fstab()
+        return _plain_among(self._known(mounts, real), mounts)
+
+    def _known(self, mounts: dict[str, str], real: Sequence[str]) -> set[str]:
+        known = self._note(mounts, [*self._data_folders, *real]) | _in_fstab() | self._recalled
         for path in self._fellows.glob(f"*/{self._path.name}") if self._fellows else ():
             known |= _noted_in(path)
-        return _plain_among(known, mounts)
+        return known
 
     def _holds_a_file(self, point: str) -> bool:
+        apart = {*self._own, *whereabouts.mounts()}
         for folder, below, names in os.walk(point):
-            below[:] = [name for name in below if os.path.join(folder, name) not in self._own]
-            if any(os.path.join(folder, name) not in self._own for name in names):
+            below[:] = [name for name in below if os.path.join(folder, name) not in apart]
+            if any(os.path.join(folder, name) not in apart for name in names):
                 return True
         return False
 
@@ -104,10 +120,16 @@ def _noted_in(path: Path) -> set[str]:
 
 
 def _in_fstab() -> set[str]:
+    return set(_fstab())
+
+
+def _fstab() -> dict[str, str]:
+    """The type of file system, by mount point."""
     rows = (line.split() for line in _content(FSTAB).splitlines() if not line.lstrip().startswith(b"#"))
-    points = (row[1] for row in rows if len(row) > 3 and b"noauto" not in row[3].split(b","))
     return {
-        os.path.normpath(os.fsdecode(codecs.escape_decode(each)[0])) for each in points if each[:1] == b"/"
+        os.path.normpath(os.fsdecode(codecs.escape_decode(row[1])[0])): os.fsdecode(row[2])
+        for row in rows
+        if len(row) > 3 and row[1][:1] == b"/" and b"noauto" not in row[3].split(b",")
     }
 
 

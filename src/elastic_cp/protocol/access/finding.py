@@ -49,7 +49,7 @@ async def take_census(
     # A new leader may not have heard of every machine yet.
     known = [*(node.member for node in nodes), *(await control.registry.roster()).members.values()]
     seen = await late_mounts.as_last_seen(control.registry, known, answers)
-    return census.take(request.patterns, dict(sorted(answers.items())), seen)
+    return census.take(request.patterns, dict(sorted(answers.items())), *seen)
 
 
 async def sees_objects(control: Control, url: str) -> bool | None:

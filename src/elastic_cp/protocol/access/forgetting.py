@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.records import Mounts
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.load.messages import ListInputs
 from elastic_cp.protocol.storage.inventory import Inventory
@@ -26,6 +27,8 @@ async def forget(control: Control, name: str, *, lose_input: bool = False, lose_
             "or add --lose-input to do without it"
         )
     await control.forget(name)
+    if await control.registry.mounts(name) != Mounts():
+        await control.registry.change_mounts(name, lambda _: Mounts())
 
 
 async def _with_last_copies_on(control: Control, name: str) -> list[str]:

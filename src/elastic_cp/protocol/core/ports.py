@@ -6,6 +6,7 @@ time only through the running event loop. A simulator supplies its own host and 
 
 import typing
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
@@ -178,3 +179,7 @@ class Host:
     """The empty mount points that it knows, also of these paths. It blocks on the disk."""
     disks: Callable[[], tuple[tuple[str, str], ...]] = tuple
     """As in `Member`, but as they are now."""
+    sources: Callable[[Sequence[str]], set[str]] = lambda _: set()
+    """The disks and servers that a search of these folders reaches. It blocks on the disk."""
+    listing: Callable[[], AbstractAsyncContextManager[None]] = nullcontext
+    """Encloses each listing, which needs the machine's note of its mounts and may add to it."""

@@ -519,6 +519,19 @@ class Lease(msgspec.Struct, frozen=True):
     term: int
 
 
+class Mounts(msgspec.Struct, frozen=True):
+    """What a machine has had mounted. All tables are by mount point or link."""
+
+    incarnation: str = ""
+    """Of its first node. `disks` and `servers` hold for that start alone, as folders get new uses."""
+    disks: dict[str, str] = {}
+    """As in `Member`."""
+    servers: dict[str, str] = {}
+    """Which server's folder, as `whereabouts.sources` names it."""
+    sources: dict[str, str] = {}
+    """The latest at each mount point, be it a server or a disk, in any start."""
+
+
 class Roster(msgspec.Struct, frozen=True):
     """Every node that has joined and has not been forgotten, as last seen."""
 

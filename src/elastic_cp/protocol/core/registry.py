@@ -18,8 +18,8 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.core import bounds
-from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable, Member
-from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Roster
+from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster
 from elastic_cp.protocol.core.tasks import every, first, now
 from elastic_cp.tensor.source import Schema
 
@@ -207,12 +207,19 @@ class Registry:
         """`change` may be applied twice, so it must be idempotent."""
         return await self._swap("roster", Roster, lambda found: change(found or Roster()))
 
-    async def note_mounts(self, node: Member) -> None:
-        await self._swap(f"mounts/{node.machine}", Member, lambda _: node)
+    async def mounts(self, machine: str) -> Mounts:
+        return await self._read(f"mounted/{machine}", Mounts) or Mounts()
 
-    async def noted_mounts(self) -> list[Member]:
-        entries = await self._retry(lambda: self._ledger.scan("mounts/"))
-        return [decode(entry, Member) for entry in entries.values()]
+    async def change_mounts(self, machine: str, change: Callable[[Mounts], Mounts]) -> None:
+        def changed(found: Mounts | None) -> Mounts:
+            new = change(found or Mounts())
+            return found if found and new == found else new
+
+        await self._swap(f"mounted/{machine}", Mounts, changed)
+
+    async def noted_mounts(self) -> dict[str, Mounts]:
+        entries = await self._retry(lambda: self._ledger.scan("mounted/"))
+        return {key.removeprefix("mounted/"): decode(entry, Mounts) for key, entry in entries.items()}
 
     async def count_minority(self, term: int) -> int:
         """Notes that this term's leader hears under half of the nodes. Returns for how many in a row."""

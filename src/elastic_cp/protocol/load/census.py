@@ -5,12 +5,13 @@ hold more, so nothing is decided without it, unless the others show that the inp
 A machine that has nothing there shows that not all share it. One computer's own disk, however many machines
 see it, is shared only with those that had it too. An error on a file that the others list shows sharing.
 A server's folder is not shared with a machine that had a disk of its own there. A disk that is not mounted is
-waited for, unless it is where the others see one shared folder.
+waited for, unless it is where the others see one shared folder. Neither is excused if the machine's note
+shows that it had something else there than they have.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -18,7 +19,7 @@ from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.records import Mounts, Source
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.load.messages import Listing, Trouble
 from elastic_cp.tensor.input import search, whereabouts
@@ -26,6 +27,7 @@ from elastic_cp.tensor.input.access import is_within
 from elastic_cp.tensor.source import InputFile
 
 _BY_A_FAULT = ", by a fault on "
+_ANOTHER_SERVER = "{} had another server mounted there than the others, or the same by another name"
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,8 @@ class Census:
     """By machine, also of those that the input can do without."""
     bare: frozenset[str] = frozenset()
     """The machines that do not see the input, although its files are recorded as being on all."""
+    doubts: dict[str, str] = field(default_factory=dict)
+    """By machine, why it is not taken to share the others' server."""
 
     def whole(self) -> list[Source] | None:
         """None while a machine must be waited for. Raises InputError if waiting would not help."""
@@ -53,11 +57,18 @@ class Census:
     def why(self) -> str:
         """What the unknown machines have said, to end a sentence with."""
         said = {self.troubles[machine].text for machine in self.unknown if machine in self.troubles}
-        return f": {some(sorted(said), 1)}" if said else ""
+        doubts = [self.doubts[machine] for machine in self.unknown if machine in self.doubts]
+        return "".join(f": {some(sorted(texts), 1)}" for texts in (said, doubts) if texts)
 
 
-def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequence[Member]) -> Census:
-    """`answers` are by machine."""
+def take(
+    patterns: Sequence[str],
+    answers: Mapping[str, Listing],
+    known: Sequence[Member],
+    notes: Mapping[str, Mounts] | None = None,
+) -> Census:
+    """`answers` and `notes` are by machine."""
+    noted, doubts = defaultdict(Mounts, notes or {}), dict[str, str]()
     troubles = {machine: answer.trouble for machine, answer in answers.items() if answer.trouble}
     listings = {machine: answer for machine, answer in answers.items() if not answer.trouble}
     bare = _without_the_mount(listings)
@@ -80,6 +91,24 @@ def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequenc
     places = [listing.whereabouts for listing in listings.values()]
     disks = {node.machine: node.disks for node in known}
 
+    def is_among(theirs: Iterable[Listing], machine: str, *had: str | None) -> bool:
+        """A mount that the machine has never seen held none of its files."""
+        other = set(filter(None, had)).difference(*(each.sources for each in theirs))
+        if any(map(whereabouts.is_a_server, other)):
+            doubts[machine] = _ANOTHER_SERVER.format(machine)
+        return not other
+
+    def was_theirs(theirs: Iterable[Listing], machine: str, missing: Trouble) -> bool:
+        return is_among(theirs, machine, noted[machine].sources.get(missing.point))
+
+    def is_behind_its_link(machine: str, theirs: Iterable[Listing]) -> bool:
+        """Its listing ended at the link, so nothing beside that may be left to search."""
+        if not (broken := troubles.get(machine)) or not broken.point:
+            return False
+        is_all = not any(whereabouts.reached(dict(disks.get(machine, ())) | {broken.path: ""}, open_ended))
+        is_found = any(is_within(path, broken.path) for path in copies)
+        return is_all and is_found and was_theirs(theirs, machine, broken)
+
     def has_no_more(machine: str) -> bool:
         if not are_alike or not open_ended:
             return are_alike
@@ -91,7 +120,11 @@ def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequenc
             return False
         served = {name: each for name, each in listings.items() if not each.whereabouts.disk}
         if sharers := [each.disks or disks.get(name, ()) for name, each in served.items()]:
-            return not whereabouts.has_a_disk_instead(disks.get(machine, ()), sharers, open_ended)
+            had = whereabouts.reached(noted[machine].servers, open_ended)
+            return is_among(served.values(), machine, *had) and (
+                is_behind_its_link(machine, served.values())
+                or not whereabouts.has_a_disk_instead(disks.get(machine, ()), sharers, open_ended)
+            )
         return any(
             whereabouts.have_same_disks(disks.get(machine, ()), disks.get(other, ()), open_ended)
             for other in listings
@@ -103,11 +136,13 @@ def take(patterns: Sequence[str], answers: Mapping[str, Listing], known: Sequenc
     unknown = {name for name, each in troubles.items() if not has_no_more(name) or is_of_its_own(each.path)}
     if not (listings and placement.share_a_host(known)):
         unknown |= {machine for machine in disks.keys() - answers.keys() if not has_no_more(machine)}
-    lacking = _unmounted(answers) if searched else {}
-    return Census(sources, unmatched, sorted({*unknown, *lacking}), troubles | lacking, bare)
+    lacking = _unmounted(answers, was_theirs) if searched else {}
+    return Census(sources, unmatched, sorted({*unknown, *lacking}), troubles | lacking, bare, doubts)
 
 
-def _unmounted(answers: Mapping[str, Listing]) -> dict[str, Trouble]:
+def _unmounted(
+    answers: Mapping[str, Listing], was_theirs: Callable[[Iterable[Listing], str, Trouble], bool]
+) -> dict[str, Trouble]:
     """By machine, the missing disks that are not just their way to the others' shared folder."""
     others = [answer for answer in answers.values() if answer.files and not answer.unmounted]
     is_shared = whereabouts.are_one(each.whereabouts for each in others) and (
@@ -119,6 +154,7 @@ def _unmounted(answers: Mapping[str, Listing]) -> dict[str, Trouble]:
         for machine, answer in answers.items()
         for trouble in answer.unmounted
         if not any(is_within(file.path, trouble.path) for file in shared)
+        or not was_theirs(others, machine, trouble)
     }
 
 

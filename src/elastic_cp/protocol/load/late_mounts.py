@@ -1,41 +1,94 @@
-"""Mounts that come after a node's start, and so are not in its `Member`.
+"""Keeps each machine's note in the ledger of what it has mounted where, which outlasts the machine's disks.
 
-A job does without an absent machine only if its mounts show that it shared the others' folder. So one node of
-each machine notes new mounts in the ledger. One that goes stays noted, since it may have held input.
+A job does without an absent machine, or a missing mount, only if that was the others' shared folder. The
+first node looks when the mount table changes, and any node after a listing, which may have met a new link.
+A mount that goes stays noted, since it may have held input.
 """
 
 import asyncio
-from collections.abc import Callable, Mapping, Sequence
-from typing import Never
+import contextlib
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from functools import partial
+from typing import Never, Protocol
 
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.ports import Host, Member
+from elastic_cp.protocol.core.records import Mounts
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.load.messages import Listing
 
 LOOK_EVERY_S = 2.0
+MOST_SOURCES = 500
+_NEVER_SEEN = "a disk"
 
 
-async def keep_noting(host: Host, mount_table: Callable[[], object]) -> Never:
-    registry, noted, table = Registry(host.ledger), dict(host.me.disks), object()
-    while True:
-        before, table = table, mount_table()
-        if table != before:
-            await host.threads.mounted(lambda: host.unmounted([]))  # So that a new one will be missed.
-            disks = noted | dict(await host.threads.mounted(host.disks))
-            if disks != noted:
-                await registry.note_mounts(replace(host.me, disks=tuple(sorted(disks.items()))))
-                noted = disks
-        await asyncio.sleep(LOOK_EVERY_S)
+class Points(Protocol):
+    def recall(self, points: Iterable[str]) -> None: ...
+
+    def sources(self) -> tuple[dict[str, str], dict[str, str], set[str]]:
+        """The `servers` and `sources` of `Mounts` as they are now, and where own disks are expected."""
+
+
+class Noting:
+    def __init__(self, points: Points) -> None:
+        self._points, self._recalled, self._has_listed = points, asyncio.Event(), asyncio.Event()
+
+    @contextlib.asynccontextmanager
+    async def listing(self) -> AsyncIterator[None]:
+        await self._recalled.wait()  # A node's own notes may lie on the very disk that is missing.
+        yield
+        self._has_listed.set()
+
+    async def run(self, host: Host, mount_table: Callable[[], object] | None) -> Never:
+        """Only the machine's first node is given the table."""
+        registry, table, latest = Registry(host.ledger), object(), None
+        self._points.recall(_seen(await registry.mounts(host.me.machine)))
+        self._recalled.set()
+        while True:
+            before, table = table, mount_table() if mount_table else table
+            if table != before or self._has_listed.is_set():
+                self._has_listed.clear()
+                seen = await host.threads.mounted(lambda: (dict(host.disks()), *self._points.sources()))
+                if seen != latest:
+                    starter = host.me if mount_table else None
+                    await registry.change_mounts(host.me.machine, partial(_renewed, starter, *seen))
+                    latest = seen
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(LOOK_EVERY_S if mount_table else None):
+                    await self._has_listed.wait()
+
+
+def _seen(note: Mounts) -> dict[str, str]:
+    return {point: source for point, source in note.sources.items() if source != _NEVER_SEEN}
+
+
+def _renewed(
+    starter: Member | None,
+    disks: dict[str, str],
+    servers: dict[str, str],
+    mounted: dict[str, str],
+    expected: set[str],
+    old: Mounts,
+) -> Mounts:
+    def merged(*tables: dict[str, str]) -> dict[str, str]:
+        newest = [each for table in tables for each in table.items() if each[0].isprintable()]
+        kept = set(list(dict(reversed(newest)))[:MOST_SOURCES])
+        return {point: source for point, source in newest if point in kept}
+
+    if starter and starter.incarnation != old.incarnation:
+        old = Mounts(starter.incarnation, dict(starter.disks), {}, old.sources)
+    sources = merged(dict.fromkeys(sorted(expected), _NEVER_SEEN), _seen(old), mounted)
+    return Mounts(old.incarnation, old.disks | disks, merged(old.servers, servers), sources)
 
 
 async def as_last_seen(
     registry: Registry, known: Sequence[Member], answers: Mapping[str, Listing]
-) -> Sequence[Member]:
-    """With the noted mounts, if some machine has given no list. A note ends with the start that wrote it."""
-    if all(node.machine in answers and not answers[node.machine].trouble for node in known):
-        return known
-    starts = {node.incarnation for node in known}
-    noted = {each.machine: each.disks for each in await registry.noted_mounts() if each.incarnation in starts}
-    return [replace(node, disks=noted.get(node.machine, node.disks)) for node in known]
+) -> tuple[Sequence[Member], dict[str, Mounts]]:
+    """With the noted mounts, and the notes by machine. They are read only if some list may not be whole."""
+    whole = {machine for machine, answer in answers.items() if not (answer.trouble or answer.unmounted)}
+    if all(node.machine in whole for node in known):
+        return known, {}
+    starts, notes = {node.incarnation for node in known}, await registry.noted_mounts()
+    disks = {name: tuple(sorted(n.disks.items())) for name, n in notes.items() if n.incarnation in starts}
+    return [replace(node, disks=disks.get(node.machine, node.disks)) for node in known], notes

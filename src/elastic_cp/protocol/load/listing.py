@@ -189,7 +189,7 @@ async def _list(view: View) -> list[Source]:
         return list(map(Source, found))
     answers = await _ask_each_machine(view)
     seen = await late_mounts.as_last_seen(view.cluster.registry, known, answers)
-    found_by = census.take(view.spec.inputs, answers, seen)
+    found_by = census.take(view.spec.inputs, answers, *seen)
     if (sources := found_by.whole()) is None:
         raise Hindrance(f"waiting for {some(found_by.unknown)}, which may hold input files{found_by.why()}")
     passed_over = {name: each for name, each in found_by.troubles.items() if name not in view.hung}

@@ -32,6 +32,8 @@ class Trouble(msgspec.Struct, frozen=True):
     """Of a disk or a mount, which may pass. Otherwise a permission or a link is in the way."""
     nearest: tuple[str, Whereabouts] | None = None
     """For those: the folder that was named, or the deepest above it that the machine could look at."""
+    point: str = ""
+    """The mount point that lacks its disk, if that is the cause."""
 
 
 class Listing(msgspec.Struct, frozen=True):
@@ -46,6 +48,8 @@ class Listing(msgspec.Struct, frozen=True):
     """Beside the files, the missing disks that may have more."""
     disks: tuple[tuple[str, str], ...] = ()
     """As in `Member`, but as they are now."""
+    sources: tuple[str, ...] = ()
+    """The disks and servers in which it has searched."""
 
 
 class ListInputs(Request[Listing], frozen=True):

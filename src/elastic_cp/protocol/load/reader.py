@@ -64,7 +64,8 @@ class Reader:
             raise self._hangs(str(overdue)) from None
 
     async def list_inputs(self, request: m.ListInputs) -> m.Listing:
-        return await self._listed(request.patterns, partial(self._listing, request))
+        async with self._host.listing():
+            return await self._listed(request.patterns, partial(self._listing, request))
 
     def _listing(self, request: m.ListInputs, on_step: OnStep) -> m.Listing:
         allowed, latest = self._host.data_folders, ""
@@ -88,7 +89,9 @@ class Reader:
             searched = {each: root for each, root in roots.items() if root not in paths}
             unmounted = self._unmounted(searched, missed)
             place = whereabouts.of(paths, folders, step)
-            return m.Listing(tuple(found), place, None, outside, unmounted, self._host.disks())
+            near = {searched.get(each) or os.path.dirname(root) for each, root in roots.items() if searched}
+            sources = tuple(sorted(self._host.sources(sorted(near))))
+            return m.Listing(tuple(found), place, None, outside, unmounted, self._host.disks(), sources)
         except InputError as error:
             if not (cause := access.unreadable_behind(error, latest)):
                 raise
@@ -107,9 +110,14 @@ class Reader:
         return tuple(self._not_mounted(point, names[point]) for point in sorted(names))
 
     def _not_mounted(self, point: str, reached_as: str) -> m.Trouble:
-        text = "its disk is not mounted (if that is gone for good, put any file in its mount point)"
+        remedy = "put any file in its mount point"
+        if os.path.islink(reached_as) and not os.path.exists(reached_as):
+            remedy += f", and remove the link {reached_as}"
+        text = f"its disk is not mounted (if that is gone for good, {remedy})"
         trouble = self._trouble(access.Unreadable(point, text, is_fault=True), ())
-        return replace(trouble, path=reached_as.encode(errors="backslashreplace").decode())
+        return replace(
+            trouble, path=reached_as.encode(errors="backslashreplace").decode(), point=trouble.path
+        )
 
     def _trouble(self, cause: access.Unreadable, roots: Iterable[str]) -> m.Trouble:
         def plain(text: str) -> str:

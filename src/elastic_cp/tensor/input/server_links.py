@@ -28,6 +28,14 @@ def within(folders: Sequence[str], mounts: Mapping[str, str]) -> list[str]:
     return list(dict.fromkeys(found[:]))
 
 
+def mount_behind(link: str, mounts: Mapping[str, str]) -> str:
+    """The mount point to which one of those leads, or nothing if it has changed since."""
+    with suppress(OSError):
+        real, _ = _followed(link, mounts)
+        return max(point for point in mounts if is_within(real, point))
+    return ""
+
+
 def _links(folders: Sequence[str], mounts: Mapping[str, str]) -> Iterator[str]:
     waiting, searched = deque(folders), set[str]()
     while waiting and len(searched) < _MOST_FOLDERS:

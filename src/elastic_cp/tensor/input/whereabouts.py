@@ -7,7 +7,7 @@ unless the whole disk was cloned. A disk that belongs to one computer is also kn
 import codecs
 import os
 import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -22,6 +22,7 @@ _MOUNTS = Path("/proc/self/mountinfo")
 _MOST_DISKS = 8
 """More are summed up as one: a hash of the machine's own, `_AND` one of where it has servers' folders."""
 _AND = "+"
+_SERVER = "server "
 _ONE_COMPUTERS = resources.DISK_FILE_SYSTEMS + resources.MEMORY_FILE_SYSTEMS
 
 Disks = tuple[tuple[str, str], ...]
@@ -58,11 +59,50 @@ def of(
 def mounts() -> dict[str, str]:
     """All that there are, as in `Disks`. It touches none."""
     found, boot = {"/": _hash(_boot())}, _boot()
+    for point, device, root, kind, _ in _mount_table():
+        found[point] = _hash((boot, device, root)) if is_one_computers(kind) else ""
+    return found
+
+
+def mounted_from() -> dict[str, str]:
+    """As `mounts`, but a server's folder is named too, as spelled here. Automounters are left out."""
+    found = {}
+    for point, _, root, kind, source in _mount_table():
+        if kind != "autofs" and not is_one_computers(kind):
+            found[point] = _SERVER + _hash(os.path.normpath(source.rstrip(b"/") + root))
+    return found | {point: disk for point, disk in mounts().items() if disk}
+
+
+def sources(folders: Sequence[str]) -> dict[str, str]:
+    """Of those, the ones to which the folders lead, by mount point or link. It touches no server."""
+    if not folders:
+        return {}
+    table, named = mounts(), mounted_from()
+    points = {point: point for point, _ in holding(tuple(table.items()), folders)}
+    points |= {link: server_links.mount_behind(link, table) for link in server_links.within(folders, table)}
+    return {name: named[point] for name, point in points.items() if point in named}
+
+
+def sources_behind(folders: Sequence[str]) -> set[str]:
+    """What a search of the folders reaches, also by links on a server. It may block on a mount."""
+    named = [folder for folder in folders if folder.startswith("/")]
+    real = [each for each in map(os.path.realpath, named) if each not in named]
+    return {*sources(named).values(), *sources(real).values()}
+
+
+def is_one_computers(file_system: str) -> bool:
+    return file_system in _ONE_COMPUTERS
+
+
+def is_a_server(source: str) -> bool:
+    return source.startswith(_SERVER)
+
+
+def _mount_table() -> Iterator[tuple[str, bytes, bytes, str, bytes]]:
     for line in _MOUNTS.read_bytes().split(b"\n")[:-1] if _MOUNTS.exists() else ():
         _, _, device, root, point, *rest = line.split(b" ")
-        is_own = rest[rest.index(b"-") + 1].decode() in _ONE_COMPUTERS
-        found[os.fsdecode(codecs.escape_decode(point)[0])] = _hash((boot, device, root)) if is_own else ""
-    return found
+        kind, source, *_ = rest[rest.index(b"-") + 1 :]
+        yield os.fsdecode(codecs.escape_decode(point)[0]), device, root, kind.decode(), source
 
 
 def disks_of(folders: Sequence[str]) -> Disks:
@@ -96,6 +136,11 @@ def has_a_disk_instead(one: Disks, sharers: Iterable[Disks], patterns: Sequence[
     with_servers = [each for each in theirs if any(summed or not own for own, summed in each.values())]
     is_alike = bool(with_servers) and all(each == mine for each in with_servers)
     return any(own for own, _ in mine.values()) and not is_alike
+
+
+def reached(table: Mapping[str, str], patterns: Sequence[str]) -> set[str]:
+    """What a table by mount point has wherever the patterns may lead."""
+    return {each for _, each in _reached(tuple(table.items()), patterns)}
 
 
 def _reached(disks: Disks, patterns: Sequence[str]) -> Disks:

@@ -1,0 +1,188 @@
+"""A machine's note in the ledger tells its own disks and servers from the folder that the others share."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from elastic_cp.client.api.own_files import Comparison
+from elastic_cp.cluster.ledger import sqlite_ledger
+from elastic_cp.cluster.storage import mount_points
+from elastic_cp.cluster.storage.mount_points import MountPoints
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.access import forgetting
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import Mounts, Source
+from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.load import census, late_mounts
+from elastic_cp.protocol.load.messages import Listing, ListInputs, Trouble
+from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.tensor.input import whereabouts
+from elastic_cp.tensor.source import InputFile
+
+NORTH, SOUTH, OWN = "nfs4 north:/taps", "nfs4 south:/taps", "xfs /dev/sdb"
+
+
+def member(name, **fields):
+    names = dict.fromkeys(("id", "incarnation", "address", "machine", "host", "data_dir"), name)
+    return Member(**names | fields, pid=1, memory_bytes=1)
+
+
+async def at_once(work):
+    return work()
+
+
+class Site:
+    """m1 and m2 see the northern server at `point`, and each story tells what m3 has there."""
+
+    def __init__(self, folder):
+        self.folder, self.point = folder, folder / "mount"
+        self.data, self.starts = self.point, 0
+        sqlite_ledger.create(folder / "ledger")
+        self.registry = Registry(ledger := sqlite_ledger.SqliteLedger(folder / "ledger"))
+        self.host = SimpleNamespace(ledger=ledger, threads=SimpleNamespace(mounted=at_once))
+
+    def mount(self, what):
+        shutil.rmtree(self.point, ignore_errors=True)
+        (self.point / "week" if what else self.point).mkdir(parents=True)
+        (self.folder / "mounts").write_text(f"2 1 8:2 / {self.point} rw - {what} rw\n" if what else "")
+
+    def start(self, what, meanwhile=None):
+        """With an empty folder of its own. Returns the node's listing, which follows `meanwhile`."""
+        self.mount(what)
+        self.starts += 1
+        (own := self.folder / f"node-{self.starts}").mkdir()
+        points, host = MountPoints(own, folders := [str(self.data)]), self.host
+        host.data_folders, host.unmounted, host.sources = (
+            folders,
+            points.unmounted,
+            whereabouts.sources_behind,
+        )
+        host.disks = lambda: whereabouts.disks_of(folders)
+        host.me = member("m3", incarnation=str(self.starts), disks=host.disks())
+        noting, looks, answers = late_mounts.Noting(points), [], []
+
+        async def two_more_looks():
+            while len(looks) < 2:
+                await asyncio.sleep(0)
+            looks.clear()
+
+        async def story():
+            await two_more_looks()
+            meanwhile and meanwhile()
+            async with noting.listing():
+                answers.append(Reader(host, None)._listing(ListInputs((self.pattern,)), lambda _: None))
+            await two_more_looks()
+
+        asyncio.run(first(noting.run(host, lambda: looks.append(None)), story()))
+        return answers[0]
+
+    @property
+    def pattern(self):
+        return str(self.data / "week")
+
+    def census(self, answer=None):
+        self.mount(NORTH)
+        file = InputFile(path=f"{self.pattern}/taps/a", size=1, mtime_ns=1, fingerprint="a", pieces=1, rows=1)
+        sources = tuple(whereabouts.sources_behind([self.pattern]))
+        shared = Listing((file,), whereabouts.Whereabouts("t"), disks=self.host.disks(), sources=sources)
+        answers = {"m1": shared, "m2": shared} | ({"m3": answer} if answer else {})
+        known = [member("m1"), member("m2"), self.host.me]
+        seen = asyncio.run(late_mounts.as_last_seen(self.registry, known, answers))
+        return census.take([self.pattern], answers, *seen)
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    monkeypatch.setattr(whereabouts, "_MOUNTS", tmp_path / "mounts")
+    monkeypatch.setattr(mount_points, "FSTAB", tmp_path / "fstab")
+    monkeypatch.setattr(late_mounts, "LOOK_EVERY_S", 0)
+    return Site(tmp_path)
+
+
+@pytest.mark.parametrize("by_link", [False, True])
+@pytest.mark.parametrize(
+    ("earlier", "is_waited_for"),
+    [([NORTH], False), (["nfs north:/taps/"], False), ([OWN, NORTH], False), ([SOUTH], True), ([OWN], True)],
+)
+def test_a_missing_mount_is_done_without_only_if_it_was_the_others(site, earlier, is_waited_for, by_link):
+    if by_link:
+        site.data = site.folder / "link"
+        site.data.symlink_to(site.point / "week")
+    for what in earlier:
+        site.start(what)
+    site.start(None)
+    answer = site.start(None)
+    assert "is not mounted" in (answer.trouble or answer.unmounted[0]).text
+    assert site.census(answer).unknown == ["m3"] * is_waited_for
+
+
+@pytest.mark.parametrize(("kind", "is_waited_for"), [("nfs", False), ("xfs", True)])
+def test_one_that_was_never_seen_is_judged_by_fstab(site, kind, is_waited_for):
+    mount_points.FSTAB.write_text(f"source {site.point} {kind} nofail 0 0\n")
+    assert site.census(site.start(None)).unknown == ["m3"] * is_waited_for
+    mount_points.FSTAB.unlink()
+    assert not site.start(None).unmounted
+
+
+def test_a_broken_link_to_the_share_does_not_excuse_the_folder_around_it(site):
+    site.data = site.folder / "data"
+    (site.data / "week").mkdir(parents=True)
+    (link := site.data / "week" / "taps").symlink_to(site.point / "week")
+    site.start(NORTH)
+    assert (answer := site.start(None)).trouble.path == str(link)
+    assert site.census(answer).unknown == ["m3"]
+
+
+@pytest.mark.parametrize("what", [NORTH, SOUTH])
+def test_an_absent_machine_is_done_without_only_if_it_had_the_same_server(site, what):
+    site.start(what)
+    found = site.census()
+    assert found.unknown == ["m3"] * (what == SOUTH)
+    assert ("or the same by another name" in found.why()) == (what == SOUTH)
+
+
+def test_a_late_mount_stays_known_when_the_first_node_starts_again(site):
+    site.start(None, lambda: site.mount(NORTH))
+    site.start(NORTH)
+    stale = member("m3", id="m3-1", disks=(("/", "own"),))
+    seen, _ = asyncio.run(late_mounts.as_last_seen(site.registry, [site.host.me, stale], {}))
+    assert [node.disks for node in seen] == [((str(site.point), ""),)] * 2
+
+
+def test_a_link_that_is_newer_than_the_start_is_noted_after_a_listing(site):
+    site.data = site.folder / "data"
+    site.data.mkdir()
+    site.start(NORTH, lambda: (site.data / "week").symlink_to(site.point / "week"))
+    assert site.census().unknown == []
+
+
+def test_a_forgotten_machine_begins_anew(site):
+    site.start(OWN)
+    control = SimpleNamespace(registry=site.registry, forget=lambda _: asyncio.sleep(0))
+    asyncio.run(forgetting.forget(control, "m3", lose_input=True, lose_files=True))
+    assert asyncio.run(site.registry.mounts("m3")) == Mounts()
+    assert not site.start(None).unmounted
+
+
+@pytest.mark.parametrize("is_broken_here", [True, False])
+def test_a_submission_beside_a_link_into_a_late_disk_is_left_to_wait(tmp_path, monkeypatch, is_broken_here):
+    (tmp_path / "a.csv").write_text("card,station\n1,2\n")
+    if is_broken_here:
+        (tmp_path / "more").symlink_to("/a late disk/taps")
+    theirs = Source(
+        InputFile(path=f"{tmp_path}/b.csv", size=1, mtime_ns=1, fingerprint="b", pieces=1, rows=1)
+    )
+    trouble = replace(Trouble("its disk is not mounted", str(tmp_path / "more")), point="/a late disk")
+    found = census.Census([theirs], [], ["m3"], {"m3": trouble})
+    monkeypatch.setattr(Comparison, "_census", lambda *_: found)
+    control = SimpleNamespace(nodes=lambda: [SimpleNamespace(member=member("m3", address="127.0.0.1:1"))])
+    comparison = Comparison(control, lambda answer: answer, [str(tmp_path / "a.csv"), str(tmp_path)])
+    if is_broken_here:
+        assert comparison.files_to_send([str(tmp_path)]) == []
+    else:
+        with pytest.raises(InputError, match="only this machine has"):
+            comparison.files_to_send([str(tmp_path)])
