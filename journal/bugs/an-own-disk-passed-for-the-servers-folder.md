@@ -32,6 +32,6 @@ If that machine had the link too, the fit goes on.
 
 Tests: `test_beside_machines_that_reach_the_server_by_a_link` and those near it. Four older assertions had a server that no table showed, and demanded the guess. Two now give all machines the mount, and two demand the wait.
 
-**Its cost.** Where the input is reached by a link, new jobs wait for a machine that is down if the link is newer than its start, or is not among the table's eight entries.
+**Its cost.** Where the input is reached by a link, new jobs wait for a machine that is down if it has listed no input since the link was made, or the link is not among the table's eight entries.
 
 **Open.** A link that was replaced by a folder since the machine's start still counts. One that is not in the sharers' tables is missed if the same pattern may also lead to a server's mount that all have, or if the tables are summed up. `test_beside_a_link_among_eight_mounts` is expected to fail.

@@ -36,7 +36,9 @@ folder was judged shared from some machines, and the missing disk excused by the
 
 **Only the node that had listed remembered a late mount,** so another node of its machine left the disk out. The nodes of a machine now read each other's notes, and the first one notes a mount [as it comes](a-late-mount-was-not-known-once-its-machine-died.md).
 
-**What no fix covers.** A disk that the node has never seen and `fstab` does not name, as after wiping the node's folder; and a mount point that holds files of its own, which is what moving the data there also leaves.
+**Later holes** are in [an entry of their own](a-missing-mount-was-excused-whatever-it-had-been.md).
+
+**What no fix covers.** A disk that the machine has never had and `fstab` does not name; and a mount point that holds files of its own, which is what moving the data there also leaves.
 A local cluster does not look, since its user sees the same folder.
 
 **Tests.** `tests/cluster/test_mount_points.py`, and `a_disk_that_is_not_mounted_is_waited_for...` in `tests/simulation/test_census.py`.

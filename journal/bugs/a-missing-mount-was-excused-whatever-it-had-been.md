@@ -1,0 +1,33 @@
+# A missing mount was forgotten, or excused whatever it had been
+
+Status: fixed.
+Cases: later finds
+
+**Found by** independent testing of the fixes to mounts (model-run), on real machines with mounts of their own.
+
+| How it showed | Cause |
+|---|---|
+| A disk that held both the input and `--data-dir` went, and the job converged on 165,302 of 247,952 nonzeros | The nodes' notes of mount points lay on that disk |
+| A machine's own disk was late where the others mount a server: 123,976 nonzeros | Any missing mount over the sharers' files was excused |
+| Two servers at one path, and one of them late or its machines down: 123,976 | All servers looked alike |
+| Another disk was mounted beneath the bare mount point: 165,302 | Its files counted as the mount point's |
+| The data folder was a link to the share, and one machine's failed mount stalled every job. `b34adea` went on | A broken link ends a listing, and only whole listings could be excused |
+| `submit` on a machine whose link led to a late disk was refused as bad input | The files before the link seemed to be the client's alone |
+| Behind a link, the stall's remedy failed the job | The link stays broken |
+
+**Fix.** The machine's note in the ledger (`protocol/load/late_mounts.py`) now keeps the latest source of each mount point across starts: an own disk, or which server's folder. Every node reads it before its first listing,
+and each listing names the sources that it searched. A missing mount, or an absent machine, is excused only if its sources are among those. A mount that was never seen is judged by its type in `fstab`. `forget` clears the note.
+A broken link is excused in the same way if all of the search lies behind it. A client that sees its own nodes' broken link leaves the job to wait. The remedy names the link, and the search for a file stays out of other mounts.
+
+| Other ways | Why not |
+|---|---|
+| Keep the whole table across starts | A folder that was a share once and holds the machine's own files now would be excused. What outlasts a start can only add a wait, or excuse a mount point that is bare |
+| Resolve servers' names to addresses | Names change, a server has several addresses, and a look-up may hang |
+| Have the supervisor pass the old mount to the new nodes | It would not cover a reboot |
+
+**Tests.** `tests/cluster/test_noted_mounts.py`, and three in `test_mount_points.py`.
+
+**Cost.** One ledger read for each node's start. A machine that spells the server as no running machine does (by address, say) is waited for when it is down or lacks the mount, and the stall says so.
+So is one whose failed share lies behind a link *within* a searched folder of its own, since it cannot tell what else is there.
+
+**What no fix covers.** Different stores that are mounted under one name, as `localhost:/volume` or a FUSE program's own name, still look alike.
