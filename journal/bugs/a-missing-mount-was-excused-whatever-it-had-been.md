@@ -25,7 +25,10 @@ A broken link is excused in the same way if all of the search lies behind it. A 
 | Resolve servers' names to addresses | Names change, a server has several addresses, and a look-up may hang |
 | Have the supervisor pass the old mount to the new nodes | It would not cover a reboot |
 
-**Tests.** `tests/cluster/test_noted_mounts.py`, and three in `test_mount_points.py`.
+**One more showed in reruns of the submission's case,** in 2 of 18 runs: the disk came between the search, which took the broken link for a file, and the look at that file. The job failed with `not a regular file`.
+A listing that fails is now made again if a missing disk has come meanwhile.
+
+**Tests.** `tests/cluster/test_noted_mounts.py`, and four in `test_mount_points.py`.
 
 **Cost.** One ledger read for each node's start. A machine that spells the server as no running machine does (by address, say) is waited for when it is down or lacks the mount, and the stall says so.
 So is one whose failed share lies behind a link *within* a searched folder of its own, since it cannot tell what else is there.

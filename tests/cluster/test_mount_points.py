@@ -1,5 +1,6 @@
 """An empty mount point is told from a folder without input."""
 
+import os
 from types import SimpleNamespace
 
 import pytest
@@ -99,6 +100,24 @@ def test_a_disk_that_comes_or_goes_during_a_listing_is_missed(data, arrives):
 
     listing = reader._listing(ListInputs((str(data),)), on_step)
     assert [each.path for each in listing.unmounted] == [str(data / "a disk")]
+
+
+def test_a_link_whose_disk_comes_during_a_listing_is_no_bad_input(data):
+    (data / "week").mkdir()
+    (link := data / "week" / "more").symlink_to(target := data / "a disk" / "taps")
+    mount(data, DISK)
+    reader = reader_of(data)
+    mount(data)
+
+    def on_step(path):
+        if path == str(link) and not target.exists():
+            target.mkdir()
+            (target / "monday.csv").write_text("card,station\n1,2\n")
+            mount(data, DISK)
+
+    listing = reader._listing(ListInputs((str(link.parent),)), on_step)
+    assert not listing.trouble
+    assert [os.path.basename(file.path) for file in listing.files] == ["monday.csv"]
 
 
 def test_every_missing_disk_is_named(data):

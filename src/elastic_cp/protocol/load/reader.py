@@ -93,6 +93,8 @@ class Reader:
             sources = tuple(sorted(self._host.sources(sorted(near))))
             return m.Listing(tuple(found), place, None, outside, unmounted, self._host.disks(), sources)
         except InputError as error:
+            if set(missed).difference(self._host.unmounted([])):  # A broken link may be a folder by now.
+                return self._listing(request, on_step)
             if not (cause := access.unreadable_behind(error, latest)):
                 raise
             if not cause.is_fault:
