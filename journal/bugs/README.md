@@ -9,28 +9,21 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | Bug | Cases |
 |---|---|
 | [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
-| [A fit converged two passes after a recovery, while its loss was rising](a-fit-converged-on-a-rising-loss-after-a-recovery.md) |  |
 | [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
 | [Ledger hosts whose disks were not mounted founded a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
-| [A machine that was started on another cluster's data directory joined this one](a-machine-joined-on-another-clusters-directory.md) |  |
 | [`changes` credits a new pattern's counts to the earlier components](a-new-pattern-is-credited-to-old-ones.md) |  |
 | [A short `--time-limit` gives a far worse fit under `poisson-log`](a-short-limit-halves-a-log-links-fit.md) | fits-20 |
-| [One wrong bit in one member's database gave wrong answers, and then split the ledger](a-wrong-bit-in-one-database-split-the-ledger.md) |  |
 | [A disk from before a restore won a plain `resume`, and the jobs since the restore were lost](an-old-disk-won-a-plain-resume.md) |  |
-| [An outage of the ledger in the middle of a submission ignored `--stall-timeout`](an-outage-during-a-submission-ignored-the-timeout.md) |  |
 | [A silent machine's own disk passed for the folder that the others mount from a server](an-own-disk-passed-for-the-servers-folder.md) |  |
-| [`anomalies` said "no anomalies" when a station was shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |
-| [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
+| [`anomalies` takes each cent for an event](anomalies-takes-cents-for-counts.md) |  |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
 | [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
-| [Under `bernoulli-odds`, `predict_smoothed` predicts badly on a sparse tensor with near-certain boxes](near-certain-odds-spoil-the-smoothing.md) |  |
+| [`poisson-log` failed as diverging on ordinary sparse counts, and gave no result](poisson-log-kept-diverging.md) | fits-11 |
 | [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
 | [Two stray quotes swallowed every row between them](rows-swallowed-by-stray-quotes.md) | input-1 |
 | [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
-| [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17 |
+| [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
 | [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
-| [A month with one Monday fewer was reported as "Monday has 18% fewer taps"](the-calendar-was-reported-as-a-change.md) | pages-3 |
-| [With several ranks and a time limit, the first rank can leave the later ones no time](the-first-rank-takes-the-whole-time-limit.md) |  |
 
 ## No fix exists
 
@@ -49,13 +42,15 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A broken connection began an uploaded file anew](a-broken-connection-began-an-upload-anew.md) |  |
 | [An `on_status` that asked the cluster anything hung the export, and so did closing a Cluster under another thread](a-callback-hung-the-export.md) | clients-6 |
 | [After a local cluster was restored, an open client worked on the ledger that had been moved aside](a-client-wrote-to-a-local-ledger-that-was-moved-aside.md) |  |
-| [A clone of a ledger host voted under the original's id](a-clone-of-a-ledger-host-voted-under-its-id.md) | operator-13 |
+| [A clone of a ledger host voted under the original's id](a-clone-of-a-ledger-host-voted-under-its-id.md) |  |
+| [A submission was refused as bad input while its own machine's nodes were starting](a-command-beside-its-machines-start-was-refused.md) |  |
 | [A coordinator built on a record that had gone back within its epoch](a-coordinator-wrote-on-a-record-that-had-gone-back.md) |  |
-| [A copy of a running local cluster joined the original](a-copy-of-a-local-cluster-joined-the-original.md) | operator-5 |
+| [A copy of a running local cluster joined the original](a-copy-of-a-local-cluster-joined-the-original.md) |  |
 | [One dead data folder blocked reading from the others](a-dead-data-folder-blocked-the-others.md) | storage-13 |
 | [A deposed leader's handlers never returned](a-deposed-leaders-handlers-never-returned.md) |  |
 | [A drain stalled a job that was loading, and waited for the save that it was meant to cure](a-drain-stalled-the-job-that-it-was-to-move.md) | storage-5, storage-10, operator-10 |
 | [A failed `assign --cluster` left its job and the uploaded cards](a-failed-assign-left-its-cards.md) | restore-13 |
+| [A fit converged two passes after a recovery, while its loss was rising](a-fit-converged-on-a-rising-loss-after-a-recovery.md) |  |
 | [A `fit --cluster` that began while the ledger had no majority ignored `--stall-timeout`](a-fit-that-began-without-the-ledger-ignored-its-timeout.md) |  |
 | [A forked child that exited deleted its parent's only copy of a fit, or hung](a-forked-child-deleted-its-parents-fit.md) | clients-5 |
 | [A frozen data disk silenced its node](a-frozen-disk-silenced-its-node.md) | storage-12 |
@@ -65,12 +60,16 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A job failed as bad input while the machines that mount its folder were down](a-job-failed-while-its-folders-machines-were-down.md) |  |
 | [A job failed as bad input when only its own share of the machines lacked a file](a-jobs-share-was-taken-for-all-machines.md) |  |
 | [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
+| [A data disk that was mounted after the start left the nodes unable to read or write](a-late-data-disk-left-the-nodes-unable-to-write.md) |  |
+| [A machine whose shared mount came after its nodes' start stalled every job once it died](a-late-mount-was-not-known-once-its-machine-died.md) |  |
 | [A request that landed late opened an export to object storage again](a-late-request-opened-an-export-again.md) |  |
 | [One S3 request that landed late destroyed or mixed results, and the export ended with 0](a-late-s3-request-destroyed-results.md) | clients-1 |
 | [A late trial gathered samples after its search had ended, and met an internal error](a-late-trial-gathered-samples-after-its-search.md) |  |
 | [A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back](a-leader-outlived-a-ledger-that-went-back.md) | restore-4, operator-9, history-8 |
-| [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) | operator-11 |
+| [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) |  |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
+| [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
+| [A machine that was started on another cluster's data directory joined this one](a-machine-joined-on-another-clusters-directory.md) |  |
 | [Nothing showed a ledger member that was out while the others served](a-member-that-was-out-went-unreported.md) |  |
 | [A stall of a moment let a later large job take the place of one that was running](a-moments-stall-reordered-the-queue.md) |  |
 | [A node that was away at a scrub kept its damaged copies for 12 more hours](a-node-that-was-away-missed-its-scrub.md) |  |
@@ -79,13 +78,17 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A process that was paused within a write held up a local cluster](a-paused-writer-holds-up-a-local-cluster.md) |  |
 | [With `https_proxy` set, the ledger never served](a-proxy-setting-stopped-the-ledger.md) |  |
 | [With all nodes down, a queued job was not shown as `stalled`](a-queued-job-without-nodes-was-not-stalled.md) |  |
+| [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
 | [A rank without a predictive fit paid its whole error, and one that was never measured counted as 0](a-rank-without-a-figure-paid-its-whole-error.md) |  |
 | [A refusal named the node's copy of an uploaded file](a-refusal-named-the-nodes-copy-of-an-upload.md) |  |
+| [A refusal for size could say that 2.1 GB does not fit in 2.1 GB](a-refusal-said-that-x-does-not-fit-in-x.md) |  |
 | [A replaced ledger host took its old member id, never served, and blocked every later replacement](a-replaced-host-took-its-old-id.md) |  |
+| [`report --out` to a prefix in object storage hung for ten minutes, and blamed the server](a-report-to-a-prefix-hung.md) |  |
 | [A restarted job was held to all of its earlier epochs](a-restart-kept-its-fruitless-epochs.md) |  |
 | [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
 | [With a ridge, a log link on sparse data "converged" at several times a constant model's objective](a-ridge-collapsed-a-sparse-log-link.md) |  |
 | [A rolling restart failed an upload](a-rolling-restart-failed-an-upload.md) | storage-8 |
+| [A round id as R writes it was refused in a sorted file](a-round-id-from-r-was-refused.md) |  |
 | [A small warm-started job never said `loaded`](a-small-warm-job-never-said-loaded.md) | history-11 |
 | [A native library that was built from older sources was loaded](a-stale-native-library-was-loaded.md) |  |
 | [The wait of a stalled job counted against `--time-limit`](a-stall-used-up-the-time-limit.md) |  |
@@ -100,8 +103,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A warm start put most of a new fare on cards that never use it](a-warm-start-put-a-new-fare-on-other-cards.md) | pages-8 |
 | [A warm start gave a pattern that was still there another component's number](a-warm-start-renumbered-patterns.md) | analyst-12, fits-8 |
 | [A wiped machine was `up` before its copies were back, so replacing the next one lost jobs](a-wiped-machine-was-up-before-its-copies-were-back.md) |  |
+| [One wrong bit in one member's database gave wrong answers, and then split the ledger](a-wrong-bit-in-one-database-split-the-ledger.md) |  |
 | [After `forget` all nodes were `up` while files lacked their copies, and going by that lost a finished job](all-were-up-after-forget-while-copies-were-wanting.md) |  |
-| [An etcd that confirms a write before it is on disk was accepted](an-early-etcd-confirmed-writes-too-soon.md) | restore-8 |
+| [An etcd that confirms a write before it is on disk was accepted](an-early-etcd-confirmed-writes-too-soon.md) |  |
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
 | [A dead disk or an unreadable folder listed as "no files"](an-error-of-the-disk-listed-as-no-files.md) | storage-1, restore-5, input-16 |
 | [A split in which no side had half of the nodes changed leaders for ever](an-even-split-changed-leaders-for-ever.md) |  |
@@ -110,17 +114,20 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [An interrupted export to S3 left the cards' rows in open uploads](an-interrupted-s3-export-left-cards.md) | clients-7 |
 | [A refusal that quoted a name which is not UTF-8 wedged the job](an-odd-file-name-wedged-the-coordinator.md) | design-4 |
 | [An open result answered from its replacement, and a command with another job's result](an-open-result-answered-from-its-replacement.md) | clients-2, clients-19, clients-22 |
+| [An outage of the ledger in the middle of a submission ignored `--stall-timeout`](an-outage-during-a-submission-ignored-the-timeout.md) |  |
 | [A disk that was not mounted passed for a machine without input](an-unmounted-disk-passed-for-no-input.md) |  |
 | [`anomalies --since` filtered by another column than `fit` did](anomalies-filtered-by-another-column.md) | analyst-11 |
-| [`anomalies` listed a hundred cells that had not changed](anomalies-listed-the-models-own-errors.md) | analyst-13 |
+| [`anomalies` listed a hundred cells that had not changed](anomalies-listed-the-models-own-errors.md) |  |
+| [`anomalies` said "no anomalies" when a station was shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |
 | [Against one earlier week, `anomalies` missed outages on the day of that week's holiday](anomalies-misses-outages-after-a-holiday.md) |  |
-| [`anomalies` judged partial days, passed over missing ones, and listed every new date](anomalies-passed-over-missing-days.md) | analyst-2, analyst-9, analyst-16, analyst-17, analyst-5 |
+| [`anomalies` judged partial days, passed over missing ones, and listed every new date](anomalies-passed-over-missing-days.md) |  |
 | [`assign` without input gave the rows of a `beta` fit as counts](assign-gave-a-beta-fits-rows-as-counts.md) |  |
 | [`assign` without input gave shrunken sums and odds as counts](assign-gave-counts-that-were-none.md) |  |
 | [`assign` lost counts, was biased by a long fixed mode, and depended on the number of nodes](assign-lost-and-moved-counts.md) | restore-15, history-12 |
-| [Restored backups of running hosts split the ledger](backups-of-running-hosts-split-the-ledger.md) | restore-1 |
+| [Restored backups of running hosts split the ledger](backups-of-running-hosts-split-the-ledger.md) |  |
 | [`beta` did not converge on eight large, very sparse modes](beta-on-many-sparse-modes.md) | fits-5 |
 | [Brackets in a folder's name were taken for a wildcard](brackets-in-a-folders-name-were-a-wildcard.md) | input-13 |
+| [`anomalies` passed four kinds of closure in silence](closures-that-anomalies-passed-in-silence.md) |  |
 | [`cluster down` from outside a cluster's container killed other processes](cluster-down-killed-strangers.md) |  |
 | [Commands replaced a user's files, opened a private folder, or kept the dates that were to be left out](commands-replaced-files-that-they-had-not-written.md) | clients-21, restore-11, storage-16 |
 | [Equal copies were taken for a shared folder, so an absent machine's files were left out](copies-were-taken-for-a-shared-folder.md) |  |
@@ -132,18 +139,19 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Each try on full disks restarted the clock of `--stall-timeout`](each-try-restarted-the-stall-timeout.md) | history-7 |
 | [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
 | [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
-| [Machines with one host name were taken for one disk](equal-host-names-were-taken-for-one-disk.md) | storage-9, operator-6 |
+| [Machines with one host name were taken for one disk](equal-host-names-were-taken-for-one-disk.md) | storage-9a, storage-9b, operator-6a |
 | [A host whose `etcd/` was a mount point never joined the ledger anew](etcd-on-its-own-disk-never-joined-anew.md) |  |
-| [Default `poisson` said "converged" at the null model on a dense table of large counts](faint-tables-converged-at-the-null-model.md) | fits-12, fits-18 |
+| [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
+| [Default `poisson` said "converged" at the null model on a dense table of large counts](faint-tables-converged-at-the-null-model.md) | fits-12, fits-18a |
 | [On a faint table, `predictive_fit` was far too low and `assign` gave nearly even rows](faint-tables-predict-and-assign-wrongly.md) | fits-12 |
 | [A component that three cards made was not marked](few-cards-unwarned.md) | pages-2 |
-| [A restart with fewer nodes hid every copy of some files](fewer-nodes-hid-every-copy.md) | operator-8, storage-14 |
+| [A restart with fewer nodes hid every copy of some files](fewer-nodes-hid-every-copy.md) |  |
 | [After the ledger went back, nothing could remove the files of the jobs that it had lost](files-of-jobs-that-the-ledger-lost-stayed-for-good.md) | restore-12 |
 | [`forget` of a machine that held input let later jobs fit the rest](forget-dropped-input-unnoticed.md) |  |
 | [`cluster forget` succeeded and was undone](forget-was-undone.md) | design-5 |
 | [Full disks stalled a job for good, though other machines had room](full-disks-stalled-a-job-beside-empty-ones.md) | history-5, storage-7 |
 | [`gaussian` ended about 1% below 56597c8 on some `neighbourhoods` tensors](gaussian-ended-below-the-release-before.md) |  |
-| [`gaussian` converged 2% short, with a weak pattern missing](gaussian-search-missed-a-weak-district.md) | fits-18 |
+| [`gaussian` converged 2% short, with a weak pattern missing](gaussian-search-missed-a-weak-district.md) | fits-18b |
 | [After `restart`, `status` and `result.json` reported the versions that had been given up](given-up-versions-were-reported.md) | history-10, storage-15 |
 | [A signal during `--overwrite` left the replaced result hidden, and half of it came back later](half-of-a-replaced-result-came-back.md) | clients-15 |
 | [`predictive_fit` was too low at a low rank, and on sparse tensors of full boxes](held-cells-were-a-fibre-or-a-zero.md) |  |
@@ -161,13 +169,14 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A job of 5,000 uploaded files seemed stuck in the queue](many-uploads-seemed-stuck.md) |  |
 | [The metrics said `up 0` when a job was deleted during a scrape](metrics-down-after-delete.md) |  |
 | [`--missing -1` did nothing to Parquet integers](missing-ignored-in-typed-columns.md) | restore-9 |
-| [A report gave the model's sums as the input's counts, and one component two counts](model-sums-were-worded-as-counts.md) | pages-4, pages-6, analyst-5 |
+| [A report gave the model's sums as the input's counts, and one component two counts](model-sums-were-worded-as-counts.md) |  |
 | [A name in object storage could mean two things, and the wrong objects were fitted](names-in-object-storage-were-read-two-ways.md) |  |
 | [Coordinates with narrow indices were fitted and could never be exported](narrow-indices-lost-the-fit.md) | clients-11 |
+| [Under `bernoulli-odds`, `predict_smoothed` predicted badly on a sparse tensor with near-certain boxes](near-certain-odds-spoil-the-smoothing.md) |  |
 | [`negative-binomial` ended up to 19% short on large counts, or diverged](negative-binomial-fell-short-on-large-counts.md) | fits-4, fits-5 |
 | [`negative-binomial` reported a wrong loss on large counts](negative-binomial-loss-cancelled.md) | clients-17 |
 | [`assign` and `anomalies` added up a new column of prices](new-column-of-prices-added-up.md) |  |
-| [With a mode of dates, the same taps a week later moved 35% between components](new-dates-spoke-for-no-pattern.md) | analyst-14 |
+| [With a mode of dates, the same taps a week later moved 35% between components](new-dates-spoke-for-no-pattern.md) |  |
 | [No stall showed when the nodes were cut off from the ledger and the client was not](no-stall-showed-when-only-the-nodes-lost-the-ledger.md) |  |
 | [No stall showed while the ledger had no majority](no-stall-showed-without-the-ledgers-majority.md) |  |
 | [Python objects in a table became memory addresses, or times in the wrong zone](objects-in-memory-misread.md) | clients-3, input-7 |
@@ -177,22 +186,21 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A part of one line was taken for a header, and a line of sizes for an entry](one-line-taken-for-a-header.md) | restore-10 |
 | [An I/O error on one machine's mount failed the job as bad input](one-machines-io-error-failed-the-job.md) | storage-3 |
 | [`007` and `7`, or `4120.1` and `4120.10`, became two labels without a word](one-number-under-two-labels.md) | input-17, input-21 |
-| [One old or foreign disk replaced a serving ledger](one-old-or-foreign-disk-replaced-a-serving-ledger.md) | operator-3, restore-3 |
+| [One old or foreign disk replaced a serving ledger](one-old-or-foreign-disk-replaced-a-serving-ledger.md) |  |
 | [Ordinary files were refused with a wrong cause](ordinary-files-refused.md) | input-13 |
-| [`poisson-log` failed as diverging on ordinary sparse counts, and gave no result](poisson-log-kept-diverging.md) | fits-11 |
 | [`poisson-log` ended 30% short on some tensors](poisson-log-rested-at-a-poor-optimum.md) | fits-13 |
 | [`predict` did not read labels as `fit` had](predict-missed-labels.md) | clients-10 |
 | [`predictive_fit` was far off on small dense tables, most of all under the Bernoulli losses](predictive-fit-is-far-off-on-small-dense-tables.md) |  |
 | [On a small, sparse week `predictive_fit` was 0.028 too low](predictive-fit-scored-a-worse-model.md) | pages-9 |
 | [Rare Parquet column types ended a job with an internal error](rare-column-types-crashed.md) | input-14 |
 | [A job's record, its list of files and the roster outgrew the ledger on a large cluster](record-outgrew-the-ledger.md) | design-2, design-1 |
-| [Removing etcd's own folder on two hosts founded a second ledger](removing-etcds-own-folder-founded-a-second-ledger.md) | restore-2 |
+| [Removing etcd's own folder on two hosts founded a second ledger](removing-etcds-own-folder-founded-a-second-ledger.md) |  |
 | [Fetches had fixed time limits: too long for a paused node, and too short for a slow link](repair-waited-for-a-paused-node-and-never-ended-on-a-slow-link.md) | history-3, history-9, storage-11 |
 | [A client that reached no leader took restarted nodes for down, and could not upload](restarted-nodes-counted-as-down-without-a-leader.md) |  |
 | [`result.json` was synced by a descriptor that need not see the write's error](result-json-was-synced-by-another-descriptor.md) |  |
-| [`cluster resume` set the sound logs aside for an heir that could not start](resume-gave-up-sound-logs-for-an-heir-that-could-not-start.md) | operator-2 |
+| [`cluster resume` set the sound logs aside for an heir that could not start](resume-gave-up-sound-logs-for-an-heir-that-could-not-start.md) |  |
 | [`resume` refused at once for a host that was just starting](resume-refused-for-a-host-that-was-starting.md) |  |
-| [With most disks empty, `resume` went on from a log that might lag, and did not ask](resume-went-on-from-the-last-log-without-asking.md) |  |
+| [With most disks empty, `resume` went on from a log that might lag, and did not ask](resume-went-on-from-the-last-log-without-asking.md) | restore-2a, restore-2b |
 | [A command by root left a local ledger that its owner could not open](root-took-over-a-local-ledger.md) |  |
 | [A card's assignment depended on how other cards spelled a station](row-depends-on-others-spelling.md) |  |
 | [A row number that restarted in each file became a mode](row-number-as-a-mode.md) | input-22 |
@@ -200,29 +208,33 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`status` said "safe to stop" of machines that jobs or the ledger still needed](safe-to-stop-was-said-too-soon.md) | history-1, storage-2, operator-1, operator-10, design-6 |
 | [On clustered nonzeros the reported fit was far from the true one, and above 1](sampled-zeros-gave-a-fit-above-one.md) | fits-1 |
 | [A second header that differed by a byte was fitted as a row](second-header-read-as-a-row.md) | input-5 |
-| [`status` advised giving up the very host that it ran on](status-advised-giving-up-the-host-that-it-ran-on.md) | operator-4 |
+| [On dense tables, `predictive_fit` was up to 0.06 too high at too high a rank](spare-components-inflated-the-predictive-fit.md) |  |
+| [`status` advised giving up the very host that it ran on](status-advised-giving-up-the-host-that-it-ran-on.md) |  |
 | [`status` said `queued` while nobody led the cluster](status-said-queued-while-nobody-led.md) |  |
 | [`status` without a job waited for one paused machine several times, and showed the stall late](status-waited-for-a-paused-machine-in-turns.md) |  |
 | [Superseded files were fitted through a link, and from Databricks' folders](superseded-files-behind-links-and-commits.md) | input-18 |
 | [Two test clusters could draw the same loopback addresses](test-clusters-could-share-addresses.md) |  |
+| [A month with one Monday fewer was reported as "Monday has 18% fewer taps"](the-calendar-was-reported-as-a-change.md) |  |
 | [The client sent only its own part of the input, or nothing](the-clients-files-were-not-compared.md) | history-2, storage-4, clients-12 |
+| [With several ranks and a time limit, the first rank could leave the later ones no time](the-first-rank-takes-the-whole-time-limit.md) |  |
 | [The memory estimate left out the measuring of a version, and the fit afresh](the-memory-estimate-is-under-for-beta.md) |  |
 | [With a million labels in a shared mode, a fit took twice the memory that was estimated](the-memory-estimate-missed-the-grouping.md) | fits-6 |
 | [The queue was ordered by the clients' clocks](the-queue-was-ordered-by-the-clients-clocks.md) |  |
 | [The manual's restore failed where `etcd/` was a mount point](the-restore-failed-on-a-mount-point.md) |  |
 | [The final save waited without bound for the fit behind `predictive_fit`](the-save-waited-for-the-predictive-fit.md) | fits-9 |
 | [A period that the user gave ran on past `--time-limit`](the-time-limit-did-not-bound-a-period.md) | fits-10 |
-| [Run twice, the weekly script started from its own week and overwrote it](the-weekly-script-overwrote-its-own-week.md) | restore-6 |
+| [Run twice, the weekly script started from its own week and overwrote it](the-weekly-script-overwrote-its-own-week.md) |  |
 | [`1.200` beside `3,5` was read as 1.2, unless the delimiter was a semicolon](thousands-read-as-a-fraction.md) | input-19 |
 | [`--method tied --pull 0` ended with an internal error](tied-pull-of-zero.md) | fits-7 |
 | [Times were moved to another hour or day by the way that their format was matched](times-in-the-wrong-hour.md) | input-2, input-8, input-19 |
 | [Two hangs of the input in a row kept a job from ending in time](two-hangs-in-a-row-outlasted-a-seed.md) |  |
-| [Two running machines with one name were taken for one, and a partial tensor converged](two-running-machines-shared-a-name.md) | operator-6 |
+| [Two running machines with one name were taken for one, and a partial tensor converged](two-running-machines-shared-a-name.md) | operator-6b |
+| [Two short outages during one file's upload counted as one long stall](two-short-outages-ended-an-upload.md) |  |
 | [`drain --undo` and `forget` of a machine left its nodes drained](undoing-a-drain-left-nodes-drained.md) |  |
 | [`verify` failed untouched results that fit closely, or whose rows cancel](verify-failed-right-results.md) | clients-16, fits-3 |
 | [`verify` passed an infinite loss, and `--from-parts` a damaged result](verify-passed-damaged-results.md) | clients-4, restore-7 |
 | [`verify` never checked `standard_error`, and could not see the error of the job's sample](verify-trusted-the-sample-and-its-error.md) |  |
 | [`wait` and `export` that began without the ledger gave up after 30 s, whatever `--stall-timeout` said](wait-and-export-begun-without-the-ledger-gave-up.md) |  |
 | [A job that waited through an upgrade failed on a question that its release did not ask](waiting-job-asked-new-questions.md) |  |
-| ["What changed" and the warnings guessed from a mode's name what it was](what-a-mode-is-was-guessed-from-its-name.md) | analyst-1, analyst-6, analyst-10, pages-1 |
+| ["What changed" and the warnings guessed from a mode's name what it was](what-a-mode-is-was-guessed-from-its-name.md) |  |
 | [A stretch of zero bytes deep in a text file hid the rows that it had replaced](zero-bytes-hid-rows.md) | input-12 |

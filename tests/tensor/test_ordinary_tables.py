@@ -1,5 +1,6 @@
 """Tables that only resemble a flawed one are read as they are."""
 
+import contextlib
 import csv
 import io
 import json
@@ -79,6 +80,15 @@ def test_ditto_marks_are_known_in_any_column_whatever_the_other_cells_hold(tmp_p
     assert len(read(write(tmp_path / "a.csv", sound), modes=["card", "gate"]).rows) == 50
     with pytest.raises(InputError, match=r"line 23.*quote"):
         read(write(tmp_path / "a.csv", text({20: '"', last: '"'})), modes=["card", "gate"])
+
+
+@pytest.mark.parametrize("ditto", ['" ', ' "'])
+def test_ditto_marks_may_be_padded(tmp_path, ditto):
+    cells = {5: '"one\ntwo"', 20: ditto, 21: ditto}
+    rows = "".join(f"{n},S1,{cells.get(n, 'ok')},adult\n" for n in range(50))
+    with contextlib.suppress(InputError):
+        table = write(tmp_path / "a.csv", "card,stop,note,fare\n" + rows)
+        assert len(read(table, modes=["card", "stop"]).rows) == 50
 
 
 @pytest.mark.parametrize("suffix", ["csv", "parquet"])

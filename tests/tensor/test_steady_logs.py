@@ -42,13 +42,30 @@ def test_a_patchy_log_is_not_a_part_of_a_whole_one(tmp_path, others):
 
 
 @pytest.mark.parametrize(
-    "stamps", [("2025-03-10 06:00", "2025-03-11 06:00"), ("10.3.2025", "11.3.2025"), ("a", "")]
+    "stamps",
+    [
+        ("a", ""),
+        *(
+            (START.strftime(form), (START + timedelta(days=1)).strftime(form))
+            for form in (
+                *("%Y-%m-%d %H:%M", "%d.%m.%Y", "%Y%m%d", "%Y%m%dT%H%M%SZ", "%Y%m%d%H%M"),
+                *("%d-%b-%y", "%d %B %Y", "%d%b%Y", "%b %d %Y", "%s", "%s000"),
+            )
+        ),
+    ],
 )
 def test_a_logs_exports_are_not_told_apart_by_their_dates_or_an_empty_column(tmp_path, stamps):
     for number, stamp in enumerate(stamps):
         save(tmp_path / f"{number}.csv", log(1, (1 - number) * 18000) | {"export": [stamp] * 600})
     with pytest.raises(InputError, match=TWICE):
         look(tmp_path, **BY_ROUTE)
+
+
+@pytest.mark.parametrize("name", ["10.0.1.{}", "00:11:22:33:44:0{}", "00-11-22-33-44-0{}", "Mary {}"])
+def test_a_vehicles_address_is_no_date(tmp_path, name):
+    for bus in range(3):
+        save(tmp_path / f"{bus}.csv", log(name.format(bus), 420 * bus))
+    assert look(tmp_path, **BY_ROUTE) == 1800
 
 
 @pytest.mark.parametrize("a_minute", [0.2, 0.5, 1, 1.5])

@@ -6,6 +6,7 @@ are other rows. Cells that are written in different forms prove nothing, nor doe
 Only hashes are kept, since a column may have been left out because it is private.
 """
 
+import re
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 
@@ -25,7 +26,15 @@ _MIDNIGHT = "@"
 _CLOCK = "a9:9:9"
 """The form of any other time after a date."""
 _ANY_FORM = (0, 0)
-_DATE = "[0-9][-./][0-9]{1,2}[-./][0-9]|[0-9]:[0-9]"
+_MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+_DATE = re.compile(
+    r"\d[-./]\d\d?[-./]\d|\d:\d"
+    rf"|^(\d\d?[ -]?{_MONTH}|{_MONTH} \d\d?\b)[ ,-]*\d{{2,4}}($|[ :])"
+    r"|^(19|20)\d\d[01]\d[0-3]\d($|[t _]|\d{4,6}$)"
+    r"|^1[4-9]\d{8}(\d{3})?$",  # Seconds or milliseconds since 1970.
+    re.IGNORECASE,
+)
+_ADDRESS = re.compile(r"(\d+\.){3}\d+|(\w\w[:-]){5}\w\w")
 _RESPELLINGS = (
     (r"^\s+|\s+$", ""),
     (r"(\.[0-9]*[1-9])0+\b|[.,]0+\b", r"\1"),
@@ -73,7 +82,8 @@ def with_dates(columns: Mapping[str, pa.Array]) -> set[str]:
     found = set()
     for name, column in columns.items():
         with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
-            if pc.any(pc.match_substring_regex(decoded(column[:1]).cast(pa.string()), _DATE)).as_py():
+            cell = "".join(filter(None, decoded(column[:1]).cast(pa.string()).to_pylist())).strip()
+            if _DATE.search(cell) and not _ADDRESS.fullmatch(cell):
                 found.add(name.lower())
     return found
 

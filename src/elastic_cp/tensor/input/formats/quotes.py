@@ -115,7 +115,9 @@ def _count_rows(before: bytes, rest: bytes, patterns: _Patterns, mark: bytes, wi
     if len(later[-1]) < width or len(first) < width:
         return 0
     has_marks, last = len(first) > width, later[-1]
-    are_dittos = len(first) == len(last) == width > column and first[column] == last[column] == b'"'
+    are_dittos = (
+        len(first) == len(last) == width > column and first[column].strip() == last[column].strip() == b'"'
+    )
     if are_dittos and all(map(_are_alike, first, last)):
         return math.inf
     del first[column : column + 1 + len(first) - width]
