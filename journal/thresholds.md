@@ -1,0 +1,63 @@
+# Thresholds and formats that the manual leaves out
+
+No user acts on these, so [docs/](../README.md#documentation) gives only their effect. Each section links to the entry with the reasons.
+
+## The calendar
+
+[Why](bugs/the-calendar-was-reported-as-a-change.md). These fields of `result.json` let a later fit compare periods.
+
+| Field | Meaning |
+|---|---|
+| `slight_dates` | Dates that count as no day of their own. They lie outside the period and have under 5% of the total of their weekday's busiest date (before it, 20% of the next one's), or have rows in at most a third of its usual hours, or only complete a first day that began late. |
+| `weekday_counts` | How many Mondays, Tuesdays and so on the input had, where `strip` removed the dates but kept their mode |
+| `weekday_hours` | From Monday, two numbers with a bit for each hour: the hours that all its dates have, and those that a cut may have taken from its only date |
+| `weekday_bounds` | From Monday, two numbers: its whole dates, and those together with any that is cut |
+| In `warm_start` | The earlier result's `weekday_hours` and `weekday_bounds`; `weekdays`, its number of each; and `may_be_cut`, whether it may have had only a part of a day |
+
+A day is cut if it lacks three or more hours that its weekday's other dates all have: hours after 05:00, or any if it has 20 to 80% of their total. They must be worth 50 rows at its own rate.
+A weekday's only date is held against its like days and that weekday of the other period. A first date with 20 to 80% of its weekday's total is cut, if whole weeks follow.
+With a cut day no rise is listed, if the earlier period lacks a whole date of one of this period's weekdays.
+
+## Changes
+
+[Why](changes-between-weeks.md). The earlier patterns get this period's number of each weekday, and a new date gets the rows of the one whole weeks before it.
+`unexplained` comes from the labels that have a quarter more than those patterns explain. A hidden mode counts too, unless other labels of it have lost half as much, as when vehicles take turns.
+The counts of days and labels in the report are the fits' sums.
+
+## The predictive fit
+
+[Why](predictive-fit.md).
+
+| Method | Used for |
+|---|---|
+| A fit afresh, beside the search, with up to 10 parts a node | Up to 40 nonzeros for each number in the modes other than the long one, or 100 if the tensor is sparse and the loss is not `poisson`. In all, up to 2 million under `poisson`, 500,000 under other losses, and 50,000 if it is dense. A later part that the time limit cuts short is not counted. |
+| `fit` less its optimism, sampled on up to 16 blocks | Any other |
+
+Where rows are counted, or the values are whole numbers with a mean below 2, single events are held out. Otherwise whole cells are, and count as missing if the model expects most of their values.
+From a dense tensor (5% nonzero or more) it is cells, zeros included, unless the loss is `poisson` and events tell the figure.
+
+The smoothing adds a quarter of a mean nonzero to each slice, in the tensor's own mix of components, and takes 3% from the product of the margins.
+Under `bernoulli-odds` no weight counts there for more than the nonzeros, and a dense tensor only takes 3% of each chance from their share.
+
+## People's dates
+
+[Why](bugs/ids-in-reports.md). Dates that are shown follow each other over at most 15 years, strays aside. Under the name of a time, labels count as dates if most are dates or timestamps, in a usual spelling or the job's `--time-format`.
+Format 1 does not name the mode that `dates` come from, so there they go with any that is made from times or has as many labels as there are dates.
+Where the mode is shown without its dates, the report names up to 14 missing days by weekday alone.
+
+## Closures
+
+[Why](closures.md). Where counts come in lumps, a closure needs about 21 lost parties. The cell that holds its worst hour takes the score if it has lost half as much.
+If over ten labels have such runs that have come alive, only closures that are larger than all but three of those are listed.
+
+## `assign`
+
+[Why](bugs/faint-tables-predict-and-assign-wrongly.md). A dense slice whose patterns are much alike is solved to its optimum, if its entries times the rank are at most 33 million.
+
+## `verify`
+
+[Why](true-figures.md). A loss below a millionth of the null loss is compared as if it were that large. The loss may differ by 1e-6 of the deviance where that is larger, and, where `sampling` is `model`, by a tenth of its standard error, with the fit to match.
+A close fit's loss may also differ by what rounding the factors to float32 can do: 6e-8 for each mode, times the geometric mean of the loss and the null loss.
+
+For `poisson` and `bernoulli-odds` above 10 million nonzeros, `null_loss` leaves out `epsilon` where that changes it by under 1e-4 for each nonzero. That is why parts can give it there.
+Under a log link a part has the row numbers of up to about 500 cells for each block.
