@@ -61,3 +61,54 @@ A close fit's loss may also differ by what rounding the factors to float32 can d
 
 For `poisson` and `bernoulli-odds` above 10 million nonzeros, `null_loss` leaves out `epsilon` where that changes it by under 1e-4 for each nonzero. That is why parts can give it there.
 Under a log link a part has the row numbers of up to about 500 cells for each block.
+
+## Files that share rows
+
+[Why](files-that-share-rows.md).
+
+| A file is found in another by | It needs |
+|---|---|
+| 128 of its first entries, which follow each other there | 64 of them distinct and not zero |
+| 24 of its first entries, anywhere there | Times of single events, which hardly repeat |
+| The same, near each other in any order | That the other file lies above its partitions and has their columns |
+| The 24 earliest or latest of its first 2,048, near each other | Dates, and entries that hardly repeat. Slots of five minutes or more must not differ in another column. |
+
+Among the columns that are not fitted, a running number sets no rows apart, nor do a number's digits after the twelfth.
+Files that begin with the same 256 entries are refused whatever their other columns hold, unless they are small files that are read together: 16 or more CSV files in a row with one header and partition.
+
+## Delimited text
+
+[Why](bugs/rows-swallowed-by-stray-quotes.md). A quoted cell over several lines is refused if it has text after its last quote, or if its lines are rows by themselves.
+Except between two ditto marks, one or two such lines are believed in a file whose other cells hold line breaks, or in a cell whose first line has doubled quotes, such as JSON.
+A line with doubled quotes is not taken for a row. A cell of two lines with a delimiter on the first is believed unless the second has letters and digits just where the row has.
+
+A second header is a row of words, of which two and at least half name columns. A column is nearly unique if under 5% of rows repeat a label, within files and between them.
+One that numbers each file's rows is asked about beside two other modes that vary within a file. The dashes of the time format `%H-00-00` are no offset.
+
+## Setbacks
+
+[Why](true-figures.md). A best version that is saved again has its private rows refitted, unless that makes it worse. If the fit rests more than 0.5% of its gain below it, beyond the sampling error, it
+trains on from the best with a smaller step. After two such setbacks it ends as `stopped`.
+
+## Waits and turns
+
+| Where | Rule |
+|---|---|
+| A split with no majority | From the fifth minority in a row, each leader holds on for a time that doubles. A side on which every job stalls passes its turn on at once. |
+| A cut | The time aside doubles. In a tie, the end for which others were lately set aside goes. |
+| A read or write that was given up | If it then ends, the time allowed doubles. A read that never ends is tried anew after 2 minutes, then whenever the hang has lasted twice as long, and when that machine's nodes restart. |
+| The first save | Its duration is estimated at 50 MB/s a host. |
+| A job without progress | From its tenth epoch without a step, a generation of the search or a wait in the queue, it rests for 5 s after each failure. With no other job in line, it rests only after an epoch of under a second. |
+| [Shares](jobs-side-by-side.md) | A large job leaves twice what the small jobs lately used. Leading or hosting the ledger counts as two jobs. Small jobs fill other nodes before a large job's. Copies stay off nodes that only read for the job. A sum for `anomalies` borrows a share, which lapses 10 s after its client last asked. |
+| [The tree](one-tree.md) | A parent vouches for a node until it has been silent for 1.25 s. A ready exchange waits for its group for 10 ms at most, or 5% of its period. |
+| [Looking for the leader](joining.md) | Nodes other than successors ask the ledger one question at a time, at random moments up to 6 s apart, by a read that etcd does not write to its log. |
+| Spans for `trace` | A node keeps up to 1,000 of a name, for its last 4 jobs and as many more as 20,000 spans allow. |
+
+## The ledger
+
+[Why](bugs/a-wrong-bit-in-one-database-split-the-ledger.md). A member is compared with the others before it starts while they serve, and every 20 s as it runs (values every 10 minutes).
+A new member compares those that serve before it joins, and stays out if they differ and none can be shown to be sound.
+A host joins anew if etcd fails on its data three times while the others serve, unless its disk is nearly full.
+
+In a `resume`, the host with the newest log first compares its database with the others'. If it is damaged, or etcd cannot run there, the next host is taken.
+If two databases differ and neither their logs nor a third shows which is sound, it waits for another host. Logs that were removed from their disks need no `--lose-history`.
