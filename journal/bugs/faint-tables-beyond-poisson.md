@@ -39,6 +39,8 @@ Cases: fits-12 (other forms)
 
 So such giants now come whole, if that takes no more entries than their pieces would. Each trial runs at their true weight and with them scaled down, and the loss at the true weight chooses (`search/searcher.py`). On the real programs the finder's four tensors end at 0.732, 0.770, 0.695 and 0.711, for a planted 0.723, 0.759, 0.696 and 0.696. Of 14 other tensors with giants, five gained, by up to 19%, and one lost 0.2%. A trial takes over twice as long on such tensors alone.
 
+**On a grid that splits the slices, that made a bug**, found by an independent test (model-run). Each block judged the giants by its own entries. Where one saw a habit and another did not, they sent different visits, and the sample joined halves of different slices: 0.673 for 0.716. Now shared giants come whole whatever a block sees, and keep their weight if any block says so. On the real programs that tensor ends at 0.716 again, and one with giants of 300 times went from 0.707 to 0.755 in one process. It costs something where plain giants of 1,000 times are shared: of three such fits, two took as many or up to twice as many exchanges, and one ended 1.4% lower. Sending shared giants always in pieces avoided that, but left two tensors at 0.52 and 0.42, for 0.755 and 0.647. The test is `test_blocks_that_share_giants_may_differ_on_whether_they_are_plain`.
+
 **From 1e8 times the others' counts**, a fit said "converged" up to 35% short, and at 1e11 times at 0.22 of 0.59. The guess was float32's rounding. In fact the search finds every pattern, and training loses them: EM bends them to mend the giant's error, and the giant's counts then hold them there. Without momentum 1e8 times was mended, but not 1e9. EM's pace is then truly nil, so the fit cannot go on. It now ends as `stopped` where a block has such giants and the null model leaves under 2e-7 for each count (`solvers/drowning.py`), even if the fit happens to be good. The first version took empty slices for dwarfed ones, and so refused tiny exact fits; the tests of input caught that. At 1e7 times, eight seeds converge within 1% of their best. `negative-binomial` is right up to 1e11 times, and `beta` was still far short when it was cut off after 150 exchanges.
 
 **Tests.** tests/model/test_faint_tables.py and tests/model/test_extreme_weights.py. The suite has the kinds `table, fainter` and `giant of 1,000 times`.

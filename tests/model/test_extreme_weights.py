@@ -87,6 +87,19 @@ def test_giants_with_a_slight_pattern_of_their_own_hide_no_other(times, own, gri
     assert job.fit() > 0.97 * fit_of(job, data, means)
 
 
+@pytest.mark.parametrize("grid", [(1, 2, 1), (2, 2, 1)])
+def test_blocks_that_share_giants_may_differ_on_whether_they_are_plain(grid):
+    """One of three busy riders has a habit at one station, which only one block sees."""
+    random = np.random.default_rng(1)
+    factors = [random.gamma(0.15, 1, (size, 6)) for size in (2000, 40, 24)]
+    means = full([rows / rows.sum(axis=0) for rows in factors]) * (1e5 / 6)
+    means[:3] = np.outer(random.dirichlet([5] * 40), random.dirichlet([5] * 24)) * 5e5
+    means[0, 7, 8] += 9000
+    data = random.poisson(means).astype(float)
+    job = Job(partitioned(data, grid), Settings(rank=8), entry_s=1e-5, searchers=2).run(100)
+    assert job.verdict is Verdict.CONVERGED and job.fit() > fit_of(job, data, means)
+
+
 def eight_modes(cells):
     cells = np.column_stack([np.unique(each, return_inverse=True)[1] for each in cells.T])
     tensor = Partitioned(cells, np.ones(len(cells)), cells.max(axis=0) + 1, (3, *[1] * 7))

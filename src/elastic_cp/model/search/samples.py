@@ -154,9 +154,9 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     # Only a loss that scales with its values lets a slice count for others.
     rates = np.clip(budgets / pieces, cut.part, np.where(heavy, VISITS, cut.part if loss.log_link else 1))
     giants, lighter, is_cut = giants_in(problem, block, all_margins, heavy), np.ones(len(rates)), heavy
-    if giants and not giants.are_plain:
-        lighter[heavy] = giants.weights
-        # Whole, it takes no more entries than in pieces. Blocks that share it must agree on its length.
+    # Blocks that share a giant may differ on whether it is plain, but must agree on its visits and length.
+    if giants and not (giants.are_plain and problem.has_private_slices):
+        # Whole, it takes no more entries than in pieces.
         longest = np.maximum(lengths, 1) if problem.has_private_slices else _cells_in_a_slice(problem)
         visits = np.minimum(budgets // longest, WHOLE_VISITS)
         is_cut = heavy & (visits < 1)
@@ -175,6 +175,8 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
 
     if giants and giants.are_plain:
         weights[heavy] *= giants.weights
+    elif giants:
+        lighter[heavy] = giants.weights
     taken, scales, parted = lengths[slices], weights[slices], is_cut[slices]
     gaps = (margins / pieces)[slices[parted]]
     events, taken[parted] = _events(block, slices[parted], gaps, phases[parted])
@@ -247,7 +249,9 @@ def assemble(
     begins = np.flatnonzero(np.diff(visits[order], prepend=-1))
     indices, values = indices.astype(kind, copy=False).take(entries, axis=0), values.take(entries)
     sample = _block(blocks[0], problem.shape, np.add.reduceat(lengths, begins), indices, values)
-    return Sample(sample, scales[order[begins]], lighter=None if lighter is None else lighter[order[begins]])
+    # A giant keeps its weight if any part of it has a pattern of its own.
+    lighter = None if lighter is None else np.minimum.reduceat(lighter[order], begins)
+    return Sample(sample, np.maximum.reduceat(scales[order], begins), lighter=lighter)
 
 
 def wanted_entries(shared_rows: int, rank: int, per_parameter: int, least: int, most: int) -> int:
