@@ -123,6 +123,16 @@ def test_divergence_is_caught_and_never_saved(bad):
     assert decision.verdict is Verdict.DIVERGED and not decision.may_save
 
 
+@pytest.mark.parametrize(
+    ("explained", "precise", "diverged"), [(-0.5, False, False), (-0.5, True, True), (-3, False, True)]
+)
+def test_hubers_loss_may_only_double_while_its_steps_may_follow_another(explained, precise, diverged):
+    controller = controller_for(shape=(1000, 1000), loss="huber")
+    run(controller, lambda step: report(1 + 0.1 * step, precise=False) if step else Report(), steps=3)
+    decision = controller.step(dict.fromkeys(range(BLOCKS), report(explained, precise=precise)), 4.0)
+    assert (decision.verdict is Verdict.DIVERGED) == diverged
+
+
 def test_averaging_starts_at_a_precise_step_unless_its_period_is_given():
     assert controller_for(method="average").plan.step == 1 / 16
     assert controller_for(method="average", period=2).plan.step == 1

@@ -84,3 +84,11 @@ def test_huber_on_scattered_counts_in_a_large_unit_does_not_freeze_below_a_model
     cells, values = events((300, 40, 60), [1000] * 20, spread=0.3)
     tensor = Partitioned(cells, 1e9 * values, (300, 40, 60), (2, 1, 1))
     assert Job(tensor, Settings(rank=4, loss="huber"), entry_s=1e-5, searchers=2).run(300).fit() > 0.001
+
+
+def test_a_threshold_that_is_raised_late_is_not_taken_for_divergence():
+    """Amounts of about 64 thresholds. As the rows change, more slices are found to be above that."""
+    cells, values = events((300, 40, 60), [1000] * 20, spread=0.3)
+    values *= np.random.default_rng(0).lognormal(4.3, 0.8, len(values))
+    tensor = Partitioned(cells, values, (300, 40, 60), (2, 1, 1))
+    assert not Job(tensor, Settings(rank=4, loss="huber"), entry_s=1e-5, searchers=1).run(100).setbacks

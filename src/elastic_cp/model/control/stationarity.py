@@ -31,6 +31,8 @@ LEAST_NOISY_WINDOW = 3
 STALE = 0.25
 """Rounds, as a mean over the nonzeros. Blocks that are further behind would pin the center where it is."""
 DIVERGENCE = 0.5
+WORSE_THAN_NULL = {False: 0.01, True: 1.0}
+"""Of the deviance. A fit that is so much worse may have diverged: by whether its loss may be softened."""
 REMEMBERED_PACES = 8
 
 
@@ -137,10 +139,11 @@ class Stationarity:
         rounds = [(each - flat[-1]).astype(np.float32).tobytes() for each in flat[:-1]]
         return Trend(float(self._travelled), self._group_paces[-REMEMBERED_PACES:], rounds)
 
-    def diverged(self) -> bool:
+    def diverged(self, softened: bool) -> bool:
+        """Steps on a `softened` loss may well raise the user's. Shorter ones would only come back later."""
         loss = self.rounds[-1].loss
         lost = loss - self._least_loss > DIVERGENCE * self.explained
-        return lost and loss > max(self._first_loss, self.null) + 0.01 * self._deviance
+        return lost and loss > max(self._first_loss, self.null) + WORSE_THAN_NULL[softened] * self._deviance
 
     def _leading_to(self, first: Round) -> list[Round]:
         """The last epoch's rounds, as if its latest were this one's first."""
