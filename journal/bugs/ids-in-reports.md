@@ -49,3 +49,14 @@ Counting in the load whether each card has one label would not settle it. It hol
 A table of stations' counts and one of people's can be the same file, byte for byte, so any rule that shows the first shows the second. Only hiding every mode by default would be safe, and would leave no report.
 Likewise `06011975`, in a job without a format, is as good a number as any.
 `test_cards_that_are_numbered_and_named_as_stations_are` and `test_peoples_dates_that_fill_a_calendar_under_a_plain_name_are_kept_back` are expected to fail.
+
+## Reading dates by the job's format made two faults
+
+Independent review (model-run) found both.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Under `--time-format unix`, hire dates such as 19840312 were shown if one was 0. | As seconds they are five days of 1970, and no other reading was tried. | A format of numbers fits any number, so either reading hides them. |
+| Weeks such as `w/c 31 Mar 2025` were hidden. | Words before a date made it unreadable, and such dates are hidden. | It is read, and judged as any other. So are `7th January 1975` and `07Jan75`, which were shown. `W02 Jan 2024` is no date. |
+
+Dates with months' names in another language stay hidden. **Tests:** `peoples_dates_as_numbers...` and `dates_among_words...` in tests/client/test_what_labels_give_away.py.

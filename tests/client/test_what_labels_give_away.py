@@ -161,6 +161,30 @@ def test_dates_are_read_with_any_marks_and_by_the_jobs_format(tmp_path, time_for
     assert bool(with_format(tmp_path, {"hire_date": labels}, time_format).hidden_modes()) == are_peoples
 
 
+@pytest.mark.parametrize("time_format", ["unix", "unix-ms", "excel"])
+def test_peoples_dates_as_numbers_are_kept_back_beside_times_that_are_counted(tmp_path, time_format):
+    labels = [0, *(int(f"{day:%Y%m%d}") for day in SCATTERED)]
+    assert "hire_date" in with_format(tmp_path, {"hire_date": labels}, time_format).hidden_modes()
+
+
+@pytest.mark.parametrize(
+    "written",
+    [
+        "w/c {0.day} {0:%b %Y}".format,
+        "Week commencing {0.day} {0:%B %Y}".format,
+        "{0:%A} {0.day} {0:%B %Y}".format,
+        "{0.day}th {0:%B %Y}".format,
+        "{0:%B} {0.day}th, {0.year}".format,
+        "{0:%d%b%y}".format,
+        lambda day: f"{day - datetime.timedelta(6):%d %b} - {day:%d %b %Y}",
+    ],
+)
+@pytest.mark.parametrize("are_peoples", [True, False])
+def test_dates_among_words_are_judged_as_plain_ones(tmp_path, written, are_peoples):
+    labels = list(map(written, SCATTERED if are_peoples else dates(range(0, 364, 7))))
+    assert bool(with_format(tmp_path, {"week": labels}, None).hidden_modes()) == are_peoples
+
+
 def test_dates_that_cannot_be_read_are_kept_back(tmp_path):
     labels = [f"{day} de {month} de 1984" for day, month in ((3, "enero"), (9, "mayo"), (30, "julio"))]
     assert "hire_date" in result_with(tmp_path, {"hire_date": labels} | STOPS).hidden_modes()
@@ -175,6 +199,8 @@ def test_times_that_are_no_dates_are_shown_under_any_format(tmp_path, time_forma
         "quarter": ["1st quarter 2024", "2nd quarter 2024", "3rd quarter 2024"],
         "season": ["1. Quartal 2024", "2. Quartal 2024", "3. Quartal 2024"],
         "fiscal_week": [f"{day} to {day + datetime.timedelta(6)}" for day in dates(range(0, 70, 7))],
+        "trip_week": [f"W{n + 1:02d} {day:%b %Y}" for n, day in enumerate(dates(range(0, 364, 7)))],
+        "trip_month": ["Q1 Feb 2024", "Q1 Mar 2024", "Q2 Apr 2024"],
         "band_time": [f"{hour:02d}:10-{hour + 1:02d}:10" for hour in range(24)],
         "tap_time": [f"{hour:02d}:{hour:02d}:05" for hour in range(24)],
         "minute": list(range(0, 10080, 15)),

@@ -36,11 +36,13 @@ MOST_READ = 10_000
 _MAY_BE_A_DAY = r"^(19|20)\d{6}$|\d[-/. ]\w+[-/., ]+\d\d|[A-Za-z]{3} \d\d?,? \d{4}"
 _CLOCK = r"(?:\D+\d\d?){0,3}\D*$"
 _RESPELLINGS = {
-    r"^(\d\d?)\W*([A-Za-z]{3,})\W*(\d{4})" + _CLOCK: r"\1 \2 \3",
+    r"(\d)(?i:st|nd|rd|th)\b": r"\1",
+    r"^(?:.*[^\pL\d])?(\d\d?)\W*([A-Za-z]{3,})\W*(\d{4})" + _CLOCK: r"\1 \2 \3",
+    r"^(\d\d?)([A-Za-z]{3})(\d\d)$": r"\1-\2-\3",
     r"^\D*(\d{4})\D+(\d\d?)\D+(\d\d?)" + _CLOCK: r"\1/\2/\3",
     r"^\D*(\d\d?)\D+(\d\d?)\D+(\d{4})" + _CLOCK: r"\1/\2/\3",
 }
-_WITH_A_MONTHS_NAME = r"(?:^|\D)\d\d?[-/., ]+(?P<month>\D*\pL{3})\D*(?:19|20)\d\d(?:$|\D)"
+_WITH_A_MONTHS_NAME = r"(?:^|[^\pL\d])\d\d?[-/., ]+(?P<month>\D*\pL{3})\D*(?:19|20)\d\d(?:$|\D)"
 """In any language. Dates that cannot be read are not known to be a calendar's."""
 _LEAST_UNIX_DAY, _LEAST_EXCEL_DAY = 31, 10_080
 """Smaller numbers may count the hours or minutes of a period."""
@@ -74,19 +76,21 @@ def spell_peoples_dates(mode: str, labels: pa.Array, time_format: str | None) ->
     if pa.types.is_timestamp(labels.type):
         labels = labels.cast(pa.timestamp(labels.type.unit))
     texts = labels.cast(pa.large_string())
-    if time_format in NUMBER_FORMATS:
-        own = _counted(texts, time_format)
+    if time_format in NUMBER_FORMATS:  # It fits any number, even 19840312, so either reading may tell.
+        ways = [_counted(texts, time_format), _spelled(texts)]
     else:
-        own = _formatted(texts, time_format) if time_format else None
-    if found := own or _spelled(texts):
-        readings, has_hours = found
-        return all(may_be_peoples(mode, days, has_hours=has_hours) for days in readings)
+        ways = [(_formatted(texts, time_format) if time_format else None) or _spelled(texts)]
+    if found := list(filter(None, ways)):
+        return any(
+            all(may_be_peoples(mode, days, has_hours=has_hours) for days in readings)
+            for readings, has_hours in found
+        )
     months = pc.extract_regex(texts, _WITH_A_MONTHS_NAME).drop_null().field("month")
     return 2 * len(months) > len(texts) and len(pc.unique(months)) > 1  # Unlike `1. Quartal 2024`.
 
 
 def _spelled(texts: pa.Array) -> _Readings | None:
-    """In a spelling that the reader knows, or with other marks between the day, the month and the year."""
+    """In a spelling that the reader knows, or with other marks and words around its parts."""
     stamps = pc.extract_regex(texts, STAMP.pattern).drop_null()
     plain = days = pc.unique(stamps.field("day"))[:MOST_READ]
     for pattern, replacement in _RESPELLINGS.items():
