@@ -152,11 +152,20 @@ def test_a_new_patterns_taps_are_not_credited_to_an_earlier_one(cluster):
     rows = later(taps())
     nights = rows["time"].min().normalize() + pd.to_timedelta(np.arange(6000) % 7 * 24 + 2, "h")
     new = rows[:6000].assign(card=1000 + np.arange(6000) % 100, station="Stop 00", time=nights)
-    result = warm(cluster, taps(), pd.concat([rows, new]))
-    written = json.loads((result.path / "result.json").read_text())
-    told = [each for each in written["changes"] if each["after"] is not None]
-    assert len(told) < len(written["changes"]) and written["unexplained"] == pytest.approx(6000, rel=0.05)
+    earlier = fit(taps(), 3, modes=BY_HOUR, cluster=cluster)
+
+    def written(*parts):
+        result = fit(pd.concat(parts), warm_start=earlier, cluster=cluster)
+        return json.loads((result.path / "result.json").read_text())
+
+    found = written(rows, new)
+    told = [each for each in found["changes"] if each["after"] is not None]
+    assert len(told) < len(found["changes"]) and found["unexplained"] == pytest.approx(6000, rel=0.05)
     assert all(each["after"] == pytest.approx(each["before"], rel=0.05) for each in told)
+    # Withholding everything would not do: without the new pattern, or beside a small one, all are given.
+    for parts, times in (([rows], 1), ([rows, rows, new[:700]], 2)):
+        counts = [each["after"] for each in written(*parts)["changes"]]
+        assert counts == pytest.approx(list(times * earlier.weights), rel=0.05)
 
 
 def test_another_calendar_moves_no_taps_between_the_earlier_patterns(cluster, tmp_path):

@@ -71,15 +71,27 @@ def test_an_earlier_counts_noise_is_scaled_with_it(tmp_path, share, is_listed):
     assert ("Zoo has" in opening) == is_listed
 
 
-def test_a_new_pattern_is_noticed_in_a_mode_that_is_hidden(tmp_path):
+@pytest.mark.parametrize(("place", "hide"), [("vehicle", []), ("station", ["station"])])
+def test_a_new_pattern_is_noticed_in_a_mode_that_is_hidden(tmp_path, place, hide):
     stations = STATIONS * BEFORE + [[0, 0], [0, 0], [6000, 0]]
-    text = text_of(warm(tmp_path, [26_000, 20_000], stations / stations.sum(axis=0), place="vehicle"))
+    text = text_of(warm(tmp_path, [26_000, 20_000], stations / stations.sum(axis=0), place=place), hide=hide)
     assert "The change of c0 cannot be told" in text and "Zoo" not in text
 
 
-def test_hidden_labels_that_take_turns_are_no_new_pattern(tmp_path):
-    text = text_of(warm(tmp_path, [26_000, 20_000], STATIONS[::-1], place="vehicle"))
+@pytest.mark.parametrize("hide", [[], ["vehicle"]])
+def test_hidden_labels_that_take_turns_are_no_new_pattern(tmp_path, hide):
+    text = text_of(warm(tmp_path, [26_000, 20_000], STATIONS[::-1], place="vehicle"), hide=hide)
     assert "has 6,000 more counts (+30%)" in text and "fit none" not in text
+
+
+def test_hiding_stations_gives_no_figure_that_showing_them_withholds(tmp_path):
+    """Stations do not take turns, and the page has the figures of `changes`, whatever it shows."""
+    result = warm(tmp_path, [26_000, 20_000], STATIONS[::-1])
+    shown, hidden = text_of(result), text_of(result, hide=["station"])
+    for text in (shown, hidden):
+        assert "The change of c0" in text and "fit none" in text
+        assert "in its earlier pattern, has" not in text and "as it was has" not in text
+    assert "Zoo" in shown and "Zoo" not in hidden and result.summary.changes[0].after is None
 
 
 def test_nor_is_a_fall_shown_that_a_new_pattern_may_have_made(tmp_path):
@@ -113,3 +125,15 @@ def test_a_stored_result_with_a_damaged_factor_opens_and_has_no_figures(tmp_path
     warm(tmp_path, [26_000, 20_000])
     (tmp_path / "previous" / "station.parquet").write_bytes(b"")
     assert [change.after for change in Result(tmp_path).summary.changes] == [None, None]
+
+
+def test_a_result_without_its_mode_of_days_gives_the_earlier_counts_as_they_were(tmp_path):
+    weekdays = [2, 2, 2, 1, 1, 1, 1]
+    times = TIMES * np.repeat(weekdays, 24)[:, None]
+    result = warm(tmp_path / "whole", [14_000, 28_571], times=times, weekdays=weekdays)
+    assert "than the calendar gives: 14,000 against 28,571" in what_changed(result)
+    kept = result.strip(tmp_path / "kept", omit=["card"])
+    assert kept.summary.changes == result.summary.changes
+    stripped = result.strip(tmp_path / "stripped", omit=["card", "hour-of-week"])
+    assert [change.expected for change in stripped.summary.changes] == [20_000, 20_000]
+    assert "from 20,000 to 14,000" in what_changed(stripped)

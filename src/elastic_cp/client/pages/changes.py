@@ -120,7 +120,7 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
     summary, of_days = result.summary, mode_of_days(result)
     nouns = {mode: plural(result, mode) for mode in result.modes}
     now, before = result.weights, np.array(origin.weights)
-    growth = days.growth if days.is_scaled and days.growth is not None else np.ones(result.rank)
+    growth = days.scales(result.rank)
     turnover = [
         each for mode in compared for each in _turnover(mode, nouns[mode.mode], np.abs(now), np.abs(before))
     ]

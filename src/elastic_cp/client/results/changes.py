@@ -65,6 +65,23 @@ def with_told_changes(result: ResultFolder, *, is_rescaled: bool = False) -> Sum
     return replace(summary, changes=changes, unexplained=found.unexplained)
 
 
+def with_own_calendar(result: ResultFolder) -> Summary:
+    """For one that was judged with more modes than it has now: `expected` allows for what these tell."""
+    summary = result.summary
+    if summary.unexplained is None:
+        return summary
+    view = _without_long_factor(result)
+    growth = periods(view, summary.without_dates_of(_hidden(view))).scales(result.rank)
+    changes = [
+        replace(each, expected=each.before * float(growth[each.component])) for each in summary.changes
+    ]
+    return replace(summary, changes=changes)
+
+
+def _hidden(result: ResultFolder) -> list[str]:
+    return [mode for mode in result.modes if why_hidden(result, mode)]
+
+
 def _without_long_factor(result: ResultFolder) -> ResultFolder:
     """If it is too long to be a time, it tells nothing here, and an export may not have it at hand."""
     view, long = copy.copy(result), result.summary.slice_mode
@@ -74,7 +91,7 @@ def _without_long_factor(result: ResultFolder) -> ResultFolder:
 
 
 def _verdict(result: ResultFolder, is_rescaled: bool) -> _Verdict:
-    hidden = [mode for mode in result.modes if why_hidden(result, mode)]
+    hidden = _hidden(result)
     shown = result.summary.without_dates_of(hidden)
     compared = {mode: own for mode in result.exported_modes if (own := compare(result, mode))}
     days = periods(result, shown)
@@ -99,7 +116,7 @@ def _under(
     """Hidden modes tell too, since a sum names nobody. They may be people or vehicles, which take turns."""
     counted = [(each.before, each.after, each.standard_error) for each in result.summary.changes]
     before, after, errors = np.array(counted, np.float64).T
-    growth = days.growth if days.is_scaled and days.growth is not None else np.ones(result.rank)
+    growth = days.scales(result.rank)
     of_days, expected = mode_of_days(result), before * growth
     new = max(
         misfit.unexplained(

@@ -39,6 +39,10 @@ class Periods:
     def is_scaled(self) -> bool:
         return bool(self.unequal) and self.growth is not None
 
+    def scales(self, rank: int) -> Array:
+        """What each earlier component's count is multiplied by."""
+        return self.growth if self.unequal and self.growth is not None else np.ones(rank)
+
 
 def periods(result: ResultFolder, shown: Summary) -> Periods:
     """`shown` lacks the dates that are kept back. They still count if they are those of the mode of days."""

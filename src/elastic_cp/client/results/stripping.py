@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from elastic_cp.client.results.changes import with_own_calendar
 from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.privacy import why_hidden
 from elastic_cp.client.results.spread import spread_of
@@ -37,4 +38,5 @@ def strip(result: ResultFolder, out: str | os.PathLike[str], omit: list[str], ov
         result.summary.check_unchanged(result.path)
         omitted = [mode for mode in result.modes if mode not in kept]
         replace(result.summary, spread=spread).without(omitted).write(staging / "result")
+        with_own_calendar(ResultFolder(staging / "result")).write(staging / "result")
         return Summary.read(staging / "result")
