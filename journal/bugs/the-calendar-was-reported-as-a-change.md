@@ -84,9 +84,36 @@ Calling every thin first or last day partial was dropped. A weekly export with l
 
 **Tests.** `another_calendar_moves_no_taps...` and `the_starts_of_months...` in tests/cli/test_what_changed.py; `a_thin_day_before_the_week...`, `a_fair_part_of_a_day...` and `months_of_service_days_have...` in tests/cli/test_uneven_days.py.
 
-**Cost.** A period that really begins with a storm loses that day from its count. One of 8, 15 or 29 days that begins with a quiet day gets no comparison of days: 5 to 11% of those in 2014. Nor do months of service days with busy nights; counting each hour's dates would keep that, and was not built. A warm export's long mode passes through the client if it has up to 100,000 labels, since it may tell the days.
+**Cost.** A period of 8, 15 or 29 days that begins with a quiet day gets no comparison of days: 5 to 11% of those in 2014. Nor do months of service days with busy nights; counting each hour's dates would keep that, and was not built. A warm export's long mode passes through the client if it has up to 100,000 labels, since it may tell the days.
 
-**Limits.** A week that is cut in the afternoon, with a few late rows before its start, is taken for cut: its first weekday is not judged, and that is said.
-More late rows than that, at all hours, are the same rows as a holiday's, and count as a day.
+## Holidays were taken for late rows
+
+Independent review of that fix (model-run) found these.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A real fortnight from Thanksgiving gave a Thursday +25% for a true -38%, and no anomaly. b34adea was right. | Any first date under 20% was late rows. | No amount tells the two apart, so the calendar does (`calendar._start`). Thin first dates are days if `--since` names them, or the period is whole weeks or months with them. They are late only if it is so without them. Otherwise days are not compared. |
+| Late rows of 30% and 25% on two dates gave Subscribers -21%, and two anomalies. | Only one date, before whole weeks, could be in doubt. | Up to six can, before any period. |
+| Stripped of its hours, a report had "from 48,864" for a true 29,580. | `expected` still allowed for a calendar that the page no longer knew. | `strip` takes it from the modes that it keeps, as `export` does. |
+
+Periods from each day of 2014's bike trips, as right / not compared / counted wrongly:
+
+| Days | Late rows | Before | After |
+|---|---|---|---|
+| 14 | none | 343 / 1 / 3 | 346 / 1 / 0 |
+| 10 | none | 347 / 1 / 3 | 331 / 20 / 0 |
+| 30 | none | 329 / 0 / 2 | 316 / 15 / 0 |
+| 15 | none | 318 / 25 / 3 | 318 / 25 / 3 |
+| 7 | 10% | 339 / 14 / 1 | 331 / 22 / 1 |
+| 10 | 10% | 332 / 1 / 18 | 12 / 336 / 3 |
+| 7 | 30% and 25% | 10 / 62 / 282 | 8 / 338 / 8 |
+| 30 | 30% | 20 / 6 / 305 | 4 / 310 / 17 |
+
+**Tests.** `holidays_that_begin...` and `other_thin_starts...` in tests/tensor/test_cut_days.py; `begins_with_a_holiday...` and `a_holiday_that_since_names...` in tests/cli/test_uneven_days.py; `without_its_mode_of_days...` in tests/client/test_doubtful_changes.py.
+
+**Cost.** A period that is neither whole weeks nor months gets no comparison of days if it begins with under half a day: about 5% of those in 2014, and nearly all that have late rows.
+
+**Limits.** A holiday under 20% that is followed by whole weeks has the same rows as late ones, and is no day unless `--since` names it or it begins a month. Late rows that complete whole weeks count as days.
+A week that is cut in the afternoon, with a few late rows before its start, is taken for cut: its first weekday is not judged, and that is said. `a_week_that_is_cut_in_utc...` is expected to fail.
 By reading, the report takes a day with a hole in the middle of a period for a whole one,
 and `anomalies` counts the last night of a format 1 fortnight as a day where that result's input cannot be read. A test that was written to show false anomalies from that found none, and is kept.

@@ -192,11 +192,24 @@ def test_a_thin_day_before_the_week_is_no_day_of_it(cluster, shares):
     assert not anomalies(earlier, rows, ["station", "weekday"])
 
 
-def test_a_fair_part_of_a_day_before_the_week_is_not_counted_as_a_whole_one(cluster):
-    earlier, rows, opening = after_late_rows(cluster, 0.4)
+@pytest.mark.parametrize("shares", [[0.4], [0.3, 0.25]])
+def test_a_fair_part_of_a_day_before_the_week_is_not_counted_as_a_whole_one(cluster, shares):
+    earlier, rows, opening = after_late_rows(cluster, *shares)
     assert NOT_COMPARED in opening and "fewer" not in opening
     with pytest.warns(DaysLeftOut, match="Tuesday 2025-03-11 but what may be late"):
         assert not anomalies(earlier, rows, ["station", "weekday"])
+
+
+@pytest.mark.filterwarnings("error::elastic_cp.DaysLeftOut")
+@pytest.mark.parametrize(("first", "days"), [("2025-04-03", 14), ("2025-05-01", 31)])
+def test_a_period_that_begins_with_a_holiday_keeps_it(cluster, first, days):
+    rows = pd.concat([taps(first, 1, scale=0.1), taps(pd.Timestamp(first) + 24 * HOUR, days - 1, seed=1)])
+    earlier = fit(taps(days=14), 3, modes=BY_HOUR, cluster=cluster)
+    assert re.search(
+        r"Thursday has [\d,]+ fewer", what_changed(fit(rows, warm_start=earlier, cluster=cluster))
+    )
+    found = anomalies(earlier, rows, ["station", "weekday"])
+    assert [each.labels for each in found] == [{"station": None, "weekday": 3}] * (days == 14)
 
 
 def test_months_of_service_days_have_the_nights_of_other_weekdays_than_their_days(cluster):
@@ -211,3 +224,22 @@ def test_months_of_service_days_have_the_nights_of_other_weekdays_than_their_day
     opening = what_changed(warm(cluster, month("2025-05-01", 31), month("2025-06-01", 30)))
     assert NOT_COMPARED in opening and "fit none" not in opening
     assert not re.search("(more|fewer) taps", opening.split("Counts were not compared")[1])
+
+
+@pytest.mark.filterwarnings("error::elastic_cp.DaysLeftOut")
+def test_a_holiday_that_since_names_is_no_late_rows(cluster):
+    rows = pd.concat([taps("2025-04-03", 1, scale=0.1), taps("2025-04-04", seed=1)])
+    earlier = fit(taps(), 3, modes=BY_HOUR, cluster=cluster)
+    result = fit(rows, warm_start=earlier, cluster=cluster, since="2025-04-03")
+    assert "2 Thursdays after 1" in what_changed(result)
+    found = anomalies(earlier, rows, ["station", "weekday"], since="2025-04-03")
+    assert [each.labels for each in found] == [{"station": None, "weekday": 3}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late rows fill the hours before the cut")
+def test_a_week_that_is_cut_in_utc_keeps_its_days_beside_late_rows(cluster):
+    """From Sunday at 16:00 to the next, with three rows from earlier on its first date."""
+    first = MONDAY + WEEK - 8 * HOUR
+    late = taps()[:3].assign(time=[first - hours * HOUR for hours in (2, 5, 7)])
+    rows = pd.concat([late, period(first, 168, 1)])
+    assert NOT_COMPARED not in what_changed(warm(cluster, period(first - WEEK, 168), rows))

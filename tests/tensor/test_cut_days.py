@@ -1,8 +1,11 @@
 """Which dates are days of the period, from their hours and their rows."""
 
+from datetime import date
+from itertools import zip_longest
+
 import pytest
 
-from elastic_cp.tensor.calendar import Day, cut_weekdays, partial_days, slight_days, weekday_hours
+from elastic_cp.tensor.calendar import EPOCH, Day, cut_weekdays, partial_days, slight_days, weekday_hours
 
 MONDAY = 4
 ALL_DAY, UNTIL_21 = (1 << 24) - 1, (1 << 21) - 1
@@ -31,3 +34,47 @@ def test_a_holiday_within_the_period_is_a_day_and_as_few_rows_after_it_are_none(
 def test_an_earlier_result_without_hours_leaves_the_like_days_to_tell():
     assert cut_weekdays(weekday_hours(period(5, d4=taps((1 << 12) - 1, 400))), ()) == [4]
     assert not cut_weekdays(weekday_hours(period(5)), ())
+
+
+def from_date(first, days, *shares, weekdays=7):
+    """Its first dates have these shares of a day."""
+    start = (date.fromisoformat(first) - EPOCH).days
+    served = [day for day in range(start, start + days) if (day - MONDAY) % 7 < weekdays]
+    return tuple(
+        (day, taps(ALL_DAY, round(1000 * share))) for day, share in zip_longest(served, shares, fillvalue=1)
+    )
+
+
+@pytest.mark.parametrize("shares", [[0.1], [0.15, 0.3, 0.7]])
+@pytest.mark.parametrize(
+    ("first", "days", "weekdays"),
+    [
+        ("2014-11-27", 14, 7),
+        ("2014-11-27", 28, 7),
+        ("2015-01-01", 31, 7),
+        ("2015-01-01", 90, 7),
+        ("2014-05-26", 12, 5),
+        ("2015-01-01", 31, 5),
+    ],
+)
+def test_holidays_that_begin_whole_weeks_or_months_are_days(first, days, weekdays, shares):
+    own = from_date(first, days, *shares, weekdays=weekdays)
+    assert not slight_days(own) and not partial_days(own)
+
+
+@pytest.mark.parametrize(
+    ("first", "days", "shares", "late", "doubtful"),
+    [
+        ("2014-09-30", 32, [0.1], [0], []),
+        ("2014-09-30", 32, [0.3], [], [0]),
+        ("2014-09-15", 9, [0.25, 0.3], [], [0, 1]),
+        ("2014-09-15", 9, [0.1, 0.3], [0], [1]),
+        ("2014-11-26", 15, [0.07, 0.1], [0], []),
+        ("2014-11-27", 10, [0.1], [], [0]),
+        ("2015-01-01", 15, [0.1], [], [0]),
+    ],
+)
+def test_other_thin_starts_are_late_rows_or_in_doubt(first, days, shares, late, doubtful):
+    own = from_date(first, days, *shares)
+    assert [day - own[0][0] for day in slight_days(own)] == late
+    assert [day - own[0][0] for day in partial_days(own)] == doubtful

@@ -12,6 +12,7 @@ import itertools
 import operator
 import re
 import statistics
+from collections import Counter
 from collections.abc import Iterable
 from datetime import date
 from typing import Literal, NamedTuple
@@ -32,7 +33,7 @@ _DAYTIME = sum(1 << hour for hour in range(5, HOURS_A_DAY))
 _MORNING, _ALL_DAY = (1 << 12) - 1, (1 << HOURS_A_DAY) - 1
 _LEAST_HOURS_CUT, _LEAST_ROWS_CUT = 3, 50
 """The rows are those that the hours would have had, at the day's own rate."""
-_STRAY, _PART = 0.05, (0.2, 0.8)
+_STRAY, _HALF, _PART = 0.05, 0.5, (0.2, 0.8)
 """Of the amounts of a weekday's other dates."""
 _DATE = re.compile(r"(\d{4}-\d\d-\d\d|(19|20)\d{6})([ T]00:00:00(\.0+)?)?")
 _WEEKDAYS = {name[:end].lower(): number for number, name in enumerate(DAY_NAMES) for end in (3, None)}
@@ -49,6 +50,8 @@ class Day(NamedTuple):
     rows: int
     amount: float
     """The sum of the sizes of their values, so that a table of counts weighs what its single events would."""
+    is_asked_for: bool = False
+    """`--since` names it, so its rows are not late."""
 
 
 class Rescaling(NamedTuple):
@@ -107,6 +110,11 @@ def joined_hours(days: Iterable[tuple[int, Day]]) -> DayHours:
     return tuple(sorted(joined.items()))
 
 
+def asked_from(days: DayHours, since: date | None) -> DayHours:
+    first = since and (since - EPOCH).days
+    return tuple((day, own._replace(is_asked_for=day == first)) for day, own in days)
+
+
 def slight_days(days: DayHours) -> tuple[int, ...]:
     """Those that are no day of their own.
 
@@ -115,13 +123,7 @@ def slight_days(days: DayHours) -> tuple[int, ...]:
     """
     if not days:
         return ()
-    kept, lengths = _without_strays(days), dict[int, list[int]]()
-    for day, (hours, *_) in kept:
-        lengths.setdefault(_weekday(day), []).extend([hours.bit_count()] * hours.bit_count())
-    usual = {weekday: statistics.median_high(own or [0]) for weekday, own in lengths.items()}
-    whole = {day for day, own in kept if 3 * own.hours.bit_count() > usual[_weekday(day)]}
-    if _ends_complete(kept) and kept[0][0] in whole:
-        whole.discard(kept[-1][0])
+    whole = set(_counted(_without_strays(days)))
     return tuple(day for day, _ in days if day not in whole)
 
 
@@ -145,12 +147,11 @@ def partial_days(days: DayHours) -> tuple[int, ...]:
 
 
 def thin_start(days: DayHours) -> list[int]:
-    """The first day, if it has only a fair part and whole weeks follow: very many late rows, or a holiday."""
-    if not (ends := _ends(days)) or ends[0][0] in (slight := slight_days(days)):
+    """The first days, where they may be late rows as well as holidays."""
+    if not _ends(days):
         return []
-    (first, own, _), last = ends[0], max(day for day, _ in days if day not in slight)
-    usual = min((each.amount for each in _others(days, first)[0]), default=0)
-    return [first] if own.amount < _PART[1] * usual and (last - first) % DAYS_A_WEEK == 0 else []
+    kept, certain = _without_strays(days), _start(_without_outliers(days))[0]
+    return [day for day in _counted(kept) if day < certain]
 
 
 def weekday_hours(days: DayHours) -> WeekdayHours:
@@ -181,22 +182,82 @@ def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
     ]
 
 
-def _without_strays(days: DayHours) -> DayHours:
-    """Late rows and reset clocks make dates before and after the period. A holiday lies within it."""
+def _counted(days: DayHours) -> list[int]:
+    """Those that are not slight by their hours."""
+    lengths: dict[int, list[int]] = {}
+    for day, (hours, *_) in days:
+        lengths.setdefault(_weekday(day), []).extend([hours.bit_count()] * hours.bit_count())
+    usual = {weekday: statistics.median_high(own or [0]) for weekday, own in lengths.items()}
+    whole = [day for day, own in days if 3 * own.hours.bit_count() > usual[_weekday(day)]]
+    is_completed = _ends_complete(days) and days[0][0] in whole
+    return [day for day in whole if not (is_completed and day == days[-1][0])]
+
+
+def _without_outliers(days: DayHours) -> DayHours:
+    """A few late rows and reset clocks make dates before and after the period. A holiday lies within it."""
     most = [0.0] * DAYS_A_WEEK
     for day, own in days:
         most[_weekday(day)] = max(most[_weekday(day)], own.amount)
     first, *_, last = [day for day, own in days if own.amount >= _STRAY * max(most)] * 2
-    kept = {
-        day: own for day, own in days if first <= day <= last or own.amount >= _STRAY * most[_weekday(day)]
-    }
+    return tuple(
+        (day, own) for day, own in days if first <= day <= last or own.amount >= _STRAY * most[_weekday(day)]
+    )
+
+
+def _without_strays(days: DayHours) -> DayHours:
+    """Without late rows before whole weeks or months, too. A date with no morning may be cut instead."""
+    kept = _without_outliers(days)
+    (start, is_settled), amounts = _start(kept), {day: own.amount for day, own in kept}
 
     def is_late(each: tuple[int, Day]) -> bool:
-        """Less than a fair part of the day a week later. With no morning, it may be cut instead."""
-        own, following = each[1], kept.get(each[0] + DAYS_A_WEEK)
-        return bool(following and own.amount < _PART[0] * following.amount and own.hours & _MORNING)
+        day, own = each
+        return bool(is_settled and day < start and _is_scant(day, amounts) and own.hours & _MORNING)
 
-    return tuple(itertools.dropwhile(is_late, kept.items()))
+    return tuple(itertools.dropwhile(is_late, kept))
+
+
+def _start(days: DayHours) -> tuple[int, bool]:
+    """The first date that is surely of the period, and whether those before it are surely not.
+
+    Thin first dates may be holidays or late rows, and no amount tells which. So the period begins with the
+    first of them from which it is whole weeks or months. Nothing is settled if there is none, or if that
+    would pass over the first of a month.
+    """
+    amounts, dates = {day: own.amount for day, own in days}, _counted(days) or [days[0][0]]
+
+    def is_under(share: float, day: int) -> bool:
+        others = [amounts[each] for each in dates if each != day and _weekday(each) == _weekday(day)]
+        return amounts[day] < share * statistics.median_low(others or [0]) or _is_scant(day, amounts)
+
+    opening = dates[: min(len(dates), DAYS_A_WEEK) - 1]
+    thin = list(itertools.takewhile(functools.partial(is_under, _PART[1]), opening))
+    if not thin or days[0][1].is_asked_for:
+        return dates[0], True
+    for count, start in enumerate(dates[: len(thin) + 1]):
+        own = _counted(tuple(each for each in days if each[0] >= start))
+        if own and _is_a_whole_period(own, dates[len(thin)]):
+            return start, not any(_begins_a_month(day) for day in thin[:count])
+    return dates[len(list(itertools.takewhile(functools.partial(is_under, _HALF), thin)))], False
+
+
+def _is_scant(day: int, amounts: dict[int, float]) -> bool:
+    """Less than a fair part of the day a week later."""
+    return amounts[day] < _PART[0] * amounts.get(day + DAYS_A_WEEK, 0)
+
+
+def _is_a_whole_period(dates: list[int], gaps_from: int) -> bool:
+    """Weeks or months, of the weekdays that it has. From `gaps_from` on, it may lack dates."""
+    served, first, last = set(map(_weekday, dates)), dates[0], dates[-1]
+    own = {*dates, *(day for day in range(gaps_from, last) if _weekday(day) in served)}
+    if len(set(Counter(map(_weekday, own)).values())) == 1:
+        return True
+    months = np.array([first, last], "datetime64[D]").astype("datetime64[M]") + np.arange(2)
+    span = range(*months.astype("datetime64[D]").astype(int))
+    return own == {day for day in span if _weekday(day) in served}
+
+
+def _begins_a_month(day: int) -> bool:
+    return bool(np.datetime64(day, "D").astype("datetime64[M]") == np.datetime64(day, "D"))
 
 
 def _ends(days: DayHours) -> list[tuple[int, Day, int]]:

@@ -9,6 +9,7 @@ Rules:
 
 import datetime
 import itertools
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -33,14 +34,15 @@ class Timeline:
     """Counts by day and hour. Days are counted from a Monday, and within one week if there are no dates."""
 
     days: dict[int, Array]
+    since: datetime.date | None = None
 
     @staticmethod
-    def of(hours: Margin) -> "Timeline":
+    def of(hours: Margin, since: datetime.date | None) -> "Timeline":
         days: dict[int, Array] = {}
         for hour, count in zip(hours.labels[0].to_list(), hours.sums.tolist(), strict=True):
             if count:
                 days.setdefault(hour // HOURS_A_DAY, np.zeros(HOURS_A_DAY))[hour % HOURS_A_DAY] += count
-        return Timeline(dict(sorted(days.items())))
+        return Timeline(dict(sorted(days.items())), since)
 
     @staticmethod
     def of_week(week: Array) -> "Timeline":
@@ -57,15 +59,18 @@ class Timeline:
             week[day % DAYS_A_WEEK] += hours
         return week
 
-    def day_hours(self) -> calendar.DayHours:
-        return tuple(
-            (day, calendar.Day(sum(1 << int(h) for h in np.flatnonzero(own)), round(own.sum()), own.sum()))
+    def chosen(self, choose: Callable[[calendar.DayHours], Iterable[int]]) -> list[int]:
+        """The calendar counts its days from 1970."""
+        shift = calendar.EPOCH.weekday()
+        days = tuple(
+            (day - shift, calendar.Day(_bits(own), round(own.sum()), own.sum()))
             for day, own in self.days.items()
         )
+        return [day + shift for day in choose(calendar.asked_from(days, self.since))]
 
     def by_weekday(self) -> list[dict[int, Array]]:
         """A slight day is part of its weekday's first, as the night after a week that began at dawn is."""
-        slight = set(calendar.slight_days(self.day_hours()))
+        slight = set(self.chosen(calendar.slight_days))
         weekdays: list[dict[int, Array]] = [{} for _ in DAY_NAMES]
         for day in sorted(self.days, key=lambda day: day in slight):
             own = weekdays[day % DAYS_A_WEEK]
@@ -92,7 +97,7 @@ def date_of(day: int) -> datetime.date:
 
 def partial_days(timeline: Timeline, usual: Array, *, at_edges: bool) -> dict[int, str]:
     """By weekday, with what it lacks. `usual` is (days, hours), and `at_edges` if its every hour is right."""
-    thin = calendar.thin_start(timeline.day_hours())
+    thin = timeline.chosen(calendar.thin_start)
     found = {day % DAYS_A_WEEK: f"{_written(day)} but what may be late rows" for day in thin}
     for weekday, own in enumerate(timeline.by_weekday()):
         for day, hours in own.items():
@@ -125,6 +130,10 @@ def _gap(seen: Array, usual: Array, is_first: bool, is_last: bool) -> str | None
         if is_large and plain_scores(np.zeros(()), level * lacking) >= LEAST_SCORE:
             gaps.append((lacking, words))
     return max(gaps)[1] if gaps else None
+
+
+def _bits(hours: Array) -> int:
+    return sum(1 << int(hour) for hour in np.flatnonzero(hours))
 
 
 def _written(day: int) -> str:

@@ -2,6 +2,7 @@
 
 import warnings
 from collections.abc import Sequence
+from datetime import date
 from typing import Any
 
 import msgspec
@@ -17,6 +18,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.calendar import DAY_NAMES, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
 from elastic_cp.tensor.margins import Margin
+from elastic_cp.tensor.source import InputOptions
 
 
 class CellsLeftOut(UserWarning):
@@ -33,16 +35,23 @@ class Anomaly(msgspec.Struct, frozen=True):
 
 
 def findings(
-    asked: Question, margin: Margin, results: Sequence[ResultFolder], inputs: Sequence[Margin | None]
+    asked: Question,
+    margin: Margin,
+    results: Sequence[ResultFolder],
+    inputs: Sequence[Margin | None],
+    since: date | None,
 ) -> list[Anomaly]:
     """Worst first. `inputs` has the margin of each result's own input, where that could be read."""
     if not margin.sums.any():
         raise InputError("the input has no entries")
     clock, labels = asked.clock, (each.to_arrow() for each in margin.labels)
     axes = [Axis.of(results[0], mode, seen) for mode, seen in zip(asked.modes, labels, strict=False)]
-    now = counted(margin, axes, clock)
+    now = counted(margin, axes, clock, since)
     models = [modelled(result, axes, clock, now) for result in results]
-    earlier = [counted(own, axes, clock) if own else each for own, each in zip(inputs, models, strict=True)]
+    earlier = [
+        counted(own, axes, clock, _since(result)) if own else model
+        for own, model, result in zip(inputs, models, results, strict=True)
+    ]
     is_judged, are_whole = _whole_days(now, earlier)
     if clock and clock.slots == 1:  # A counted period cannot be cut to the input's days.
         pairs = zip(earlier, models, strict=True)
@@ -79,6 +88,10 @@ def findings(
         figures = (float(each[cell]) for each in (judged.seen, judged.expected, judged.scores))
         anomalies.append(Anomaly({name: own[name] for name in asked.by}, *figures))
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
+
+
+def _since(result: ResultFolder) -> date | None:
+    return msgspec.convert(result.summary.options, InputOptions).since
 
 
 def _name_the_doubts(judged: Judged) -> None:

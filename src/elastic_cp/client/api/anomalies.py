@@ -63,7 +63,8 @@ def anomalies(
             margin = _sum_here(local_files(paths), options, result.modes, asked)
         else:
             margin = cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
-        return findings(asked, margin, results, [_own_margin(each, asked, cluster) for each in results])
+        inputs = [_own_margin(each, asked, cluster) for each in results]
+        return findings(asked, margin, results, inputs, options.since)
 
 
 def _own_margin(result: ResultFolder, asked: Question, cluster: Cluster | None) -> Margin | None:

@@ -22,7 +22,7 @@ from elastic_cp.protocol.load import rewrites, room, shuffling
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.listing import check_readers, readers
 from elastic_cp.tensor import needs
-from elastic_cp.tensor.calendar import partial_days, slight_days, weekday_hours
+from elastic_cp.tensor.calendar import asked_from, partial_days, slight_days, weekday_hours
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards, threads_for
 from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.receipts import Receipts
@@ -86,6 +86,7 @@ async def load(view: View, inputs: Inputs) -> None:
         view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem)), view.confirm()
     )
     terms = list(itertools.chain(*measured.values()))
+    days = asked_from(built[0].seen.hours, spec.options.since)
     layout = Layout(
         epoch=view.epoch.number,
         schema=_resolve_label_types(inputs.schema, saved),
@@ -95,10 +96,10 @@ async def load(view: View, inputs: Inputs) -> None:
         baseline=Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms)),
         repeats=sum(block.repeats for block in built),
         dropped=built[0].dropped,
-        days=tuple(day for day, _ in built[0].seen.hours),
-        slight_days=slight_days(built[0].seen.hours),
-        partial_days=partial_days(built[0].seen.hours),
-        weekday_hours=weekday_hours(built[0].seen.hours),
+        days=tuple(day for day, _ in days),
+        slight_days=slight_days(days),
+        partial_days=partial_days(days),
+        weekday_hours=weekday_hours(days),
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),
