@@ -19,7 +19,7 @@ differ in little but their time prove nothing, and any other column without date
 
 import itertools
 from collections.abc import Sequence
-from functools import lru_cache
+from functools import cache, lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -34,7 +34,7 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
 from elastic_cp.tensor.input import other_columns
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.sightings import GROUP, REPEATS_IN_A_GROUP
-from elastic_cp.tensor.source import Batch, InputFile, Landmark, Schema
+from elastic_cp.tensor.source import Batch, InputFile, Landmark, OtherCells, Schema
 
 WINDOW = 128
 FIRST_ROWS = 2048
@@ -179,31 +179,37 @@ def search(
     def is_sought(mark: Landmark) -> bool:
         return any(_may_repeat(files[at], mark) for at in run.not_ruled_out(mark.other_cells))
 
-    def stands(mark: Landmark) -> bool:
-        return not (unfitted and unfitted.rules_out(mark.other_cells))
+    @cache
+    def stands(cells: OtherCells) -> bool:
+        return not (unfitted and unfitted.rules_out(cells))
 
     sums = np.zeros(len(keys) + 1, np.uint64)
     np.cumsum(keys, out=sums[1:])
     for window, found in windows.rows_with(sums[WINDOW:] - sums[:-WINDOW]).items():
         for mark in windows.owners[window]:
             first = next((row for row in found if may_repeat(row, mark)), None)
-            if first is not None and stands(mark):
+            if first is not None and stands(mark.other_cells):
                 return Overlap(first, mark)
     met = groups.rows_with(_short(keys)) if groups.owners else {}
     for mark in dict.fromkeys(mark for key in met for mark in groups.owners[key]):
         for group in np.frombuffer(mark.groups, "<u4").reshape(-1, GROUP).tolist():
             if all(key in met for key in group) and is_sought(mark):
+                if mark.is_steady and not stands(mark.other_cells):
+                    break  # Every log of a fleet has every other's groups.
                 places = [[row for row in met[key] if may_repeat(row, mark)] for key in group]
                 if (
                     all(places)
                     and _is_no_chance(places, file_at(places[0][0]), mark, unfitted)
-                    and stands(mark)
+                    and stands(mark.other_cells)
                 ):
                     return Overlap(places[0][0], mark)
     seen = []
     for row in itertools.chain(*met.values()):
         for number, entry in firsts.get(int(keys[row]), ()):
-            if may_repeat(row, mark := schema.landmarks[number]) and stands(mark):
+            mark = schema.landmarks[number]
+            if mark.is_steady and not stands(mark.other_cells):
+                continue
+            if may_repeat(row, mark) and stands(mark.other_cells):
                 seen.append((number, _file_number(file_at(row)), entry, int(sums[-1]) + row))
             elif number < _MOST_COUNTED and not mark.is_steady and _is_own(file_at(row), mark):
                 seen.append((number, sightings.OWN_FILE, entry, int(sums[-1]) + row))
