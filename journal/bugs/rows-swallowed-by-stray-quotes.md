@@ -33,3 +33,6 @@ Tests for both directions: `tests/tensor/test_next_forms.py`.
 
 **Open.** A quote that begins a remark and is closed by a stray one in the very next row loses that row, if other cells hold line breaks, or if it comes before a comma and the rows' labels differ in kind. The second has an expected failure there.
 Such a file is valid CSV, and byte for byte what a writer makes of a remark of two lines, so any rule that refuses it refuses that remark too.
+
+**Two more forms,** from independent testing (model-run). Ditto marks that were padded with spaces still lost a row; they are compared without the spaces now (`tests/tensor/test_ordinary_tables.py`).
+A quoted title of three lines of prose, each with as many commas as a row, was refused. Lines with a space after a comma no longer count as rows, unless the first row has one too (`test_a_title_of_several_lines_of_prose_is_no_stray_quote`).

@@ -90,3 +90,7 @@ earliest and the latest row. The refusal also named a node's copy of an uploaded
 **Copies whose entries repeat.** A landmark's entries are now counted in its own file too, and a file that has each of the 24 just as often is a copy. For independent arrivals each count agrees with a chance of at most 0.37, so all do about once in 10^10 (computed).
 Of 24 pairs of shuffled copies of real trips, fitted by station and hour, 16 passed before and none now. No split of those trips into four was refused, in 12 tries. Test: `test_a_shuffled_copy_is_refused_where_entries_repeat`.
 Only 32 landmarks are counted so, since 512 would add 100 kB to every block's report, and no steady log is. Entries that occur three times or more on average are still too common. A shuffled part of repeating entries has an expected failure beside that test.
+
+**What a test of the steady logs' fix found** (model-run). Two exports of one log were added up where a column held the date of the export as `20250310`, `10-Mar-25` or seconds since 1970, since that passed for a vehicle's id. Those count as dates now, and IP and MAC addresses no longer do.
+400 Parquet logs of one route took 25.2 s to fit, against 2.4 s with b34adea, because every landmark was met and ruled out in every file for each row. That is now decided once for each file: 9.6 s (one run each, three cores of a busy machine).
+Not mended: two exports of a log whose only other column is respelled (`Y`, `true`) are added up. Coupled cars that log over ten kinds of entry, and vehicles whose ids differ only after the twelfth digit, need `--allow-overlap`.

@@ -32,6 +32,13 @@ def test_rows_between_two_stray_quotes_are_not_swallowed(tmp_path, sep, first, s
         read(path, modes=["card", "station"])
 
 
+@pytest.mark.parametrize("lines", [2, 3, 6])
+def test_a_title_of_several_lines_of_prose_is_no_stray_quote(tmp_path, lines):
+    title = "\n".join(f"Excludes staff, police, and {n} test cards." for n in range(lines))
+    text = f'"{title}",,\r\n,,\r\nstation,hour,count\r\n' + "".join(f"S{n},{n % 24},2\r\n" for n in range(50))
+    assert len(read(write(tmp_path / "taps.csv", text)).rows) == 50
+
+
 def test_a_stray_quote_in_the_header_swallows_no_rows(tmp_path):
     cells = {9: '36"'}
     text = 'card,station,"remark\n' + "".join(f"{n},S1,{cells.get(n, 'ok')}\n" for n in range(50))

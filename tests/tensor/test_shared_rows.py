@@ -1,10 +1,12 @@
 """Equal entries are the same rows only if the other columns agree; shared days are found in any order."""
 
+import itertools
 import random
 from datetime import date, timedelta
 
 import pytest
 
+from elastic_cp.client import tables
 from elastic_cp.errors import InputError
 
 from .reading_support import read, save
@@ -99,3 +101,50 @@ def test_a_shuffled_copy_of_a_large_table_is_refused(tmp_path):
         save(tmp_path / f"{seed}.csv", columns(random.Random(seed).sample(rows, len(rows))))
     with pytest.raises(InputError, match=TWICE):
         look(tmp_path, modes=TIMED)
+
+
+def calls(days, a_day):
+    """A timetable. No two rows are equal, though the fitted entries repeat every day."""
+    rows = range(days * a_day)
+    table = {"date": [date(2025, 3, 1) + timedelta(n // a_day) for n in rows]}
+    table |= {"hour": [n % a_day % 20 for n in rows], "station": [f"S{n % a_day // 20}" for n in rows]}
+    return table | {"trains": [1 + n % a_day % 11 for n in rows]}
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize("seed", range(6))
+def test_a_timetable_that_is_cut_by_size_shares_no_rows(tmp_path, suffix, seed):
+    rng, a_day = random.Random(seed), 900
+    table = calls(12, a_day)
+    # Some parts begin just before midnight, so that their landmarks have two dates.
+    cuts = [0, 3 * a_day - rng.randrange(1, 128), 6 * a_day - rng.randrange(128, 256), 8 * a_day + 400, None]
+    for start, stop in itertools.pairwise(cuts):
+        save(tmp_path / f"part-{start}.{suffix}", {name: cells[start:stop] for name, cells in table.items()})
+    assert look(tmp_path, **TIMETABLE) == 12 * a_day
+
+    start = cuts[rng.randrange(3)] + rng.randrange(1, 1500)
+    save(tmp_path / f"again.{suffix}", {name: cells[start : start + 500] for name, cells in table.items()})
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, **TIMETABLE)
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_a_late_day_of_a_long_timetable_is_found_again_behind_rows_that_are_left_out(tmp_path, suffix):
+    table = calls(700, 900)
+    table["trains"][5::1000] = [None] * 630
+    part = {name: cells[-2000:] for name, cells in table.items()}
+    save(tmp_path / f"a.{suffix}", {name: cells[:-2000] for name, cells in table.items()})
+    save(tmp_path / f"b.{suffix}", part)
+    assert look(tmp_path, **TIMETABLE, drop_incomplete=True) == 700 * 900 - 630
+    save(tmp_path / f"c.{suffix}", {name: cells[-9000:-8000] for name, cells in table.items()})
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, **TIMETABLE, drop_incomplete=True)
+
+
+@pytest.mark.parametrize("rows_a_file", [1800, 2000])
+def test_one_table_in_memory_is_no_copy_of_itself(monkeypatch, rows_a_file):
+    monkeypatch.setattr(tables, "_ROWS_A_FILE", rows_a_file)
+    table = calls(7, 900)
+    del table["date"]
+    with tables.as_paths(table) as (folder,):
+        assert look(folder, **TIMETABLE) == 6300

@@ -21,7 +21,7 @@ from elastic_cp.client.options import paths_in
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import plain_text
-from elastic_cp.tensor.source import RANGES_KEY
+from elastic_cp.tensor.source import PART_KEY, RANGES_KEY
 
 _ROWS_A_GROUP = 250_000
 _ROWS_A_FILE = 10_000_000
@@ -78,6 +78,8 @@ def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
         (folder := scratch / "input").mkdir()
         for number, start in enumerate(range(0, table.num_rows, _ROWS_A_FILE)):
             part = table.slice(start, _ROWS_A_FILE)
+            if table.num_rows > _ROWS_A_FILE:
+                part = part.replace_schema_metadata((part.schema.metadata or {}) | {PART_KEY: str(number)})
             try:
                 pq.write_table(part, Path(folder, f"table-{number}.parquet"), row_group_size=_ROWS_A_GROUP)
             except pa.ArrowNotImplementedError as error:

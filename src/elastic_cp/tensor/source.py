@@ -28,6 +28,8 @@ FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
 
 RANGES_KEY = b"elastic_cp.ranges"
 """Parquet schema metadata that keeps unused indices: JSON of `{column: [first label, count]}`."""
+PART_KEY = b"elastic_cp.part"
+"""Parquet schema metadata that numbers the files into which one table in memory was cut."""
 
 
 class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -217,6 +219,8 @@ class Landmark(msgspec.Struct, frozen=True, array_like=True):
     """The entries come by the clock, as in a vehicle's log."""
     source_cells: OtherCells = ()
     """For dated entries of few kinds: the other cells, which count if any file is steady."""
+    end_keys: tuple[int, ...] = ()
+    """For entries without a date: the keys of the two rows that the other cells are from."""
 
 
 class Schema(msgspec.Struct, frozen=True, kw_only=True):

@@ -29,6 +29,8 @@ _LIKELY_ORDERS: tuple[DateOrder, ...] = ("dmy", "mdy")
 
 
 def of_file(table: Table, file: InputFile, schema: Schema, options: InputOptions) -> Schema:
+    if table.is_cut_from_memory:
+        return schema
     marks: list[Landmark] = []
     also = other_columns.names_in(table, schema)
     opened, unfiltered = schema, replace(options, since=None, until=None, leave_out=())

@@ -7,7 +7,8 @@ Only hashes are kept, since a column may have been left out because it is privat
 """
 
 import re
-from collections.abc import Collection, Mapping, Sequence
+from collections import deque
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 
 import numpy as np
@@ -15,7 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
-from elastic_cp.tensor.input.formats.table import Table
+from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import MISSING, OtherCells, Schema
 from elastic_cp.tensor.spellings import among
@@ -100,12 +101,26 @@ class Piece:
         self._table, self._piece = table, piece
         self._names = {name.lower(): name for name, kind in table.types.items() if _is_plain(kind)}
         self._known: dict[str, tuple[np.ndarray, set[int]]] = {}
+        self._readers: dict[str, _Reader] = {}
 
     def has_column(self, name: str) -> bool:
         return name.lower() in self._names
 
     def rules_out(self, cells: OtherCells) -> bool:
         return any(self._lacks(*each) for each in cells if each[0] in self._names)
+
+    def rules_out_at(self, cells: OtherCells, end: int, rows: np.ndarray) -> bool:
+        """Whether none of those rows is the landmark's first (`end` is 0) or its last (1)."""
+        for name, wanted, forms in cells:
+            if name in self._names and self._lacks(name, (), forms):
+                if name not in self._readers:
+                    own = self._names[name]
+                    chunks = self._table.chunks(self._piece, [own])
+                    self._readers[name] = _Reader(chunks, own)
+                found = _hashes(_meanings(_spelled(self._readers[name].cells_at(rows))))
+                if not (found == np.uint64(wanted[end])).any():
+                    return True
+        return False
 
     def _lacks(self, name: str, wanted: Sequence[int], their_forms: Sequence[int]) -> bool:
         if name not in self._known:
@@ -117,6 +132,23 @@ class Piece:
             self._known[name] = _hashes(_meanings(cells)), _comparable_forms(cells)
         hashes, forms = self._known[name]
         return forms.issuperset(their_forms) and not any((hashes == np.uint64(each)).any() for each in wanted)
+
+
+class _Reader:
+    """One column of a piece, read once. It can be asked for rows up to a batch behind the last."""
+
+    def __init__(self, chunks: Iterator[Chunk], name: str) -> None:
+        self._chunks, self._name = chunks, name
+        self._held: deque[pa.Array] = deque()
+        self._start = self._stop = 0
+
+    def cells_at(self, rows: np.ndarray) -> pa.Array:
+        while self._stop <= rows.max():
+            self._held.append(next(self._chunks).columns[self._name])
+            self._stop += len(self._held[-1])
+            while self._held and self._start + len(self._held[0]) <= rows.min() - BATCH_ROWS:
+                self._start += len(self._held.popleft())
+        return pa.concat_arrays([decoded(cells) for cells in self._held]).take(as_arrow(rows - self._start))
 
 
 class Run:

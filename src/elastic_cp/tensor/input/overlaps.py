@@ -18,7 +18,7 @@ differ in little but their time prove nothing, and any other column without date
 """
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cache, lru_cache
 from typing import NamedTuple
 
@@ -111,6 +111,8 @@ def landmarks(
                     source_cells = other_columns.in_any_form(cells, with_dates)
                     is_steady = _is_steady(kinds, dated[own][counts] // 60)
                     mark = replace(mark, is_steady=is_steady, source_cells=source_cells)
+                if dated is None and telling:
+                    mark = replace(mark, end_keys=tuple(_short(keys[[0, -1]]).tolist()))
                 found.append(mark)
     return tuple(found)
 
@@ -157,10 +159,12 @@ def search(
     files: Sequence[InputFile],
     rows: Sequence[int],
     unfitted: other_columns.Piece | None = None,
+    in_piece: Callable[[np.ndarray], np.ndarray] = np.asarray,
 ) -> Overlap | Batch:
     """Where another file's landmark is, among the files that have so many `rows` each in the batch.
 
     Without `unfitted` that is only a suspicion. If none is there whole, returns the batch with its sightings.
+    `in_piece` gives the numbers that rows of the batch have in `unfitted`.
     """
     if not schema.landmarks or not len(batch.values):
         return batch
@@ -183,12 +187,22 @@ def search(
     def stands(cells: OtherCells) -> bool:
         return not (unfitted and unfitted.rules_out(cells))
 
+    def has_an_end(mark: Landmark) -> bool:
+        """A part that is cut within a day has the next part's date, but in other rows."""
+        if not (unfitted and mark.end_keys):
+            return True
+        ends = (np.flatnonzero(_short(keys) == key) for key in mark.end_keys)
+        return any(
+            len(like) and not unfitted.rules_out_at(mark.other_cells, end, in_piece(like))
+            for end, like in enumerate(ends)
+        )
+
     sums = np.zeros(len(keys) + 1, np.uint64)
     np.cumsum(keys, out=sums[1:])
     for window, found in windows.rows_with(sums[WINDOW:] - sums[:-WINDOW]).items():
         for mark in windows.owners[window]:
             first = next((row for row in found if may_repeat(row, mark)), None)
-            if first is not None and stands(mark.other_cells):
+            if first is not None and stands(mark.other_cells) and has_an_end(mark):
                 return Overlap(first, mark)
     met = groups.rows_with(_short(keys)) if groups.owners else {}
     for mark in dict.fromkeys(mark for key in met for mark in groups.owners[key]):

@@ -51,15 +51,19 @@ def batches(
         yield Batch(_no_labels(schema), np.empty(0), rows, np.empty(0, np.intp))
         return
     unfitted = other_columns.Piece(table, piece) if alone else None
+    rows_before = 0
     for chunk in table.chunks(piece, list(dict.fromkeys([*own.values(), *also])), small=bool(most)):
         named = Chunk({name: chunk.columns[own[name]][: most or None] for name in names}, chunk.place)
         for start in range(0, len(named.columns[names[0]]), BATCH_ROWS):
             some = _Rows(table, named, start, options)
-            batch = some.batch(schema, first_bad)
-            found = overlaps.search(batch, schema, [alone], [len(batch.values)], unfitted) if alone else batch
+            found: Batch | overlaps.Overlap = (batch := some.batch(schema, first_bad))
+            if alone:
+                in_piece = partial(some.numbers, rows_before)
+                found = overlaps.search(batch, schema, [alone], [len(batch.values)], unfitted, in_piece)
             if isinstance(found, overlaps.Overlap):
                 raise overlaps.refusal(some.place(found.row), found.landmark)
             yield dataclasses.replace(found, others=some.kept_of(chunk, also)) if also else found
+        rows_before += len(named.columns[names[0]])
 
 
 def _no_labels(schema: Schema) -> list[pa.Array]:
@@ -118,8 +122,12 @@ class _Rows:
             labels, values, *dropped, Seen(hours, lists, frozenset(filter(None, signs))), self._seconds
         )
 
+    def numbers(self, first: int, rows: np.ndarray) -> np.ndarray:
+        """Of some of the batch's rows, if the chunk's first row has the number `first`."""
+        return np.asarray(first + self._start + (rows if self._kept is None else self._kept[rows]))
+
     def kept_of(self, chunk: Chunk, names: Sequence[str]) -> dict[str, pa.Array]:
-        rows = self._start + (np.arange(self._count) if self._kept is None else self._kept)
+        rows = self.numbers(0, np.arange(self._count))
         return {name: chunk.columns[name].take(as_arrow(rows)) for name in names}
 
     def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:

@@ -100,9 +100,11 @@ class DelimitedTable(Table):
         full = [line.count(self._delimiter.encode()) >= len(self._names) - 1 for line in lines]
         records = self._records(io.StringIO(self.heading.decode("utf-8-sig"), newline=""), self._delimiter)
         row = self._text.head[self._start :].lstrip(b"\r\n").splitlines()[:1]
+        spaced = self._delimiter.encode() + b" "
+        is_prose = [spaced in line and not any(spaced in own for own in row) for line in lines]
         for record in records:
             if (count := sum(full[record.start : record.end])) > 1 and (
-                count > 2
+                count - sum(is_prose[record.start : record.end]) > 2
                 or not row
                 or quotes.has_line_like(lines[record.start + 1 : record.end], row[0], self._delimiter)
             ):

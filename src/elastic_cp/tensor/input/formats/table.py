@@ -37,6 +37,8 @@ class Table(ABC):
     decimal_comma_likely = False
     files = 1
     """More where small files were joined."""
+    is_cut_from_memory = False
+    """Then the other files are the rest of the same table, and none is a copy."""
 
     def __init__(self, path: str) -> None:
         self.path = path
