@@ -1,6 +1,8 @@
 """An empty mount point is told from a folder without input."""
 
+import errno
 import os
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -196,3 +198,29 @@ def test_it_counts_only_where_the_search_leads(data, pattern, name):
     found = reach.leads_into(str(data / pattern), [disk], None)
     names = [name] if pattern else ["a disk", "taps/link"]
     assert found in [{disk: str(data / each)} if each else {} for each in names]
+
+
+def test_a_dead_data_disk_does_not_hinder_a_listing(data, monkeypatch):
+    def dying(call):
+        def answer(path, *arguments, **options):
+            if "machine" in Path(path).parts:
+                raise OSError(errno.EIO, "Input/output error")
+            return call(path, *arguments, **options)
+
+        return answer
+
+    (folder := data.parent / "machine" / "nodes" / "0").mkdir(parents=True)
+    points = MountPoints.of_node(folder, [str(data)])
+    with monkeypatch.context() as dead:
+        for name in ("stat", "lstat", "scandir", "listdir", "open"):
+            dead.setattr(os, name, dying(getattr(os, name)))
+        mount(data, DISK)
+        assert str(data / "a disk") in points.sources()[1]
+        mount(data)
+        assert points.unmounted([]) == [str(data / "a disk")]
+
+
+@pytest.mark.parametrize("point", ["/mnt/my\\ disk", r"/mnt\xfs", r"/mnt/a\000b", r"/mnt/\777"])
+def test_a_mistyped_line_of_fstab_hinders_nothing(data, point):
+    (data.parent / "fstab").write_text(f"UUID=2 {point} xfs nofail\nUUID=1 {data}{DISK[0]} xfs nofail\n")
+    assert node(data).unmounted([]) == [str(data / "a disk")]

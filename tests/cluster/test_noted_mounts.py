@@ -186,3 +186,16 @@ def test_a_submission_beside_a_link_into_a_late_disk_is_left_to_wait(tmp_path, m
     else:
         with pytest.raises(InputError, match="only this machine has"):
             comparison.files_to_send([str(tmp_path)])
+
+
+def test_a_look_that_fails_is_made_again_and_ends_no_node(site, monkeypatch):
+    errors, sources = [OSError("too many open files")], MountPoints.sources
+
+    def failing_once(points):
+        if errors:
+            raise errors.pop()
+        return sources(points)
+
+    monkeypatch.setattr(MountPoints, "sources", failing_once)
+    site.start(SOUTH)
+    assert site.census().unknown == ["m3"]

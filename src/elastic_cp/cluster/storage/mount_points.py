@@ -4,7 +4,6 @@ A mount point is known from `/etc/fstab`, or since a node of the machine has see
 now a plain folder with no file in it, but for those that the nodes have made, may stand for any input.
 """
 
-import codecs
 import contextlib
 import os
 import threading
@@ -68,8 +67,9 @@ class MountPoints:
 
     def _known(self, mounts: dict[str, str], real: Sequence[str]) -> set[str]:
         known = self._note(mounts, [*self._data_folders, *real]) | _in_fstab() | self._recalled
-        for path in self._fellows.glob(f"*/{self._path.name}") if self._fellows else ():
-            known |= _noted_in(path)
+        with contextlib.suppress(OSError):  # A node on a dead disk goes on working.
+            for folder in self._fellows.iterdir() if self._fellows else ():
+                known |= _noted_in(folder / _NOTE)
         return known
 
     def _holds_a_file(self, point: str) -> bool:
@@ -127,7 +127,7 @@ def _fstab() -> dict[str, str]:
     """The type of file system, by mount point."""
     rows = (line.split() for line in _content(FSTAB).splitlines() if not line.lstrip().startswith(b"#"))
     return {
-        os.path.normpath(os.fsdecode(codecs.escape_decode(row[1])[0])): os.fsdecode(row[2])
+        os.path.normpath(whereabouts.unescaped(row[1])): os.fsdecode(row[2])
         for row in rows
         if len(row) > 3 and row[1][:1] == b"/" and b"noauto" not in row[3].split(b",")
     }

@@ -7,6 +7,7 @@ A mount that goes stays noted, since it may have held input.
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Never, Protocol
@@ -21,6 +22,8 @@ from elastic_cp.protocol.load.messages import Listing
 LOOK_EVERY_S = 2.0
 MOST_SOURCES = 500
 _NEVER_SEEN = "a disk"
+
+log = logging.getLogger(__name__)
 
 
 class Points(Protocol):
@@ -46,14 +49,18 @@ class Noting:
         self._points.recall(_seen(await registry.mounts(host.me.machine)))
         self._recalled.set()
         while True:
-            before, table = table, mount_table() if mount_table else table
-            if table != before or self._has_listed.is_set():
-                self._has_listed.clear()
-                seen = await host.threads.mounted(lambda: (dict(host.disks()), *self._points.sources()))
-                if seen != latest:
-                    starter = host.me if mount_table else None
-                    await registry.change_mounts(host.me.machine, partial(_renewed, starter, *seen))
-                    latest = seen
+            try:
+                before, table = table, mount_table() if mount_table else table
+                if table != before or self._has_listed.is_set():
+                    self._has_listed.clear()
+                    seen = await host.threads.mounted(lambda: (dict(host.disks()), *self._points.sources()))
+                    if seen != latest:
+                        starter = host.me if mount_table else None
+                        await registry.change_mounts(host.me.machine, partial(_renewed, starter, *seen))
+                        latest = seen
+            except OSError as error:
+                log.warning("cannot note this machine's mounts: %s", error)
+                table = object()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOK_EVERY_S if mount_table else None):
                     await self._has_listed.wait()

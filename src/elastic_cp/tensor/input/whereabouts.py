@@ -4,7 +4,6 @@ A copy can have the same names, sizes and times. It cannot have the same time of
 unless the whole disk was cloned. A disk that belongs to one computer is also known by that computer's boot.
 """
 
-import codecs
 import os
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -102,7 +101,12 @@ def _mount_table() -> Iterator[tuple[str, bytes, bytes, str, bytes]]:
     for line in _MOUNTS.read_bytes().split(b"\n")[:-1] if _MOUNTS.exists() else ():
         _, _, device, root, point, *rest = line.split(b" ")
         kind, source, *_ = rest[rest.index(b"-") + 1 :]
-        yield os.fsdecode(codecs.escape_decode(point)[0]), device, root, kind.decode(), source
+        yield unescaped(point), device, root, os.fsdecode(kind), source
+
+
+def unescaped(point: bytes) -> str:
+    """As mount tables spell it. A backslash that begins no octal byte stands for itself."""
+    return os.fsdecode(re.sub(rb"\\([0-3][0-7]{2})", lambda code: bytes([int(code[1], 8)]), point))
 
 
 def disks_of(folders: Sequence[str]) -> Disks:
