@@ -1,6 +1,6 @@
 # Of several ranks without a figure, the one that fitted outliers was kept
 
-Status: fixed.
+Status: open in part.
 Cases: 1-overfitted-rank-wins.py
 
 Found by independent testing of the fits (model-run). It came from [an earlier fix](a-rank-without-a-figure-paid-its-whole-error.md). On a small dense table of overdispersed counts, `--rank 3,8,16` kept rank 16, whose true figure was -0.07. Rank 3 had 0.25.
@@ -21,6 +21,6 @@ Each rule chose within pairs of ranks. A cell has the mean loss of true figure, 
 
 Keeping the smallest rank wherever a figure is missing would give rank 1 for a small table with plain patterns, so the command says instead that the rank kept may not be the best.
 
-**Tests.** `test_a_rank_that_fits_outliers_is_not_kept` in `tests/cli/test_figures_against_truth.py`, and one in `tests/model/test_figure.py`. The simulator's errors are now standard errors, as those of the trips that they stand for are.
+**Tests.** `test_a_rank_that_fits_outliers_is_not_kept` in `tests/cli/test_figures_against_truth.py`, and one in `tests/model/test_figure.py`.
 
-**Cost.** On small tables without outliers, too low a rank is kept slightly more often.
+**Cost.** On small tables with sharp patterns [too low a rank was then kept](too-low-a-rank-was-kept-on-small-dense-tables.md), so the rule has been replaced.

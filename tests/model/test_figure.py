@@ -30,7 +30,40 @@ def test_no_number_of_folds_makes_up_for_noise_or_bias(spoiled):
 
 
 def test_a_rank_without_a_figure_competes_without_its_bias_and_with_its_noise():
-    assert of(Estimate(0.3, 0.05**2, 0.05**2, doubt=0.04)).rough == pytest.approx(0.22)
+    assert of(Estimate(0.3, 0.05**2, 0.05**2, doubt=0.13)).rough == pytest.approx(0.24)
+
+
+def kept(*measured):
+    """The place of the winner. Each is a real table's fit, estimate and doubt at some rank."""
+    figures = [
+        figure(BOUNDS, 100 * (1 - fit), [HeldOut((Estimate(gain, 0.02**2, doubt=doubt),), fit=fit)])
+        for fit, gain, doubt in measured
+    ]
+    return np.argmax([each.merit for each in figures])
+
+
+def test_a_large_doubt_does_not_sink_a_rank_whose_sharp_patterns_are_true():
+    assert kept((0.618, 0.581, 0.019), (0.865, 0.716, 0.132)) == 1  # Truly 0.525 and 0.718.
+    assert kept((0.922, 0.911, 0.004), (0.958, 0.953, 0.181)) == 1  # 0.937 and 0.962.
+
+
+def test_it_sinks_one_that_fits_outliers():
+    assert kept((0.308, 0.237, 0.008), (0.642, 0.265, 0.199)) == 0  # 0.251 and -0.066.
+    assert kept((0.767, 0.666, 0.038), (0.912, 0.739, 0.256)) == 0  # 0.653 and 0.515.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few giant outliers look like patterns")
+def test_it_sinks_one_that_fits_a_few_giant_outliers():
+    assert kept((0.849, 0.613, 0.058), (0.941, 0.760, 0.177)) == 0  # 0.490 and 0.411.
+
+
+def test_a_hurried_stand_in_counts_only_if_it_reached_the_fit_of_the_version():
+    def merit(fit):
+        return figure(
+            BOUNDS, LOSS, [HeldOut((Estimate(fit - 0.1, 0.02**2),), fit=fit, was_hurried=True)]
+        ).merit
+
+    assert merit(0.4) == pytest.approx(0.3) and merit(0.2) is None and merit(math.nan) is None
 
 
 @pytest.mark.parametrize("fit", [0.3, 0.5])

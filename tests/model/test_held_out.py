@@ -74,6 +74,19 @@ def test_a_later_fold_that_the_time_limit_cuts_short_is_not_counted(monkeypatch)
     assert len(begun) == 2 and len(term.estimates) == 1
 
 
+def test_a_quick_measure_of_a_versions_own_rows_tells_what_a_hurried_stand_in_does_not():
+    seen, unseen = draws(np.random.default_rng(0), "poisson", (300, 40, 30), 0.012)
+    job = Job(tensor := partitioned(seen), Settings(rank=16), entry_s=1e-7).run()
+    block, factors = (tensor.blocks[0], tensor.block_margins(0)), job.factors()
+    bounds, loss = baseline(job.problem, 0, *block), job.replicas[0].score(job.read(0)).loss
+    hurried = held_out.gain_afresh(job.problem, 0, block[0], bounds, True, lambda: True)
+    assert figure(bounds, loss, [hurried]).merit is None
+    whole = held_out.HoldingOut(np.array([rows.sum(axis=0) for rows in factors]), bounds, True, is_quick=True)
+    quick = figure(bounds, loss, [held_out.held_out(job.problem, *block, job.read(0), whole)]).merit
+    truth = true_gain(factors, seen, unseen) / (bounds.null - bounds.saturated)
+    assert quick == pytest.approx(truth, abs=(bounds.fit(loss) - truth) / 3)
+
+
 def figure_and_truth_of_a_faint_table(seed, rank, mean=150, counts_rows=False):
     random, shape = np.random.default_rng(seed), (200, 24, 14)
     means = full([random.lognormal(0, 1.5, (n, 1)) * random.lognormal(0, 0.25, (n, 3)) for n in shape])

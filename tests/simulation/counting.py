@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.exchange import Baseline, Decision, Plan, Proposal, Report, Rule, Score, Verdict
-from elastic_cp.model.prediction.estimate import DEVIATIONS, Estimate
+from elastic_cp.model.prediction.estimate import Estimate
 from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.numerics import Numerics
@@ -54,13 +54,17 @@ def numerics(witness, spend):
         make_searcher=lambda *arguments: Searcher(*arguments, spend),
         objective=objective,
         held_out=held_out,
-        gain_afresh=held_out,
+        gain_afresh=gain_afresh,
     )
 
 
 def held_out(problem, *_):
     seed, rank = problem.settings.seed, problem.settings.rank
-    return HeldOut((Estimate(predictive_fit(seed, rank), (predictive_error(rank) / DEVIATIONS) ** 2),))
+    return HeldOut((Estimate(predictive_fit(seed, rank), 0.0, doubt=predictive_error(rank)),))
+
+
+def gain_afresh(problem, *_):
+    return held_out(problem)
 
 
 def predictive_error(rank):

@@ -2,6 +2,8 @@
 
 import pytest
 
+from elastic_cp.model.prediction.estimate import Estimate
+from elastic_cp.model.prediction.figure import HeldOut
 from tests.simulation import counting, users
 from tests.simulation.scenarios import finished, play
 from tests.simulation.test_time_limits import ENDLESS
@@ -34,6 +36,31 @@ def test_a_rough_estimate_competes_with_a_close_one(monkeypatch, lower, higher, 
     async def story(world):
         record = await finished(world, await users.submit(world, ranks=2))
         assert (await users.export(world, record.id)).manifest.rank == kept
+
+    play(story, World(0))
+
+
+@pytest.mark.parametrize(
+    ("higher", "hurried", "kept"),
+    [
+        pytest.param(0.6, {LOWER: 0.11, HIGHER: 0.03}, HIGHER, id="neither got far"),
+        pytest.param(0.6, {HIGHER: 0.0}, HIGHER, id="one began again after a kill"),
+        pytest.param(0.1, {HIGHER: 0.5}, LOWER, id="it had no time to fit the noise"),
+    ],
+)
+def test_no_rank_is_chosen_by_how_far_its_stand_in_got(monkeypatch, higher, hurried, kept):
+    def gain_afresh(problem, *_):
+        if (gain := hurried.get(problem.settings.rank)) is None:
+            return counting.held_out(problem)
+        return HeldOut((Estimate(gain, 0.0),), fit=gain, was_hurried=True)
+
+    monkeypatch.setattr("elastic_cp.model.prediction.held_out.is_fitted_afresh", lambda problem: True)
+    monkeypatch.setattr(counting, "gain_afresh", gain_afresh)
+    estimated(monkeypatch, (0.3, 0.03 * (LOWER in hurried)), (higher, 0.03))
+
+    async def story(world):
+        record = await finished(world, await users.submit(world, ranks=2, time_limit_s=100))
+        assert record.rank == kept and record.finals[HIGHER].predictive_fit is None
 
     play(story, World(0))
 

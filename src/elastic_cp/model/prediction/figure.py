@@ -12,8 +12,12 @@ from elastic_cp.model.prediction.estimate import Estimate, mean_of
 MOST_ERROR = 0.02
 OTHER_OPTIMUM = 0.02
 """Of the optimism: how far the job's own model may predict from another that fits as well."""
-FAVOUR = 2
-"""In doubts. All that a missing cell gets back is undeserved where a spare component fits an outlier."""
+FAVOUR, MOST_FAVOUR = 6.0, 0.8
+"""What part of a doubt counts against a rank: so many times its optimism, and no more than the second.
+Spare components that fit outliers show both. Sharp patterns that are true show the doubt alone.
+journal/bugs/too-low-a-rank-was-kept-on-small-dense-tables.md has the measurements."""
+SLIGHT_DOUBT = 0.03
+"""So much is let off, so that a rank which just misses a figure competes like one that has it."""
 SAME_FIT = 0.015
 """A stand-in whose fit is further from the job's is another model, and may predict that much otherwise."""
 
@@ -29,6 +33,8 @@ class HeldOut(msgspec.Struct, frozen=True):
     """The part of the tensor that a stand-in was fitted without."""
     fit: float | None = None
     """A stand-in's, on what it was fitted to."""
+    was_hurried: bool = False
+    """Whether the time limit cut a stand-in's fit short."""
 
 
 class Figure(NamedTuple):
@@ -37,7 +43,12 @@ class Figure(NamedTuple):
     least: float | None = None
     """Where there is no value: the estimate less its error. It is too rough to be shown."""
     rough: float | None = None
-    """Where there is no value: what ranks are compared by, the estimate less any bias in its favour."""
+    """Where there is no value: what ranks are compared by, the estimate less any bias in its favour.
+    None from a stand-in that was cut short of the version's fit, whose gain only tells how far it got."""
+
+    @property
+    def merit(self) -> float | None:
+        return self.rough if self.value is None else self.value
 
 
 def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
@@ -49,15 +60,19 @@ def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
     fit, estimates = baseline.fit(loss), [each for term in terms for each in term.estimates]
     most, mean = min(max(fit, -1.0), 1.0), mean_of(estimates) if estimates else Estimate(np.nan, np.nan)
     share, error = mean.gain + fit * terms[0].beyond_fit, mean.error
+    unlike, was_hurried = 0.0, any(term.was_hurried for term in terms)
     if fits := [term.fit for term in terms if term.fit is not None]:
         optimism, lacked = min(max(fit - share, 0.0), 1.0), terms[0].lacked
         # Half of the optimism is what the model loses by noise, which falls as one over the entries.
         share += lacked * optimism / 2
-        unlike = abs(np.mean(fits) - lacked * optimism / 2 - fit) - SAME_FIT
-        error += OTHER_OPTIMUM * optimism + max(unlike, 0.0)
+        unlike = max(abs(np.mean(fits) - lacked * optimism / 2 - fit) - SAME_FIT, 0.0)
+        error += OTHER_OPTIMUM * optimism + unlike
     if not np.isfinite(share + error):
-        return Figure(None, -1.0, -1.0)
+        return Figure(None, -1.0, None if was_hurried else -1.0)
     low, value, high = np.clip([min(share, most) - error, share, share + error], -1.0, most).tolist()
     if max(value - low, high - value) <= MOST_ERROR:
         return Figure(value)
-    return Figure(None, low, max(value - FAVOUR * mean.doubt, -1.0))
+    if was_hurried and unlike:
+        return Figure(None, low)
+    favour = min(FAVOUR * (most - value), MOST_FAVOUR) * max(mean.doubt - SLIGHT_DOUBT, 0.0)
+    return Figure(None, low, max(value - favour, -1.0))

@@ -37,6 +37,8 @@ SAMPLED_ENTRIES = (240_000, 60_000)
 """Over all blocks, with the Poisson kernel and without. The standard error is then about 0.002."""
 LARGER_SAMPLE, WORTHWHILE = 4, 0.1
 """Short of the aimed error, so many times as many are taken if that would lower it by this part."""
+QUICK_SAMPLE = 1 / 8
+"""Of the usual one."""
 GIANT = 0.01
 """A slice with this part of the tensor's values, and ten times the mean slice's, stands for no other."""
 
@@ -49,6 +51,8 @@ class HoldingOut(msgspec.Struct, frozen=True, eq=False):
     baseline: Baseline
     counts_rows: bool
     """Whether a value is a number of input rows. Whole numbers with a mean below 2 also count events."""
+    is_quick: bool = False
+    """Whether time is out, and a small sample must do."""
 
 
 def is_fitted_afresh(problem: Problem) -> bool:
@@ -75,7 +79,7 @@ def gain_afresh(
     nodes, method = validated_blocks(problem), _method(problem, tensor, counts_rows)
     tensor, found, fits = method.listed(tensor), list[Estimate](), list[float]()
     gain = (poisson if method.has_kernel else general).gain_afresh
-    most = min(splitting.FOLDS, MOST_FOLDS_A_NODE * len(nodes))
+    most, was_hurried = min(splitting.FOLDS, MOST_FOLDS_A_NODE * len(nodes)), False
     latest: tuple[Block, list[Array]]
 
     def fit(number: int, block: Block, start: list[Array] | None) -> list[Array]:
@@ -96,11 +100,14 @@ def gain_afresh(
             continue
         with np.errstate(all="ignore"):
             estimate = gain(problem, tensor, held, partial(fit, number))
-            if found and stopped():  # Only the first fold's fit is held against the job's.
-                break
+            if stopped():
+                if found:  # Only the first fold's fit is held against the job's.
+                    break
+                was_hurried = True
             found.append(_as_share(estimate, baseline))
             fits = fits or [fit_of(problem, *latest)]
-    return HeldOut(tuple(found), lacked=1 / splitting.folds_of(tensor), fit=fits[0] if fits else None)
+    lacked = 1 / splitting.folds_of(tensor)
+    return HeldOut(tuple(found), lacked=lacked, fit=fits[0] if fits else None, was_hurried=was_hurried)
 
 
 def held_out(
@@ -112,6 +119,10 @@ def held_out(
         partial(_optimism, problem, block, margins, factors, whole),
         len(validated_blocks(problem)),
     )
+    if whole.is_quick:
+        return HeldOut(
+            (estimate(of_cells if of_cells.holds_zeros else method, QUICK_SAMPLE),), beyond_fit=True
+        )
     found = estimate(method, 1)
     if of_cells.holds_zeros and not method.holds_zeros and mean_of([found], count).error > MOST_ERROR:
         # Among large counts, one event is lost in the error of its slice's refit.
@@ -130,7 +141,7 @@ def _optimism(
     factors: Sequence[Array],
     whole: HoldingOut,
     method: "_Method",
-    times: int,
+    times: float,
 ) -> Estimate:
     own, totals = problem.slice_mode, problem.totals
     entries = math.prod(problem.shape) if method.holds_zeros else totals.nnz
@@ -145,7 +156,7 @@ def _optimism(
     if not len(sample.values):
         return Estimate(0.0, 0.0)
     sample, optimism = method.listed(sample), (poisson if method.has_kernel else general).optimism
-    draws = range(min(round(part), MOST_FOLDS * times) or 1)
+    draws = range(min(round(part), math.ceil(MOST_FOLDS * times)) or 1)
     helds = (splitting.one_of_each_slice(sample, draw, method.are_events) for draw in draws)
     with np.errstate(all="ignore"):
         mean = mean_of([optimism(problem, sample, held, margins, factors, whole.sums) for held in helds])

@@ -2,13 +2,14 @@
 
 A fit afresh needs nothing of the job's model, so it begins with the search, and a version only collects it.
 Under a time limit it may be given up, and its rank then counts as one without a figure.
+If it was cut short of the job's fit, ranks are not compared by it, but by a quick measure of their own rows.
 """
 
 import asyncio
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.prediction import held_out
-from elastic_cp.model.prediction.figure import HeldOut
+from elastic_cp.model.prediction.figure import Figure, HeldOut, figure
 from elastic_cp.model.search import samples
 from elastic_cp.model.training.budget import REFIT_SHARE
 from elastic_cp.protocol.core.records import Layout
@@ -27,7 +28,22 @@ async def terms(view: View, layout: Layout, step: int, sums: Array) -> list[Held
     """For the version of a pinned step, whose factors have these column sums. Empty if time ran out."""
     if held_out.is_fitted_afresh(layout.problem):
         return await first(fit_afresh(view, layout), _given_up(view)) or await _without_a_figure(view)
-    whole = held_out.HoldingOut(sums, layout.baseline, layout.schema.value is None)
+    return await _of_own_rows(view, layout, step, sums, is_quick=False)
+
+
+async def concluded(
+    view: View, layout: Layout, step: int, sums: Array, loss: float, measured: list[HeldOut]
+) -> Figure:
+    """From the `terms` of that version, which has this loss."""
+    found = figure(layout.baseline, loss, measured)
+    if not measured or found.merit is not None or len(view.writer.record.ranks) == 1:
+        return found
+    own = await first(_of_own_rows(view, layout, step, sums, is_quick=True), _given_up(view))
+    return found._replace(rough=figure(layout.baseline, loss, own).merit)
+
+
+async def _of_own_rows(view: View, layout: Layout, step: int, sums: Array, is_quick: bool) -> list[HeldOut]:
+    whole = held_out.HoldingOut(sums, layout.baseline, layout.schema.value is None, is_quick)
     blocks = held_out.validated_blocks(layout.problem)
     return await view.calls([(view.blocks[b], m.CrossValidate(view.epoch, step, b, whole)) for b in blocks])
 

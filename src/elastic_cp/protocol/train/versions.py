@@ -18,7 +18,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.exchange import Score, Verdict
-from elastic_cp.model.prediction.figure import figure
 from elastic_cp.model.scoring.objective import CLEARLY_WORSE, is_clearly_short
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member, Refused
@@ -146,9 +145,9 @@ class Versions:
             raise Diverged
         if layout.problem.sampling == "model":
             score = layout.baseline.possible(score)
+        predicted = await predicting.concluded(view, layout, pin.step, sums, score.loss, validated)
         await view.confirm()
         latest, found = view.writer.record.latest, view.writer.record.searches.get(len(sums[0]), Found())
-        predicted = figure(layout.baseline, score.loss, validated)
         return Manifest(
             version=(view.writer.record.version or 0) + 1,
             epoch=view.epoch.number,
