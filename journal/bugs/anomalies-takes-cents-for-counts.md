@@ -9,7 +9,22 @@ Cases: none.
 
 **Cause.** Scores assume Poisson noise in the value. A quiet hour with no fare of 150 cents, where there was one, is then far out, and the measured variation is capped.
 
-**Not fixed, and no fix was built.** Runs of hours already divide by the measured size of the lumps. Doing so for cells would count the variation of large true counts twice, and so lower every score of a busy network.
-The smallest cell is the unit only in a sparse margin. Summing rows beside values in the margin would tell the unit without a guess.
+**Fix, in part.** `client/anomalies/units.py` finds what one event is worth, and all periods are judged in that unit. It is the variance over the mean, at the median label.
+It is used only where the values cannot be counts: most labels have an empty cell where 20 or more were expected, and under 1% of the other cells are 1 or less. Input without a value column is never touched.
 
-**Test.** `test_an_ordinary_week_in_cents_has_no_anomalies`, in tests/cli/test_hidden_closures.py, is expected to fail.
+Cells listed for an ordinary week, against the earlier input, by station and hour / by station and weekday. The values were drawn at random for each row.
+
+| Rows | Values | Before | After |
+|---|---|---|---|
+| Bike trips, 15 September 2014 | Four fares in cents | 467 / 42 | 0 / 0 |
+| The same | Seconds, log-normal | 750 / 41 | 0 / 0 |
+| Generated, 35,000 taps | Cents | 137 / 0 | 0 / 0 |
+| Generated, 700,000 taps, against the model | Cents | 13 / 0 | 13 / 0 |
+
+A station's outage of a day was found in every run. Values of 1 and fares in euros kept a unit of 1, and their lists.
+
+**Still open.** A busy network, where at most half of the labels have empty hours, lists its quiet hours as before. Those hours look like the closure of a line.
+
+**Not built.** Dividing always by the measured lumps would count the variation of large true counts twice, and lower every score of a busy network. Summing rows beside values tells nothing, since a row of a table of counts is many events.
+
+**Tests.** In tests/cli/test_hidden_closures.py: `an_ordinary_week_in_cents...`, `an_outage_stands_alone...` and `counts_keep_their_unit...`. `a_busy_networks_few_quiet_stations...` is expected to fail.
