@@ -1,6 +1,6 @@
 # `anomalies` takes each cent for an event
 
-Status: open.
+Status: open in part.
 Cases: none.
 
 **Found by** independent testing of the clients (model-run), as a lead.

@@ -90,9 +90,9 @@ def findings(
     for cell in map(tuple, np.argwhere(judged.scores)):
         rows = (*cell[:-1], *divmod(cell[-1], HOURS_A_DAY)) if asked.hour else cell
         own = {name: column[row] for name, column, row in zip(names, columns, rows, strict=True)}
-        figures = (_amount(each[cell], unit) for each in (judged.seen, judged.expected))
+        observed, usual = (_amount(each[cell], unit) for each in (judged.seen, judged.expected))
         anomalies.append(
-            Anomaly({name: own[name] for name in asked.by}, *figures, float(judged.scores[cell]))
+            Anomaly({name: own[name] for name in asked.by}, observed, usual, float(judged.scores[cell]))
         )
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
