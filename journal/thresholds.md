@@ -73,7 +73,8 @@ Under a log link a part has the row numbers of up to about 500 cells for each bl
 | The same, near each other in any order | That the other file lies above its partitions and has their columns |
 | The 24 earliest or latest of its first 2,048, near each other | Dates, and entries that hardly repeat. Slots of five minutes or more must not differ in another column. |
 
-Among the columns that are not fitted, a running number sets no rows apart, nor do a number's digits after the twelfth.
+Among the columns that are not fitted, a running number sets no rows apart, nor do a number's digits after the twelfth, nor Parquet's fractions.
+Of the first 32 such columns 12 are kept, first those that are alike in the landmark's first and last row and have digits.
 Files that begin with the same 256 entries are refused whatever their other columns hold, unless they are small files that are read together: 16 or more CSV files in a row with one header and partition.
 
 ## Delimited text

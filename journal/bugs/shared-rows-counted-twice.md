@@ -94,3 +94,8 @@ Only 32 landmarks are counted so, since 512 would add 100 kB to every block's re
 **What a test of the steady logs' fix found** (model-run). Two exports of one log were added up where a column held the date of the export as `20250310`, `10-Mar-25` or seconds since 1970, since that passed for a vehicle's id. Those count as dates now, and IP and MAC addresses no longer do.
 400 Parquet logs of one route took 25.2 s to fit, against 2.4 s with b34adea, because every landmark was met and ruled out in every file for each row. That is now decided once for each file: 9.6 s (one run each, three cores of a busy machine).
 Not mended: two exports of a log whose only other column is respelled (`Y`, `true`) are added up. Coupled cars that log over ten kinds of entry, and vehicles whose ids differ only after the twelfth digit, need `--allow-overlap`.
+
+**A day that ends one export and begins the next** was counted twice if the files were sorted by date and the day had under 128 rows: 16,836,991 for 15,802,678, from independent testing of the clients and connectors (model-run).
+We had given the earliest and latest groups only to unsorted slots, thinking that windows cover the sorted. All dated slots have them now. The cost: sorted files of slots that share 24 equal entries, and differ in no column, need `--allow-overlap`, as unsorted ones did.
+
+**Monthly files were refused** in the same test, where the month was a Parquet decimal or float, or came after twelve other columns. Whole numbers of those types count now, and the twelve are chosen from 32. Both have tests at the end of `tests/tensor/test_shared_rows.py`.

@@ -3,6 +3,7 @@
 import itertools
 import random
 from datetime import date, timedelta
+from decimal import Decimal
 
 import pytest
 
@@ -148,3 +149,47 @@ def test_one_table_in_memory_is_no_copy_of_itself(monkeypatch, rows_a_file):
     del table["date"]
     with tables.as_paths(table) as (folder,):
         assert look(folder, **TIMETABLE) == 6300
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize("stations", [24, 100])
+def test_a_day_that_ends_one_export_and_begins_the_next_is_refused(tmp_path, suffix, stations):
+    rng = random.Random(stations)
+    days = [
+        [(date(2025, 3, 3) + timedelta(day), f"S{n}", rng.randrange(1, 900)) for n in range(stations)]
+        for day in range(15)
+    ]
+
+    def export(name, some):
+        cells = zip(*itertools.chain(*some), strict=True)
+        save(tmp_path / f"{name}.{suffix}", dict(zip(("date", "station", "taps"), cells, strict=True)))
+
+    export("a", days[:8])
+    export("b", days[8:])
+    assert look(tmp_path, value="taps") == 15 * stations
+    export("b", days[7:])
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, value="taps")
+
+
+@pytest.mark.parametrize(("kind", "before"), [(Decimal, 0), (float, 0), (int, 20)])
+def test_months_are_set_apart_by_any_whole_number_in_any_column(tmp_path, kind, before):
+    table = timetable(0, 800)
+    del table["date"]
+    table |= {f"c{column}": [f"v{n * (column + 1) % 997}" for n in range(800)] for column in range(before)}
+    for month in (1, 2, 3):
+        part = {name: cells[10 * month :] for name, cells in table.items()}
+        save(tmp_path / f"{month}.parquet", part | {"month": [kind(202500 + month)] * len(part["hour"])})
+    assert look(tmp_path, **TIMETABLE) == 2400 - 60
+
+
+@pytest.mark.parametrize("kind", [Decimal, float])
+def test_a_running_number_of_any_type_or_a_rounded_fraction_sets_no_rows_apart(tmp_path, kind):
+    table = timetable(0, 800)
+    for name, start, digits in (("a", 0, 7), ("b", 300, 4)):
+        part = {name: cells[start:] for name, cells in table.items()}
+        part["n"] = [kind(10 * start + n) for n in range(start, 800)]
+        part["latitude"] = [kind(str(round(51 + (n + 0.37) / 7919, digits))) for n in range(start, 800)]
+        save(tmp_path / f"{name}.parquet", part)
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, **TIMETABLE)

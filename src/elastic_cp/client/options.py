@@ -6,12 +6,12 @@ import re
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date
-from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, TypeVar, cast
 
 import msgspec
 
 from elastic_cp import objects
+from elastic_cp.client.lists import read_lists
 from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.model.problem import Method
 
@@ -19,8 +19,6 @@ MAX_RANK = 256
 LONGEST_NAME = 100
 MOST_RANKS = 12
 """The job's record in the ledger lists the files of a version for each."""
-MOST_LEFT_OUT = 20_000
-"""Their hashes are part of the job's record in the ledger."""
 Location: TypeAlias = str | os.PathLike[str]
 Ranks: TypeAlias = int | Sequence[int]
 T = TypeVar("T", bound=Location)
@@ -96,7 +94,7 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
     for name, value in {"rank": rank, **options}.items():
         flag = "--" + name.replace("_", "-")
         try:
-            plain = _lists(value) if name == "leave_out" and value else value
+            plain = read_lists(value) if name == "leave_out" and value else value
             plain = _day(flag, value) if name in ("since", "until") else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
             values[name] = msgspec.convert(plain, _CHECKED_AS.get(name, int))
@@ -137,24 +135,6 @@ def _day(flag: str, given: object) -> object:
 def _has_controls(text: str) -> bool:
     """They would reach other people's terminals."""
     return any(unicodedata.category(letter) in ("Cc", "Cs") for letter in text)
-
-
-def _lists(given: Any) -> dict[str, list[str]]:
-    """A path stands for a text file with a label on each line."""
-    lists = {}
-    for mode, labels in given.items():
-        if isinstance(labels, str | os.PathLike):
-            try:
-                labels = Path(labels).read_text("utf-8-sig").splitlines()
-            except (OSError, UnicodeError) as error:
-                raise InputError(f"--leave-out {mode}: cannot read {labels}: {error}") from None
-            if wide := next((line for line in labels[:1] if set(line) & set(",;\t")), None):
-                raise InputError(f"--leave-out {mode}: the file needs one label a line, and has {wide!r}")
-            labels = [line.strip().strip('"') for line in labels]
-        lists[mode] = sorted(set(map(str, labels)) - {""})
-    if sum(map(len, lists.values())) > MOST_LEFT_OUT:
-        raise InputError(f"--leave-out takes up to {MOST_LEFT_OUT:,} labels; filter the input instead")
-    return lists
 
 
 def several(given: Iterable[T] | T) -> list[T]:

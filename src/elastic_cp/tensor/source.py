@@ -161,6 +161,8 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     """The file has one label. That is looked into only if another column `counts_rows`."""
     keeps_zeros_apart: bool = False
     """The file has a pair like `07` and `7`, far from each other since it is sorted."""
+    has_clock: bool = False
+    """Some text is a time other than midnight, so the column is not one of dates."""
 
 
 class Mode(msgspec.Struct, frozen=True, kw_only=True):
@@ -182,6 +184,8 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     """The column of times of day, where `column` has only the dates."""
     undated: bool = False
     """The column has only times of day."""
+    whole_days: bool = False
+    """Nobody asked for dates: the cells seemed to be those. So none may have a time of day."""
     as_hex: bool = False
     """The labels are bytes that are not text."""
     keeps_zeros_apart: bool = False
@@ -214,7 +218,7 @@ class Landmark(msgspec.Struct, frozen=True, array_like=True):
     lower_halves: bytes = b""
     """Of the keys of a timed file's first group, which is looked for in whole files."""
     slot_cells: OtherCells | None = None
-    """For dated slots that are not in order of time: the other cells, which may rule a group out."""
+    """For dated slots: the other cells, which may rule a group out."""
     is_steady: bool = False
     """The entries come by the clock, as in a vehicle's log."""
     source_cells: OtherCells = ()

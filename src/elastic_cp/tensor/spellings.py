@@ -123,11 +123,17 @@ def same_number(fractions: Iterable[str]) -> tuple[str, str] | None:
 
 
 def loosely(texts: pa.Array) -> pa.Array:
-    """A key for labels that are probably one id: it also ignores case, idle zeros and a UUID's dashes."""
+    """A key for labels that are probably one id: it also ignores case, idle zeros and a UUID's dashes.
+
+    The zeros of a clock's `08:00:00` are idle too, and truths are 0 and 1.
+    """
     keys = pc.utf8_lower(without_idle_zeros(without_comma_and_zeros(as_read(texts.cast(pa.string())))))
     for spelling, meaning in (
         (r"^(-?[0-9]+\.[0-9]*[1-9])0+$", r"\1"),
         (r"^(\w{8})-(\w{4})-(\w{4})-(\w{4})-(\w{12})$", r"\1\2\3\4\5"),
+        (r"^0?([0-9][0-9]?:[0-9]{2})(?::00|(:[0-9]{2}))?(?:\.0+)?$", r"\1\2"),
+        ("^true$", "1"),
+        ("^false$", "0"),
     ):
         keys = pc.replace_substring_regex(keys, spelling, meaning)
     return keys

@@ -25,9 +25,13 @@ from elastic_cp.tensor.arrays import (
     plain_text,
     text_array,
 )
+from elastic_cp.tensor.input.columns.cells import BadCell
+from elastic_cp.tensor.input.columns.timestamps import local_seconds, time_labels
 from elastic_cp.tensor.input.formats.parquet_types import of_extension
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.spellings import as_read, without_idle_zeros
+
+_TRUTHS = (("0", "false", "False", "FALSE"), ("1", "true", "True", "TRUE"))
 
 
 class RowsByLabel:
@@ -62,6 +66,11 @@ class RowsByLabel:
         own = self._label_type
         if pa.types.is_signed_integer(own) and pa.types.is_signed_integer(asked.type):
             return self._lookup.rows(_comparable(asked))
+        if pa.types.is_date(own) and is_text(asked.type):
+            return self._lookup.rows(_comparable(self._dates(as_read(asked))))
+        if pa.types.is_boolean(asked.type) and not pa.types.is_boolean(own):
+            found = [max(self._rows_of_texts(text_array(spellings))) for spellings in _TRUTHS]
+            return np.array(found).take(as_numpy(asked))
         if not (is_text(own) or pa.types.is_integer(own)):
             return self._lookup.rows(
                 _comparable((as_read(asked) if is_text(asked.type) else asked).cast(own))
@@ -82,6 +91,15 @@ class RowsByLabel:
         if len(unknown := np.flatnonzero(rows == ABSENT)):
             rows[unknown] = self._rows_of_texts(self._respelled(texts.take(as_arrow(unknown))))
         return rows
+
+    def _dates(self, texts: pa.Array) -> pa.Array:
+        if not len(texts) or pc.all(pc.match_substring_regex(texts, r"^\d{4}-\d\d-\d\d$")).as_py():
+            return texts.cast(pa.date32())
+        try:
+            seconds = local_seconds(texts, "date", self._options.date_order, self._options)
+        except BadCell as bad:
+            raise InputError(f"the column {self._mode!r}: {bad}") from None
+        return decoded(time_labels(seconds, "date"))
 
     def _respelled(self, texts: pa.Array) -> pa.Array:
         is_numbered = pa.types.is_integer(self._label_type)

@@ -19,12 +19,12 @@ from elastic_cp.tensor.input import other_columns, overlaps, small_files
 from elastic_cp.tensor.input.columns.rows import batches
 from elastic_cp.tensor.input.columns.samples import spread_pieces
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
+from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Table
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Landmark, Schema
 
 _OPENING_ROWS = 2 * overlaps.WINDOW
 _FEWEST_OPENING_ROWS = 4
-_DAY_S = 86400
 _LIKELY_ORDERS: tuple[DateOrder, ...] = ("dmy", "mdy")
 
 
@@ -104,7 +104,7 @@ def _with_opening(schema: Schema, first: Batch) -> Schema:
     columns = sorted(zip(schema.modes, first.labels, strict=True), key=lambda pair: pair[0].name.lower())
     entries = [decoded(column[: len(values)]).cast(pa.string()).to_pylist() for _, column in columns]
     entries += [
-        (first.seconds[mode.name][: len(values)] // _DAY_S).tolist() for mode, _ in columns if mode.time_part
+        (first.seconds[mode.name][: len(values)] // DAY_S).tolist() for mode, _ in columns if mode.time_part
     ]
     opening = xxhash.xxh3_64_hexdigest(repr((entries, values.astype(float).tolist())).encode())
     is_long = bool(np.count_nonzero(values) >= _OPENING_ROWS // 2)

@@ -21,7 +21,10 @@ from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import MISSING, OtherCells, Schema
 from elastic_cp.tensor.spellings import among
 
-_MOST_COLUMNS = 12
+_MOST_READ = 32
+_MOST_KEPT = 12
+_NUMBERS = (pa.types.is_floating, pa.types.is_decimal)
+"""Only their whole values count, since writers round fractions differently."""
 _KINDS = (is_text, pa.types.is_integer, pa.types.is_date, pa.types.is_timestamp, pa.types.is_boolean)
 _MIDNIGHT = "@"
 _CLOCK = "a9:9:9"
@@ -52,12 +55,16 @@ def names_in(table: Table, schema: Schema) -> list[str]:
     """Those that are worth keeping cells of. The columns of folders come first."""
     fitted = {name.lower() for mode in schema.modes for name in (*mode.sources, schema.value) if name}
     names = [name for name in table.types if name.lower() not in fitted and _is_plain(table.types[name])]
-    return sorted(names, key=lambda name: name in table.stored.types)[:_MOST_COLUMNS]
+    return sorted(names, key=lambda name: name in table.stored.types)[:_MOST_READ]
 
 
 def cells_of(columns: Mapping[str, pa.Array], parts: Sequence[slice]) -> list[OtherCells]:
-    """For each part of the rows. None may be empty."""
+    """For each part of the rows. None may be empty.
+
+    Of many columns, those like a date or a vehicle's number are kept: with digits, and alike at both ends.
+    """
     found: list[OtherCells] = [()] * len(parts)
+    has_digits = {}
     ends = as_arrow(np.array([(part.start, part.stop - 1) for part in parts], np.int64).ravel())
     for name, column in columns.items():
         with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
@@ -65,10 +72,14 @@ def cells_of(columns: Mapping[str, pa.Array], parts: Sequence[slice]) -> list[Ot
             texts, rises = _spelled(column.take(ends)), _rises(column)
             cells, forms = (_hashes(each(texts)).reshape(-1, 2).tolist() for each in (_meanings, _forms))
             lengths = as_numpy(pc.binary_length(texts)).reshape(-1, 2)
+            has_digits[name.lower()] = bool(pc.any(pc.match_substring_regex(texts, "[0-9]")).as_py())
+            if _is_number(column.type):
+                lengths = lengths * as_numpy(pc.ascii_is_decimal(texts)).reshape(-1, 2)
             for at, part in enumerate(parts):
                 if lengths[at].all() and not (rises is not None and rises[part.start : part.stop - 1].all()):
                     found[at] += ((name.lower(), tuple(cells[at]), tuple(forms[at])),)
-    return found
+    ranked = (sorted(own, key=lambda each: (len(set(each[1])), not has_digits[each[0]])) for own in found)
+    return [tuple(own[:_MOST_KEPT]) for own in ranked]
 
 
 def at_ends(columns: Mapping[str, pa.Array], rows: np.ndarray, like: OtherCells) -> OtherCells:
@@ -192,7 +203,11 @@ def _hashes(texts: pa.Array) -> np.ndarray:
 
 
 def _is_plain(kind: pa.DataType) -> bool:
-    return any(test(kind) for test in _KINDS)
+    return _is_number(kind) or any(test(kind) for test in _KINDS)
+
+
+def _is_number(kind: pa.DataType) -> bool:
+    return any(test(kind) for test in _NUMBERS)
 
 
 def _spelled(cells: pa.Array) -> pa.Array:
@@ -226,7 +241,8 @@ def _forms(texts: pa.Array) -> pa.Array:
 
 def _rises(column: pa.Array) -> np.ndarray | None:
     """For whole numbers: whether each row's is below the next one's."""
-    if not column.null_count and (is_text(column.type) or pa.types.is_integer(column.type)):
+    kind = column.type
+    if not column.null_count and (is_text(kind) or pa.types.is_integer(kind) or _is_number(kind)):
         with suppress(pa.ArrowInvalid):
             return np.diff(as_numpy(column.cast(pa.int64()))) > 0
     return None

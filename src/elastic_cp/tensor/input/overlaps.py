@@ -97,7 +97,7 @@ def landmarks(
             slot_cells = None
             if dated is not None:
                 some = start + np.flatnonzero(batch.values[start : min(stop, start + FIRST_ROWS)])
-                if (np.diff(dated[some]) < 0).any():
+                if len(some) and (not is_timed or (np.diff(dated[some]) < 0).any()):
                     in_order = some[dated[some].argsort(kind="stable")]
                     groups += _groups(all_keys[in_order])
                     slot_cells = None if is_timed else other_columns.at_ends(batch.others, in_order, cells)

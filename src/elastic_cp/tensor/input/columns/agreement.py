@@ -228,7 +228,8 @@ def _merge_mode(views: _Views, options: InputOptions) -> Mode:
     agreed("type", [(file, families.get(mode.label_type, "integers or text")) for file, mode in views])
     agreed("first index and size", [(file, mode.declared) for file, mode in views])
     agreed("order of day and month", [(file, mode.date_order) for file, mode in views])
-    if options.reader_edition >= 5 and (typed := next(filter(_is_typed, modes), None)) and not typed.as_hex:
+    typed = None if any(_evidence(mode).has_clock for mode in modes) else next(filter(_is_typed, modes), None)
+    if options.reader_edition >= 5 and typed and not typed.as_hex:
         modes = [replace(typed, date_order=mode.date_order) for mode in modes]
     declared = next((mode.declared for mode in modes if mode.declared), None)
     types = {mode.label_type for mode in modes}

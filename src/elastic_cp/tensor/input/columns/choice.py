@@ -16,6 +16,7 @@ from elastic_cp.tensor.input.columns.meanings import meanings_of
 from elastic_cp.tensor.input.columns.timestamps import (
     TIME_PARTS,
     check_time_options,
+    has_clock,
     holds_dates,
     lacks_dates,
     shown_date_order,
@@ -117,14 +118,19 @@ def _modes(
     for position, ((column, part, clock), name) in enumerate(zip(asked, _mode_names(asked), strict=True)):
         own = table.find(column)
         cells = samples.filled(sample[own], options)
-        if part is None and (pa.types.is_date(cells.type) or (own in table.untyped and holds_dates(cells))):
+        wary, is_untyped = options.reader_edition >= 5, part is None and own in table.untyped
+        evidence = Evidence(
+            blank=not len(cells) and len(sample[own]) >= table.rows,
+            has_clock=wary and is_untyped and has_clock(cells),
+        )
+        seems_dates = is_untyped and not evidence.has_clock and holds_dates(cells)
+        if whole_days := seems_dates or (part is None and pa.types.is_date(cells.type)):
             part = "date"
-        evidence = Evidence(blank=not len(cells) and len(sample[own]) >= table.rows)
         if part is None:
             mode = _label_mode(table, name, own, ranges.get(own), cells, options)
         else:
             mode = replace(_time_mode(table, name, own, part, cells, options), clock_column=clock)
-        mode = replace(mode, first_index=table.first_index)
+        mode = replace(mode, first_index=table.first_index, whole_days=wary and whole_days)
         mode = _with_size(table, mode, options.shape[position] if options.shape else 0)
         if part is None and mode.declared is None and not options.labels_as_written:
             evidence = _with_spellings(evidence, cells, options, are_all=len(sample[own]) >= table.rows)

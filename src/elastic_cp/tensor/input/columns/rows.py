@@ -16,7 +16,7 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.calendar import DayHours
 from elastic_cp.tensor.input import other_columns, overlaps
 from elastic_cp.tensor.input.columns import cells, listed_dates, samples
-from elastic_cp.tensor.input.columns.timestamps import hours_in, local_seconds, time_labels, with_clock
+from elastic_cp.tensor.input.columns.timestamps import DAY_S, hours_in, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.numerals import signs_in
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema, Seen
@@ -202,6 +202,9 @@ class _Rows:
                 if mode.clock_column:
                     column = with_clock(column, self._columns[mode.clock_column])
                 seconds = local_seconds(column, mode.time_part, mode.date_order, self._options)
+                if mode.whole_days and (timed := seconds % DAY_S != 0).any():
+                    advice = f"say {mode.source}:date in --modes to fit days, or write every cell with a time"
+                    raise cells.BadCell(int(timed.argmax()), f"a time of day among dates; {advice}")
                 self._seconds[mode.name] = seconds
                 return time_labels(seconds, mode.time_part)
             if self._wary and mode.as_hex and not is_bytes(self._table.types[self._table.find(mode.source)]):

@@ -29,7 +29,7 @@ from elastic_cp.tensor.source import InputOptions
 TIME_PARTS = {"hour-of-week": 168, "hour": 24, "weekday": 7, "date": None}
 """Each with its number of labels, where that is fixed."""
 
-_HOUR_S, _DAY_S = 3600, 86400
+_HOUR_S, DAY_S = 3600, 86400
 _TICKS_A_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _EPOCH_WEEKDAY = 3
@@ -74,8 +74,8 @@ def _clock_text(clock: pa.Array) -> pa.Array:
 def local_seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> np.ndarray:
     """Since 1970, by the local clock."""
     seconds, zoned = _seconds(decoded(column), part, order, options)
-    if seconds.min() < _DAYS_ALLOWED.start * _DAY_S or seconds.max() >= _DAYS_ALLOWED.stop * _DAY_S:
-        days = seconds // _DAY_S
+    if seconds.min() < _DAYS_ALLOWED.start * DAY_S or seconds.max() >= _DAYS_ALLOWED.stop * DAY_S:
+        days = seconds // DAY_S
         outside = (days < _DAYS_ALLOWED.start) | (days >= _DAYS_ALLOWED.stop)
         raise BadCell(int(outside.argmax()), "the year is outside 2 to 9998")
     if zoned:
@@ -102,7 +102,7 @@ def hours_in(seconds: np.ndarray, amounts: np.ndarray | None) -> DayHours:
 def time_labels(seconds: np.ndarray, part: str) -> pa.Array:
     """Integers, from Monday 00:00 as 0; or for `date`, a dictionary of ISO dates."""
     if part == "date":
-        coded = as_arrow((seconds // _DAY_S).astype(np.int32)).dictionary_encode()
+        coded = as_arrow((seconds // DAY_S).astype(np.int32)).dictionary_encode()
         return pa.DictionaryArray.from_arrays(
             coded.indices, coded.dictionary.view(pa.date32()).cast(pa.string())
         )
@@ -127,6 +127,13 @@ def holds_dates(texts: pa.Array) -> bool:
     return bool(cells) and all(
         re.search(r"\b[12][0-9]{3}\b|[A-Za-z]{3}", cell) and is_day(cell) for cell in cells
     )
+
+
+def has_clock(texts: pa.Array) -> bool:
+    """Whether any cell has a time of day after its date. pandas and R leave out a midnight."""
+    timed = texts.filter(pc.match_substring_regex(texts, "[ T][0-9]{1,2}:[0-9]{2}"))
+    midnight = "[ T](0?0:00(:00)?|12:00(:00)? ?AM)([^:0-9]|$)"
+    return not pc.all(pc.match_substring_regex(timed, midnight), min_count=0).as_py()
 
 
 def lacks_dates(cells: pa.Array, options: InputOptions) -> bool:
@@ -189,7 +196,7 @@ def _matches(column: pa.Array, pattern: str) -> bool:
 def _counted_seconds(column: pa.Array, unit: str) -> _Seconds:
     numbers = values(column, None, decimal_comma_likely=False)
     if unit == "excel":
-        seconds = np.round((numbers.astype(np.float64) - _EXCEL_EPOCH_DAYS) * _DAY_S)
+        seconds = np.round((numbers.astype(np.float64) - _EXCEL_EPOCH_DAYS) * DAY_S)
     else:
         seconds = numbers // np.int64(spellings.UNIX_TICKS_A_SECOND[unit])
         refuse(column, seconds < _EARLIEST_UNIX_S, f"is before 1973 as {unit}; is --time-format right?")
@@ -263,7 +270,7 @@ def _spelled_seconds(
             unclear = f"could be in more than one order; say which with --date-order {' or '.join(orders)}"
             read("day", lambda day: 0 if len({day_number(day, o) for o in orders}) == 1 else None, unclear)
         number = partial(day_number, order=orders[0], day_format=spelling.day_format, is_stated=is_stated)
-        seconds += read("day", number) * _DAY_S
+        seconds += read("day", number) * DAY_S
     zoned = read("zone", bool)
     if zoned.min() != zoned.max():
         raise bad_cell(texts, int((zoned != zoned[0]).argmax()), "mixes timestamps with and without a zone")
@@ -298,7 +305,7 @@ def _zone_seconds(zone: str) -> int | None:
 
 def _as_utc(local_seconds: np.ndarray, zone: ZoneInfo) -> np.ndarray:
     """Of an hour that occurs twice, either may be taken."""
-    near = local_seconds.clip((_DAYS_ALLOWED.start + 1) * _DAY_S, (_DAYS_ALLOWED.stop - 1) * _DAY_S)
+    near = local_seconds.clip((_DAYS_ALLOWED.start + 1) * DAY_S, (_DAYS_ALLOWED.stop - 1) * DAY_S)
     utc_seconds: np.ndarray = local_seconds - _offsets(near - _offsets(near, zone), zone)
     return utc_seconds
 
@@ -310,13 +317,13 @@ def _offsets(utc_seconds: np.ndarray, zone: ZoneInfo) -> np.ndarray:
         local = ((_EPOCH + timedelta(seconds=moment)).astimezone(zone) for moment in moments.tolist())
         return np.array([(time.utcoffset() or timedelta()).total_seconds() for time in local], np.int64)
 
-    days = utc_seconds // _DAY_S
+    days = utc_seconds // DAY_S
     first = days.min()
     days -= first
     present = np.flatnonzero(np.bincount(days))
     at_start, at_end = np.zeros((2, present[-1] + 1), np.int64)
-    at_start[present] = offsets_at((first + present) * _DAY_S)
-    at_end[present] = offsets_at((first + present + 1) * _DAY_S)
+    at_start[present] = offsets_at((first + present) * DAY_S)
+    at_end[present] = offsets_at((first + present + 1) * DAY_S)
     offsets: np.ndarray = at_start[days]
     if (at_start != at_end).any():
         rows = np.flatnonzero((at_start != at_end)[days])
