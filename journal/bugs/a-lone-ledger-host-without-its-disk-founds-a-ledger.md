@@ -32,4 +32,4 @@ so the only fix is that no ledger is ever founded without a command. That would 
 
 **Test.** `tests/cluster/test_unmounted_ledger.py`. `a_host_starts_over_for_a_disk_that_it_did_not_miss` now names its file `no-disk`, or the host would miss the disk. The rest is an expected failure, which waits for the log line that either outcome writes.
 
-**Cost.** A first start under a bare mount point of `/etc/fstab` waits until it is mounted, removed or given up.
+**Cost.** A first start under a bare mount point of `/etc/fstab` waits until it is mounted or given up, or its line removed.

@@ -18,15 +18,19 @@ Both times `status` advised `resume` without a flag, and `jobs` was then empty.
 | Join, but let such a log be no witness | The whole ledger could still move under the mount points, where the disks hide it. |
 | **Stay out** | Chosen. It adds no rule to the choice among logs. |
 
-b34adea has left such logs too. One is not used if the host has noted a disk at that mount point and `/etc/fstab` still names it. The member then waits in an empty folder, `etcd/waiting/`.
+b34adea has left such logs too. So does moving the data to a new disk. One is not used if `/etc/fstab` names that mount point. The member then waits in an empty folder, `etcd/waiting/`.
+
+At first the host's note of a disk was needed too, so that a ledger which has always lain under a stale line would go on. Further independent testing (model-run) showed that the manual's unit cannot write that note:
+three hosts served their old logs, and a converged job was gone. The two cases have the same bytes, so the operator now decides, with `no-disk` or by removing the line.
+The test of such a ledger used to demand that it go on unasked. It now demands the wait, and that the printed remedy keeps its contents.
 
 **A regression,** found by the same testing. The stored finding was obeyed for good, so a host never joined from a new disk to which its bare folder had been copied.
 It is now dropped at a start where the folder lacks no disk. Test: `a_host_joins_from_a_new_disk_to_which_the_bare_folder_was_copied`.
 
-**What is left.** An earlier hidden log where one of those two signs is lacking, or beside a forgotten `no-disk`. Its files are those of a ledger that has always lain there, or was moved or restored there, and those must go on.
+**What is left.** An earlier hidden log where `/etc/fstab` does not name the disk, or beside a forgotten `no-disk`. Its files are those of a ledger that has always lain there, or was moved or restored there, and those must go on.
 With such logs on most hosts, and their disks missing together, the loss remains.
 
 **Test.** `tests/cluster/test_unmounted_ledger.py`: `a_host_without_its_disk_joins_only_once_the_disk_is_given_up`, `hosts_without_their_disks_stay_out_of_a_resumption`.
 `a_log_that_a_disk_has_hidden_is_not_served_again` has the rest as an expected failure.
 
-**Cost.** Until its disk is mounted or given up, the ledger has one member less, and two such hosts of three stop it. A replacement without the separate disk that its name had needs `no-disk` too.
+**Cost.** Until its disk is mounted or given up, the ledger has one member less, and two such hosts of three stop it. A ledger under a stale line of `/etc/fstab` waits after the upgrade.

@@ -174,6 +174,21 @@ def test_the_files_of_another_disk_do_not_hide_the_missing_one_above_it(data):
     assert points.unmounted([str(data)]) == [str(data / "a disk")]
 
 
+@pytest.mark.parametrize(("pattern", "is_missed"), [("week", False), ("week/*.csv", False), ("", True)])
+@pytest.mark.parametrize("comes_late", [False, True])
+def test_input_on_a_disk_below_a_bare_mount_point_lacks_nothing(data, pattern, is_missed, comes_late):
+    (data.parent / "fstab").write_text(f"UUID=1 {data}{DISK[0]} xfs nofail 0 2\n")
+    (file := data / "a disk" / "week" / "monday.csv").write_text("card,station\n1,2\n")
+    beneath = (f"{DISK[0]}/week", "xfs")
+    mount(data, *[beneath] * (not comes_late))
+    if comes_late:
+        file.unlink()
+    steps = iter([lambda: None, lambda: mount(data, beneath)])
+    request = ListInputs((str(data / "a disk" / pattern),))
+    listing = reader_of(data)._listing(request, lambda _: next(steps, str)())
+    assert bool(listing.unmounted) == (is_missed or comes_late)
+
+
 def test_a_mount_that_comes_on_demand_is_not_missed(data):
     mount(data, ("", "autofs"), (DISK[0], "nfs4"))
     points = node(data)

@@ -11,7 +11,7 @@ import uvloop
 
 from elastic_cp.cluster.config import connect
 from elastic_cp.cluster.data_disks import DataDisks
-from elastic_cp.cluster.ledger import founding
+from elastic_cp.cluster.ledger import bare_folder, founding
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.ledger.operating import members_out
 from elastic_cp.cluster.storage import disk, mount_points
@@ -92,13 +92,19 @@ def test_a_stray_file_does_not_stand_in_for_the_disk(machines, tmp_path, known_f
         assert count_up(cluster) == 2
 
 
-def test_a_ledger_that_has_always_lain_under_a_bare_mount_point_goes_on(machines, tmp_path):
+def test_a_ledger_that_has_always_lain_under_a_bare_mount_point_goes_on_once_told_so(machines, tmp_path):
     cluster = machines(1)
     list_mounts(tmp_path, [])
     with cluster:
         count_up(cluster)
         kill(*cluster)
         (tmp_path / "fstab").write_text(f"UUID=1 {cluster[0].data_dir} xfs nofail 0 2\n")
+        start(*cluster, until="the ledger")
+        assert "is not mounted" in advice(cluster)
+        kill(*cluster)
+        finding, word = re.search("remove (.*), run `touch (.*)`", cluster[0].log()).groups()
+        Path(finding).unlink()
+        Path(word).touch()
         start(*cluster)
         assert count_up(cluster) == 2
 
@@ -308,9 +314,40 @@ def test_a_node_saves_nothing_under_a_bare_mount_point_until_its_disk_is_given_u
     assert asyncio.run(store.read("job/file")) == b"saved"
 
 
-def test_nodes_that_have_always_lain_under_a_bare_mount_point_go_on_saving(bare_point):
+@pytest.mark.parametrize("earlier", ["nodes/0/files", "nodes/0/files/job", None])
+def test_neither_earlier_files_nor_a_lacking_folder_excuse_a_disk_of_fstab(bare_point, earlier):
+    (bare_point / earlier).mkdir(parents=True) if earlier else bare_point.rmdir()
+    assert {disk.missing_disk(bare_point / "nodes" / slot, None) for slot in "01"} == {str(bare_point)}
+
+
+def test_nodes_that_were_moved_off_a_disk_go_on_saving_once_fstab_lacks_it(bare_point, tmp_path):
+    list_mounts(tmp_path, [SimpleNamespace(data_dir=bare_point)])
+    mount_points.MountPoints(tmp_path, [str(bare_point)])
+    list_mounts(tmp_path, [])
+    mount_points.FSTAB.unlink()
+    assert disk.missing_disk(bare_point / "nodes/0", tmp_path)
     (bare_point / "nodes/0/files").mkdir(parents=True)
-    assert not any(disk.missing_disk(bare_point / "nodes" / slot, None) for slot in "01")
+    assert not any(disk.missing_disk(bare_point / "nodes" / slot, tmp_path) for slot in "01")
+
+
+def test_a_disk_that_is_mounted_below_a_bare_mount_point_lacks_nothing(bare_point, tmp_path):
+    list_mounts(tmp_path, [SimpleNamespace(data_dir=bare_point / "data")])
+    assert not disk.missing_disk(bare_point / "data/nodes/0", None)
+    assert disk.missing_disk(bare_point / "other/nodes/0", None)
+
+
+@pytest.mark.parametrize(("hosts", "is_inherited"), [(3, False), (1, True)])
+def test_a_replacement_that_can_join_does_not_miss_its_predecessors_disk(
+    tmp_path, monkeypatch, hosts, is_inherited
+):
+    def notes(identity):
+        (tmp_path / "machine-id").write_text(identity)
+        return bare_folder.notes_of(config, SimpleNamespace(hostname="alpha"))
+
+    monkeypatch.setattr(bare_folder, "_MACHINE_ID", tmp_path / "machine-id", raising=False)
+    config = SimpleNamespace(path=tmp_path / "cluster.json", file=SimpleNamespace(ledger_hosts=[""] * hosts))
+    assert notes("old") == notes("old")
+    assert (notes("old") == notes("new")) == is_inherited
 
 
 def test_a_machine_tells_its_nodes_of_the_missing_disk(machines, tmp_path):
@@ -325,9 +362,13 @@ def test_a_machine_tells_its_nodes_of_the_missing_disk(machines, tmp_path):
 AS_IF_MOVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="as if it had been moved there")
 
 
-@pytest.mark.parametrize("is_in_fstab", [True, pytest.param(False, marks=AS_IF_MOVED)])
-def test_a_log_that_a_disk_has_hidden_is_not_served_again(machines, tmp_path, is_in_fstab):
+@pytest.mark.parametrize(
+    ("is_in_fstab", "is_noted"), [(True, True), (True, False), pytest.param(False, True, marks=AS_IF_MOVED)]
+)
+def test_a_log_that_a_disk_has_hidden_is_not_served_again(machines, tmp_path, is_in_fstab, is_noted):
     cluster = machines(1)
+    if not is_noted:
+        (tmp_path / "cluster.mounts").touch()
     list_mounts(tmp_path, [])
     with cluster:
         kill(*cluster)

@@ -5,6 +5,7 @@ the cluster file, if that can be written. The finding is stored in the bare fold
 """
 
 import contextlib
+import hashlib
 import os
 from pathlib import Path
 
@@ -15,13 +16,15 @@ from elastic_cp.cluster.ledger import founding
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
 from elastic_cp.cluster.ledger.member_folder import disks_of
 from elastic_cp.cluster.storage import files
-from elastic_cp.cluster.storage.mount_points import MountPoints, is_surely_missing, missing_disk
+from elastic_cp.cluster.storage.mount_points import MountPoints, is_expected, missing_disk
+
+_MACHINE_ID = Path("/etc/machine-id")
 
 
 def folder_to_use(config: ClusterConfig, host: LedgerHost, folder: Path) -> Path:
     """One without a log, if the folder's is only what the host's disk would hide."""
-    point = missing_disk(folder, notes := notes_of(config, host))
-    is_uncovered = point and is_surely_missing(point, notes) and os.path.lexists(folder / "member")
+    point = missing_disk(folder, notes_of(config, host))
+    is_uncovered = point and is_expected(point) and os.path.lexists(folder / "member")
     return folder / "waiting" if is_uncovered else folder
 
 
@@ -50,7 +53,12 @@ def is_bare(config: ClusterConfig, etcd: EtcdProcess) -> bool:
 
 
 def notes_of(config: ClusterConfig, host: LedgerHost) -> Path:
-    return config.path.with_suffix(".mounts") / host.hostname
+    """A replacement has notes of its own, so that it can join. That of a lone host needs the same data."""
+    name = host.hostname
+    if len(config.file.ledger_hosts) > 1:
+        with contextlib.suppress(OSError):
+            name += f"-{hashlib.sha256(_MACHINE_ID.read_bytes()).hexdigest()[:12]}"
+    return config.path.with_suffix(".mounts") / name
 
 
 def standing_under(point: str) -> founding.Standing:

@@ -67,8 +67,8 @@ def occupant(folder: Path) -> Member | None:
 
 def missing_disk(folder: Path, notes: Path | None) -> str:
     """The bare mount point under which a node would begin to save files, which the disk would then hide."""
-    if not (point := mount_points.missing_disk(folder, notes)):
-        return ""
+    if not (point := mount_points.missing_disk(folder, notes)) or mount_points.is_expected(point):
+        return point
     begun = (os.path.realpath(each) for each in folder.parent.glob("*/files"))
     return "" if any(is_within(each, point) for each in begun) else point
 

@@ -92,14 +92,19 @@ class MountPoints:
 
 def missing_disk(folder: Path, notes: Path | None) -> str:
     """The bare mount point above the folder, if its disk is not given up. It may be noted in `notes`."""
-    real, known = os.path.realpath(folder), _in_fstab() | (_noted_in(notes / _NOTE) if notes else set())
-    points = _plain_among({each for each in known if is_within(real, each)}, whereabouts.mounts())
-    return next((each for each in points if not is_given_up(each)), "")
+    real, mounts, expected = os.path.realpath(folder), whereabouts.mounts(), _in_fstab()
+    known = expected | (_noted_in(notes / _NOTE) if notes else set())
+    above = (each for each in known if whereabouts.lies_under(real, each, mounts))
+    points = {each for each in above if each in expected or os.path.isdir(each)}
+    bare = (
+        each for each in points - mounts.keys() if _is_on_own_disk(each, mounts) and not is_given_up(each)
+    )
+    return min(bare, key=lambda each: (each not in expected, each), default="")
 
 
-def is_surely_missing(point: str, notes: Path) -> bool:
-    """Whether a disk has been seen at this bare mount point, and the system still expects it."""
-    return point in _noted_in(notes / _NOTE) & _in_fstab()
+def is_expected(point: str) -> bool:
+    """Whether the system still means to mount a disk there, which will hide what lies there now."""
+    return point in _in_fstab()
 
 
 def is_given_up(point: str) -> bool:
@@ -107,12 +112,13 @@ def is_given_up(point: str) -> bool:
 
 
 def _plain_among(points: set[str], mounts: dict[str, str]) -> list[str]:
-    def is_plain(point: str) -> bool:
-        """Within a network mount, others come and go as they are used."""
-        on_own_disk = bool(mounts[max(each for each in mounts if is_within(point, each))])
-        return on_own_disk and os.path.isdir(point)
+    bare = sorted(points - mounts.keys())
+    return [point for point in bare if _is_on_own_disk(point, mounts) and os.path.isdir(point)]
 
-    return list(filter(is_plain, sorted(points - mounts.keys())))
+
+def _is_on_own_disk(point: str, mounts: dict[str, str]) -> bool:
+    """Within a network mount, others come and go as they are used."""
+    return bool(mounts[max(each for each in mounts if is_within(point, each))])
 
 
 def _noted_in(path: Path) -> set[str]:

@@ -82,12 +82,13 @@ class Reader:
                 roots[pattern] = root
         outside = tuple(pattern for pattern in request.patterns if pattern not in roots)
         missed = self._host.unmounted([])
+        at_first = whereabouts.mounts() if missed else {}
         try:
             found = files.list_files(tuple(roots), allowed, step)
             paths = [file.path for file in found]
             folders = [root for root in roots.values() if os.path.isdir(root)]
             searched = {each: root for each, root in roots.items() if root not in paths}
-            unmounted = self._unmounted(searched, missed)
+            unmounted = self._unmounted(searched, missed, at_first)
             place = whereabouts.of(paths, folders, step)
             near = {searched.get(each) or os.path.dirname(root) for each, root in roots.items() if searched}
             sources = tuple(sorted(self._host.sources(sorted(near))))
@@ -99,16 +100,20 @@ class Reader:
                 raise
             if not cause.is_fault:
                 real = os.path.realpath(cause.path)
-                for point in filter(partial(access.is_within, real), [*missed, *self._host.unmounted([])]):
+                is_above = partial(whereabouts.lies_under, real, mounted=at_first)
+                for point in filter(is_above, [*missed, *self._host.unmounted([])]):
                     return m.Listing(trouble=self._not_mounted(point, cause.path), outside=outside)
             return m.Listing(trouble=self._trouble(cause, roots.values()), outside=outside)
 
-    def _unmounted(self, roots: Mapping[str, str], missed: Sequence[str]) -> tuple[m.Trouble, ...]:
+    def _unmounted(
+        self, roots: Mapping[str, str], missed: Sequence[str], at_first: Mapping[str, str]
+    ) -> tuple[m.Trouble, ...]:
         """`roots` are by pattern. A disk that was `missed` before the search may have come too late."""
         points = sorted({*missed, *self._host.unmounted(list(roots.values()))}) if roots else []
         names: dict[str, str] = {}
+        throughout = at_first.keys() & whereabouts.mounts() if at_first else set()
         for pattern in roots if points else ():
-            names = reach.leads_into(pattern, points, self._host.data_folders) | names
+            names = reach.leads_into(pattern, points, self._host.data_folders, throughout) | names
         return tuple(self._not_mounted(point, names[point]) for point in sorted(names))
 
     def _not_mounted(self, point: str, reached_as: str) -> m.Trouble:

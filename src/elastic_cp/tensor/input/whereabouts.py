@@ -160,6 +160,12 @@ def holding(disks: Disks, folders: Sequence[str]) -> Disks:
     return tuple(sorted(found))
 
 
+def lies_under(path: str, point: str, mounted: Iterable[str]) -> bool:
+    """Whether a real path is within that mount point, and on no other disk that is mounted below it."""
+    below = (each for each in mounted if each != point and is_within(each, point))
+    return is_within(path, point) and not any(is_within(path, each) for each in below)
+
+
 def _boot() -> str:
     return _BOOT_ID.read_text() if _BOOT_ID.exists() else ""
 
