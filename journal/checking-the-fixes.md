@@ -33,6 +33,25 @@ Their fixes, and those of the bugs that had stayed open, went to new testers in 
 | Jobs and commands | A late mount hid a silent machine's files. A machine that joined later was taken to have the input. A briefly full disk failed a job. A frozen upload ignored its timeout. | 23 known cases; sums behind stalls; memory of stalled jobs; 11 forms of upload | A broken install; keys that cannot delete |
 | Time limits and memory | A stopped fold spoilt the predictive fit. A rank without a figure won. `poisson-log` with a ridge converged far above a constant. A later rank got no search. | The limit on 60,000 labels; the estimate on two new cases | Faults; replicated grids; several ranks' memory |
 
+A further tester of the ledger's second fixes made five finds, which were mended. Four new testers then took the whole product at `68aeff5`, and found 25 bugs.
+
+| Part | Broken | Held |
+|---|---|---|
+| The core under faults | Nine finds, nearly all about disks that are mounted late or not at all. Four fitted part of a tensor. | Two recorded runs on 6 and 25 nodes, with 74 faults, 91 jobs and 423 exports; 97 more faults beside 261 jobs |
+| The fits | A rank that fitted noise was kept, and so was the first under a time limit. Nearly alike giants hid patterns. | 130 fits matched a recomputation |
+| Clients | Four kinds of closure that `anomalies` missed; late rows made a day; a reset clock hid dates; a report to an S3 prefix hung | 111 racing exports; 42 comparisons with pandas |
+| The operator's tools | Six finds about ledger logs and versions that were written under a bare mount point | The upgrade; five restores; the weekly script; other users than root |
+
+Their fixes went to five new testers, who made 23 finds.
+
+| Group | Broken | Held |
+|---|---|---|
+| Input | Exports of a log with other spellings of their date counted twice; padded dittos lost a row; fleets were slow or refused | |
+| Mounts | Eight further layouts of links, servers and disks; two were new faults | 50 rounds with a late disk |
+| Ranks and time limits | A stand-in that was cut short decided the rank. The cure for outliers kept too low a rank. | |
+| Figures | A holiday at a period's start was dropped as late rows. Three more were new faults, and two tests had been weakened. | |
+| The stopping rule | Giants on a split grid ended 6% lower, which was new. A giant station, and `huber` on amounts of money, ended far short. | The main job, within -0.01% to +0.16% of `b34adea` in 12 comparisons |
+
 ## Changed tests
 
 The second readers found the changed tests and adapted scripts that they read as strict as before, but for these:
@@ -50,6 +69,9 @@ The second readers found the changed tests and adapted scripts that they read as
 - One recorded peak of memory rose from 1.02 to 1.19 GB with the larger sample of the signed search. Only its author measured that.
 - The test of `status` without the ledger asked for an error within 5 s, and now for the stall to be shown, which is the promise.
 - The script that replaces hosts in turn passes only with the manual's new steps. One that goes by `alive` alone is not protected.
+- A change to the simulator's model moved a rank's invented error out of reach of the rule that it should have tested. It was restored.
+- `storage-14` and `operator-9` staged only by timing, and `clients-1` and `clients-19` waited for requests that are no longer sent. Their adapted copies show the bug on `b34adea` and are right now.
+- The script for a submission while the machine's own nodes start still fails unchanged: the client waits 30 s for them, and the script keeps them away for longer. Its adapted copy is weaker.
 
 ## The recorded check
 

@@ -12,18 +12,21 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
 | [Ledger hosts whose disks were not mounted founded a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
 | [`changes` credits a new pattern's counts to the earlier components](a-new-pattern-is-credited-to-old-ones.md) |  |
+| [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
 | [A short `--time-limit` gives a far worse fit under `poisson-log`](a-short-limit-halves-a-log-links-fit.md) | fits-20 |
 | [A disk from before a restore won a plain `resume`, and the jobs since the restore were lost](an-old-disk-won-a-plain-resume.md) |  |
 | [A silent machine's own disk passed for the folder that the others mount from a server](an-own-disk-passed-for-the-servers-folder.md) |  |
 | [`anomalies` takes each cent for an event](anomalies-takes-cents-for-counts.md) |  |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
 | [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
+| [Logs under bare mount points won a plain `resume`, and jobs were lost](logs-under-bare-mount-points-won-a-plain-resume.md) |  |
 | [`poisson-log` failed as diverging on ordinary sparse counts, and gave no result](poisson-log-kept-diverging.md) | fits-11 |
 | [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
 | [Two stray quotes swallowed every row between them](rows-swallowed-by-stray-quotes.md) | input-1 |
 | [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
 | [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
 | [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
+| [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
 
 ## No fix exists
 
@@ -46,7 +49,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A submission was refused as bad input while its own machine's nodes were starting](a-command-beside-its-machines-start-was-refused.md) |  |
 | [A coordinator built on a record that had gone back within its epoch](a-coordinator-wrote-on-a-record-that-had-gone-back.md) |  |
 | [A copy of a running local cluster joined the original](a-copy-of-a-local-cluster-joined-the-original.md) |  |
+| [One machine's dead data disk failed every new job](a-dead-data-disk-failed-every-job.md) |  |
 | [One dead data folder blocked reading from the others](a-dead-data-folder-blocked-the-others.md) | storage-13 |
+| [An upload went on after its job was deleted](a-deleted-upload-went-on.md) |  |
 | [A deposed leader's handlers never returned](a-deposed-leaders-handlers-never-returned.md) |  |
 | [A drain stalled a job that was loading, and waited for the save that it was meant to cure](a-drain-stalled-the-job-that-it-was-to-move.md) | storage-5, storage-10, operator-10 |
 | [A failed `assign --cluster` left its job and the uploaded cards](a-failed-assign-left-its-cards.md) | restore-13 |
@@ -57,6 +62,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A full disk kept a new machine from starting, and a local cluster from deleting](a-full-disk-kept-machines-and-local-clusters-from-starting.md) |  |
 | [`safe to stop` counted a ledger host whose etcd did not run](a-hung-member-counted-for-safe-to-stop.md) |  |
 | [A read that hung below a relay was waited for twice](a-hung-read-was-waited-for-twice.md) |  |
+| [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A job failed as bad input while the machines that mount its folder were down](a-job-failed-while-its-folders-machines-were-down.md) |  |
 | [A job failed as bad input when only its own share of the machines lacked a file](a-jobs-share-was-taken-for-all-machines.md) |  |
 | [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
@@ -69,8 +75,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) |  |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
 | [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
+| [A lost greeting hid which machine was cut off](a-lost-greeting-hid-a-cut.md) |  |
 | [A machine that was started on another cluster's data directory joined this one](a-machine-joined-on-another-clusters-directory.md) |  |
 | [Nothing showed a ledger member that was out while the others served](a-member-that-was-out-went-unreported.md) |  |
+| [A missing mount was forgotten, or excused whatever it had been](a-missing-mount-was-excused-whatever-it-had-been.md) |  |
 | [A stall of a moment let a later large job take the place of one that was running](a-moments-stall-reordered-the-queue.md) |  |
 | [A node that was away at a scrub kept its damaged copies for 12 more hours](a-node-that-was-away-missed-its-scrub.md) |  |
 | [A node that was set aside stayed in a view, and a queued job hid the stall](a-node-that-was-set-aside-stayed-in-a-view.md) | history-4 |
@@ -78,12 +86,12 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A process that was paused within a write held up a local cluster](a-paused-writer-holds-up-a-local-cluster.md) |  |
 | [With `https_proxy` set, the ledger never served](a-proxy-setting-stopped-the-ledger.md) |  |
 | [With all nodes down, a queued job was not shown as `stalled`](a-queued-job-without-nodes-was-not-stalled.md) |  |
-| [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
 | [A rank without a predictive fit paid its whole error, and one that was never measured counted as 0](a-rank-without-a-figure-paid-its-whole-error.md) |  |
 | [A refusal named the node's copy of an uploaded file](a-refusal-named-the-nodes-copy-of-an-upload.md) |  |
 | [A refusal for size could say that 2.1 GB does not fit in 2.1 GB](a-refusal-said-that-x-does-not-fit-in-x.md) |  |
 | [A replaced ledger host took its old member id, never served, and blocked every later replacement](a-replaced-host-took-its-old-id.md) |  |
 | [`report --out` to a prefix in object storage hung for ten minutes, and blamed the server](a-report-to-a-prefix-hung.md) |  |
+| [One row from a reset clock hid a week's dates](a-reset-clock-hid-a-weeks-dates.md) |  |
 | [A restarted job was held to all of its earlier epochs](a-restart-kept-its-fruitless-epochs.md) |  |
 | [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
 | [With a ridge, a log link on sparse data "converged" at several times a constant model's objective](a-ridge-collapsed-a-sparse-log-link.md) |  |
@@ -97,6 +105,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A sum left out the machines that a new leader had not yet heard of](a-sum-trusted-a-new-leaders-list-of-nodes.md) |  |
 | [`anomalies --cluster` waits silently and without end behind stalled jobs](a-sum-waited-behind-stalled-jobs.md) |  |
 | [A `fit` that was suspended took its own sleep for a stall, and an export gave up on the ledger after 30 s](a-suspended-client-threw-its-fit-away.md) |  |
+| [A timetable in parts that were cut by size was refused as copies](a-timetable-cut-by-size-was-refused.md) |  |
 | [After an upgrade, a job that had not been listed took other files than its release would](a-waiting-job-took-other-files-after-an-upgrade.md) |  |
 | [A warm-started job could not be exported over a slow link](a-warm-export-failed-on-a-slow-link.md) |  |
 | [A warm export said that no component had changed, because two nodes were down](a-warm-export-said-that-nothing-changed.md) | history-6, clients-14, analyst-18 |
@@ -132,6 +141,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Commands replaced a user's files, opened a private folder, or kept the dates that were to be left out](commands-replaced-files-that-they-had-not-written.md) | clients-21, restore-11, storage-16 |
 | [Equal copies were taken for a shared folder, so an absent machine's files were left out](copies-were-taken-for-a-shared-folder.md) |  |
 | [The dashboard showed the inputs' paths, and said "Recovered" too soon](dashboard-showed-paths.md) | pages-7 |
+| [A comment in a list of dates, and a Timestamp for `since`, were refused](dates-as-people-give-them-were-refused.md) |  |
 | [`delete` left column names in the ledger, and file names if it was interrupted or raced the listing](delete-left-names-in-the-ledger.md) | restore-14 |
 | [Nearly full disks refused a job, and small disks accepted one that could never end](disks-were-judged-by-what-was-free.md) | storage-18, storage-6 |
 | [`link/../name` was read as another file than the one that every other program opens](dotdot-after-a-link-read-another-file.md) | clients-20 |
@@ -166,8 +176,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Values and ridges inside their documented range failed the job](legal-magnitudes-failed.md) | fits-5 |
 | [`fit` ignored a `--leave-out` list that came from a pipe or a generator](list-from-a-pipe-ignored.md) | input-9 |
 | [A `--leave-out` list in another case matched only in part, and `inspect` accepted one that matched nothing](list-matched-in-part.md) | input-25, input-15 |
+| [Labels on a list to leave out stayed in the fit](listed-labels-stayed-in-the-fit.md) |  |
 | [A job of 5,000 uploaded files seemed stuck in the queue](many-uploads-seemed-stuck.md) |  |
 | [The metrics said `up 0` when a job was deleted during a scrape](metrics-down-after-delete.md) |  |
+| [One file of midnights turned every file's hours into dates](midnights-turned-hours-into-dates.md) |  |
 | [`--missing -1` did nothing to Parquet integers](missing-ignored-in-typed-columns.md) | restore-9 |
 | [A report gave the model's sums as the input's counts, and one component two counts](model-sums-were-worded-as-counts.md) |  |
 | [A name in object storage could mean two things, and the wrong objects were fitted](names-in-object-storage-were-read-two-ways.md) |  |
@@ -177,8 +189,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`negative-binomial` reported a wrong loss on large counts](negative-binomial-loss-cancelled.md) | clients-17 |
 | [`assign` and `anomalies` added up a new column of prices](new-column-of-prices-added-up.md) |  |
 | [With a mode of dates, the same taps a week later moved 35% between components](new-dates-spoke-for-no-pattern.md) |  |
+| [Next week's `8:00` was not the result's `08:00`](next-weeks-clock-times-were-new-labels.md) |  |
 | [No stall showed when the nodes were cut off from the ledger and the client was not](no-stall-showed-when-only-the-nodes-lost-the-ledger.md) |  |
 | [No stall showed while the ledger had no majority](no-stall-showed-without-the-ledgers-majority.md) |  |
+| [Nodes saved versions under a bare mount point, and the disks then hid both copies](nodes-saved-under-a-bare-mount-point.md) |  |
 | [Python objects in a table became memory addresses, or times in the wrong zone](objects-in-memory-misread.md) | clients-3, input-7 |
 | [One folder that could not be removed stopped a node's deleting for all later jobs](one-bad-folder-stopped-all-deleting.md) |  |
 | [One job's record could end every leader in turn, and a failing coordinator was restarted without a word](one-jobs-record-could-end-every-leader.md) | design-2, design-4 |
