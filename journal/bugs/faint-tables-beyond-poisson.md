@@ -1,6 +1,6 @@
 # A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice
 
-Status: fixed.
+Status: open in part.
 Cases: fits-12 (other forms)
 
 **Found** while [mending it for `poisson`](faint-tables-converged-at-the-null-model.md), by trying other losses and scales. An independent test (model-run) found the giant slice.
@@ -42,6 +42,20 @@ So such giants now come whole, if that takes no more entries than their pieces w
 **On a grid that splits the slices, that made a bug**, found by an independent test (model-run). Each block judged the giants by its own entries. Where one saw a habit and another did not, they sent different visits, and the sample joined halves of different slices: 0.673 for 0.716. Now shared giants come whole whatever a block sees, and keep their weight if any block says so. On the real programs that tensor ends at 0.716 again, and one with giants of 300 times went from 0.707 to 0.755 in one process. It costs something where plain giants of 1,000 times are shared: of three such fits, two took as many or up to twice as many exchanges, and one ended 1.4% lower. Sending shared giants always in pieces avoided that, but left two tensors at 0.52 and 0.42, for 0.755 and 0.647. The test is `test_blocks_that_share_giants_may_differ_on_whether_they_are_plain`.
 
 **From 1e8 times the others' counts**, a fit said "converged" up to 35% short, and at 1e11 times at 0.22 of 0.59. The guess was float32's rounding. In fact the search finds every pattern, and training loses them: EM bends them to mend the giant's error, and the giant's counts then hold them there. Without momentum 1e8 times was mended, but not 1e9. EM's pace is then truly nil, so the fit cannot go on. It now ends as `stopped` where a block has such giants and the null model leaves under 2e-7 for each count (`solvers/drowning.py`), even if the fit happens to be good. The first version took empty slices for dwarfed ones, and so refused tiny exact fits; the tests of input caught that. At 1e7 times, eight seeds converge within 1% of their best. `negative-binomial` is right up to 1e11 times, and `beta` was still far short when it was cut off after 150 exchanges.
+
+**Beside a giant station**, a label of a shared mode that follows the margins, fits said "converged" at 0.37 for a planted 0.52 (1,000 times the others), and at 0.1 from a million times. An independent test (model-run) found that, and b34adea is worse. The guess was the search. But from the planted model, the first exchange fell to -14. Two things are measured against a private row's size, which is then the giant's: the floor that brings small entries back, and what the last refit drops as negligible. Where one label holds over 90% of the counts and the null model leaves under 0.1 for each, the floor now falls with the other labels' share, and nothing is dropped (`_lift` in `training/poisson.py`). On the real programs two seeds at 1,000 times end at 0.540, the optimum. Dropping the momentum, more Newton steps, and a refit before training did not help.
+
+At 10,000 times two of three fits were still 4 and 10% below the planted model, and at a million times all were far short. So a fit now ends as `stopped` where the other labels hold under 3e-4 of the counts, are not faint, and have more to explain than the giant (`solvers/drowning.py`). On 24 ordinary tensors with a hub of 15 to 10,000 times the rest, no fit, verdict or count of exchanges changed. The tests are `test_training_keeps_the_patterns_beside_a_giant_station` and `test_a_station_drowns_the_others_only_if_it_is_vast_and_has_less_to_explain`.
+
+**Open.** Beside such a station of 50 to 100 times the others, the annealing search misses patterns, and training does not always find them. Three of ten fits said "converged" 6 to 13% below the planted model, and the real programs 0.498 for 0.524, as at b34adea. `test_the_search_finds_every_pattern_beside_a_station_of_100_times_the_others` is expected to fail.
+
+| Tried | Result | Why it is not in |
+|---|---|---|
+| Each trial also with the station scaled down (`experiments/lightened_label.patch`) | At 100 times one of three fits was mended and another spoilt. At 10,000 times all three beat the planted model. | No gain at 100 times, for two trials in place of one. |
+| The alternating trial, where the null model leaves under 0.05 for each count | At 100 times five of five found every pattern. 50 times is outside that gate. | Its scores do not compare with annealing's, so ordinary tables with a hub would lose their search. That was not measured. |
+| `stopped` from 50 times | Not built | Seven of those ten fits are right. |
+
+Only `poisson` on a grid that leaves the slices whole has the lower floor. `assign` still drops entries below 1e-4 of a row, and was not tried beside such a station.
 
 **Tests.** tests/model/test_faint_tables.py and tests/model/test_extreme_weights.py. The suite has the kinds `table, fainter` and `giant of 1,000 times`.
 

@@ -100,6 +100,45 @@ def test_blocks_that_share_giants_may_differ_on_whether_they_are_plain(grid):
     assert job.verdict is Verdict.CONVERGED and job.fit() > fit_of(job, data, means)
 
 
+def beside_a_giant_station(times, seed):
+    random = np.random.default_rng(seed)
+    factors = [random.gamma(0.15, 1, (size, 6)) for size in (2000, 40, 24)]
+    factors = [rows / rows.sum(axis=0) for rows in factors]
+    means = full(factors) * (1e5 / 6)
+    means[:, 0] = 1e5 * times * np.outer(factors[0].mean(axis=1), factors[2].mean(axis=1))
+    return random.poisson(means).astype(float), means
+
+
+def assert_reaches_the_planted_fit_beside_a_station(times, seed):
+    data, means = beside_a_giant_station(times, seed)
+    job = Job(partitioned(data, (2, 1, 1)), Settings(rank=7), entry_s=1e-5, searchers=2).run(60)
+    assert job.verdict is Verdict.CONVERGED and job.fit() > fit_of(job, data, means)
+
+
+def test_training_keeps_the_patterns_beside_a_giant_station():
+    assert_reaches_the_planted_fit_beside_a_station(1000, 7)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trial hardly sees the other stations")
+def test_the_search_finds_every_pattern_beside_a_station_of_100_times_the_others():
+    for seed in range(7, 30):
+        assert_reaches_the_planted_fit_beside_a_station(100, seed)
+
+
+@pytest.mark.parametrize("grid", [(1, 1, 1), (16, 1, 1), (2, 2, 1)])
+@pytest.mark.parametrize(
+    ("times", "own", "drowns"),
+    [(1, 0, False), (1000, 0, False), (1e4, 0, True), (1e8, 0, True), (1e4, 1, False)],
+)
+def test_a_station_drowns_the_others_only_if_it_is_vast_and_has_less_to_explain(times, own, drowns, grid):
+    data = beside_a_giant_station(times, 5)[0]
+    data[::2, 0, ::2] *= 1 + own
+    tensor = partitioned(data, grid)
+    problem = tensor.problem(Settings(rank=7))
+    found = [is_drowned(problem, block, tensor.block_margins(i)) for i, block in enumerate(tensor.blocks)]
+    assert any(found) == drowns
+
+
 def eight_modes(cells):
     cells = np.column_stack([np.unique(each, return_inverse=True)[1] for each in cells.T])
     tensor = Partitioned(cells, np.ones(len(cells)), cells.max(axis=0) + 1, (3, *[1] * 7))

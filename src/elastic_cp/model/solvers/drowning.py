@@ -1,4 +1,4 @@
-"""Where giant slices leave EM no way to fit the others, so that its rest proves nothing.
+"""Where giant slices, or a giant label, leave EM no way to fit the others, so that its rest proves nothing.
 
 EM bends the others' patterns to mend a giant's least error. The giant's counts then hold them there, and they
 come back more slowly than any gauge can show.
@@ -17,7 +17,17 @@ DWARFED = 1e-5
 """Of a block's counts: what its slices that have any would hold if each were the median one."""
 LEAST_DEVIANCE = 2e-7
 """The null model's, for each count. Beside a giant, fits end up to 1% short at this, and 35% at a tenth."""
+SWAMPED = 0.1
+"""Of all counts. A label is a giant if the others hold less, and the null model's deviance is less too."""
+LEAST_REST = 3e-4
+"""Of all counts. Where a giant label leaves the others less, the search loses their patterns."""
 CHUNK = 1 << 20
+
+
+def rest_beside_largest(problem: Problem, margins: Sequence[Array], mode: int) -> float:
+    """The part of all counts that the block's largest label of this mode leaves, or 1 if it has no others."""
+    rest = 1 - float(margins[mode].max(initial=0)) / problem.totals.absolute
+    return max(rest, 0.0) if problem.shape[mode] > 1 else 1.0
 
 
 def is_drowned(problem: Problem, block: Block, margins: Sequence[Array]) -> bool:
@@ -25,6 +35,9 @@ def is_drowned(problem: Problem, block: Block, margins: Sequence[Array]) -> bool
     own, total = margins[block.slice_mode], problem.totals.absolute
     if problem.settings.rank == 1 or not len(block.values):
         return False
+    shared = [mode for mode in range(len(margins)) if mode != block.slice_mode]
+    if any(_is_drowned_by_label(problem, block, margins, mode) for mode in shared):
+        return True
     median = np.median(own[own > 0])
     if median * np.count_nonzero(own) >= DWARFED * own.sum():
         return False
@@ -33,16 +46,30 @@ def is_drowned(problem: Problem, block: Block, margins: Sequence[Array]) -> bool
     return bool(is_at_stake and problem.blocks * deviances.sum() < LEAST_DEVIANCE * total)
 
 
-def null_deviances(block: Block, margins: Sequence[Array], total: float) -> Array:
-    """By slice, under the margins' product. In float32 a giant's rounding would pass for a pattern."""
+def _is_drowned_by_label(problem: Problem, block: Block, margins: Sequence[Array], mode: int) -> bool:
+    """Whether this mode's other labels have next to no counts, and yet most of what there is to explain."""
+    if rest_beside_largest(problem, margins, mode) >= LEAST_REST:
+        return False
+    deviances = null_deviances(block, margins, problem.totals.absolute, mode)
+    light = margins[mode] < margins[mode].max()
+    counts = margins[mode][light].sum() * problem.grid[mode] / problem.blocks
+    return bool(deviances[light].sum() > max(deviances[~light].sum(), 10 * FAINT * counts))
+
+
+def null_deviances(block: Block, margins: Sequence[Array], total: float, mode: int | None = None) -> Array:
+    """Under the margins' product, by label of this mode or else by slice.
+
+    In float32 a giant's rounding would pass for a pattern.
+    """
+    mode = block.slice_mode if mode is None else mode
     shares = [np.asarray(each, np.float64) / total for each in margins]
-    own = shares.pop(block.slice_mode) * total
-    deviances = own * math.prod(each.sum() for each in shares)
+    deviances = total * shares[mode] * math.prod(each.sum() for n, each in enumerate(shares) if n != mode)
     for first in range(0, len(block.values), CHUNK):
         x = block.values[first : first + CHUNK].astype(np.float64)
         slices = np.searchsorted(block.starts, first + np.arange(len(x)), "right") - 1
-        columns = zip(shares, block.indices[first : first + CHUNK].T, strict=True)
-        m = own[slices] * math.prod(each[at] for each, at in columns)
+        labels = list(block.indices[first : first + CHUNK].T)
+        labels.insert(block.slice_mode, slices)
+        m = total * math.prod(each[at] for each, at in zip(shares, labels, strict=True))
         ratios = np.divide(x, m, out=np.ones_like(x), where=(x > 0) & (m > 0))
-        deviances += np.bincount(slices, x * (np.log(ratios) - 1), len(own))
+        deviances += np.bincount(labels[mode], x * (np.log(ratios) - 1), len(deviances))
     return np.asarray(deviances)

@@ -20,7 +20,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint
-from elastic_cp.model.solvers.drowning import is_drowned
+from elastic_cp.model.solvers.drowning import SWAMPED, is_drowned, rest_beside_largest
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.groups import Groups
@@ -175,7 +175,7 @@ class PoissonReplica:
         """Gives the kernel the slices' rows to start from. It writes each slice's counts to `own`."""
         if self._private:
             self._kernel.set_slices(start.own if own is None else own, np.ones(self._settings.rank), own)
-            inner = inner._replace(tolerance=inner.tolerance * self._tolerance)
+            inner = Inner(inner.most, inner.tolerance * self._tolerance, inner.floor * self._lift)
             self._kernel.set_inner(inner, self._ridge)
         else:
             self._kernel.set_slices(start.own, start.exposure, own)
@@ -214,15 +214,27 @@ class PoissonReplica:
         """Whether most slices are too near the null model for the kernel, and not just a giant."""
         return self._is_below_float32 and faint.most_are_faint(self._block, self._unit, self._rough_nulls)
 
-    @functools.cached_property
+    @property
     def _is_below_float32(self) -> bool:
         """Whether the gauged slices differ too little from the null model for the kernel."""
+        return self._contrast < faint.FAINT
+
+    @functools.cached_property
+    def _contrast(self) -> float:
+        """The null model's deviance for each count of the gauged slices."""
         values = self._block.values[: self._block.starts[self._groups.slices]]
-        if not len(values):
-            return False
-        total = float(values.sum(dtype=np.float64))
+        if not (total := float(values.sum(dtype=np.float64))):
+            return math.inf
         saturated = saturated_loss(loss_of(self._problem), values) + total * math.log(self._unit)
-        return bool(self._rough_nulls.sum() * self._unit - saturated < faint.FAINT * total)
+        return float(self._rough_nulls.sum() * self._unit - saturated) / total
+
+    @functools.cached_property
+    def _lift(self) -> float:
+        """Of the floors, which are parts of a private row's mean. Beside a giant label, that mean is the
+        giant's, and would swamp the row's other entries. Nor are those negligible.
+        """
+        rest = min(rest_beside_largest(self._problem, self._margins, mode) for mode in self._shared_modes)
+        return rest if self._private and rest < SWAMPED and self._contrast < SWAMPED else 1.0
 
     @functools.cached_property
     def _nulls(self) -> Array:
@@ -250,12 +262,12 @@ class PoissonReplica:
     def _refit(
         self, center: Start, own: Array, budget: Budget, final: bool, stopped: Callable[[], bool]
     ) -> None:
-        entries = len(self._block.values)
+        entries, drops = len(self._block.values), final and self._lift == 1
         self._load_slices(center, own, REFIT_INNER)
         self._kernel.set_shared(center.shared)
         self._kernel.seek(0)
         while budget.done < entries and not stopped():
-            budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), final))
+            budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), drops))
         if self._private and not np.allclose(center.exposure, 1, rtol=1e-5):
             own /= np.maximum(center.exposure, 1e-30).astype(np.float32)
 
