@@ -71,7 +71,7 @@ The second readers found the changed tests and adapted scripts that they read as
 - The script that replaces hosts in turn passes only with the manual's new steps. One that goes by `alive` alone is not protected.
 - A change to the simulator's model moved a rank's invented error out of reach of the rule that it should have tested. It was restored.
 - `storage-14` and `operator-9` staged only by timing, and `clients-1` and `clients-19` waited for requests that are no longer sent. Their adapted copies show the bug on `b34adea` and are right now.
-- The script for a submission while the machine's own nodes start still fails unchanged: the client waits 30 s for them, and the script keeps them away for longer. Its adapted copy is weaker.
+- The script for a submission while the machine's own nodes start still fails unchanged: the client waits 30 s for them, and the script starts them only after it has given up. Its adapted copy is weaker.
 
 ## The recorded check
 

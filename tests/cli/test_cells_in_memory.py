@@ -106,3 +106,29 @@ def test_objects_whose_text_is_their_address_are_no_labels(table):
     with pytest.raises(InputError, match="'card'"):
         inspect(data, modes=["card", "stop"])
     assert inspect(data, modes=["fare", "stop"]).rows == 2
+
+
+@pytest.mark.parametrize("name", ["count", "trips", None])
+def test_a_series_is_the_value_of_a_later_week_whatever_its_name(tmp_path, name):
+    rng = np.random.default_rng(0)
+    counts = pd.DataFrame({"card": rng.integers(0, 40, 900), "stop": rng.integers(0, 9, 900)}).value_counts()
+    counts.rename("trips").to_csv(path := tmp_path / "week.csv")
+    of_file = fit(path, 1, value="trips", nodes=2)
+    of_series = fit(counts.rename(name), warm_start=of_file, nodes=2)
+    counts.rename(name or "value").to_csv(path)
+    of_its_file = fit(path, warm_start=of_series, nodes=2)
+    assert [of_series.weights.sum(), of_its_file.weights.sum()] == pytest.approx([900, 900], rel=1e-3)
+
+
+@pytest.mark.parametrize("name", ["trips", "stop", 0])
+def test_a_series_never_becomes_a_mode(name):
+    counts = pd.DataFrame({"card": [1, 2, 2, 3], "stop": [1, 1, 1, 2]}).value_counts().rename(name)
+    for options in ({}, {"count_rows": True}, {"value": "value"}):
+        assert [mode.name for mode in inspect(counts, **options).modes] == ["card", "stop"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_one_days_counts_are_fitted_though_the_null_model_is_exact(seed):
+    counts = np.random.default_rng(seed).poisson(600, 30)
+    result = fit({"day": [1] * 30, "stop": range(30), "count": counts}, 1, modes=["day", "stop"], nodes=2)
+    assert result.weights.sum() == pytest.approx(counts.sum(), rel=1e-3)

@@ -21,7 +21,7 @@ from elastic_cp.client.options import paths_in
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import plain_text
-from elastic_cp.tensor.source import PART_KEY, RANGES_KEY
+from elastic_cp.tensor.source import PART_KEY, RANGES_KEY, VALUE_KEY
 
 _ROWS_A_GROUP = 250_000
 _ROWS_A_FILE = 10_000_000
@@ -93,7 +93,10 @@ def as_table(data: Any) -> pa.Table:
     elif isinstance(data, tuple) and len(data) in (2, 3):
         data = Coordinates(*data)
     elif _is_a(data, "pandas", "Series"):
-        data = data.to_frame("value")
+        taken = {str(name).lower() for name in data.index.names}
+        name = data.name if isinstance(data.name, str) and data.name.lower() not in {"", *taken} else "value"
+        table = as_table(data.to_frame(name))
+        return table.replace_schema_metadata(table.schema.metadata | {VALUE_KEY: name})
     try:
         if isinstance(data, Coordinates):
             return data.to_arrow()

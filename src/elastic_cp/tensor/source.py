@@ -28,6 +28,8 @@ FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
 
 RANGES_KEY = b"elastic_cp.ranges"
 """Parquet schema metadata that keeps unused indices: JSON of `{column: [first label, count]}`."""
+VALUE_KEY = b"elastic_cp.value"
+"""Parquet schema metadata that names the column which was a pandas Series."""
 PART_KEY = b"elastic_cp.part"
 """Parquet schema metadata that numbers the files into which one table in memory was cut."""
 

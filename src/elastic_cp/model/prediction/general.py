@@ -63,7 +63,7 @@ def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> Estima
     # Measured against the held entries' own deviance, it depends less on which those are.
     deviances = _deviances(loss, x, null)
     sizes = deviances[held.entries] * held.part
-    scale = float(deviances.sum() / (sizes.sum() + TINY))
+    scale = float(deviances.sum() / sizes.sum()) if sizes.sum() > 0 else np.nan
     if is_full(tensor):
         seen = fit(with_values(tensor, held, held.whole), factors)
         pulls = _pulls(loss, held, _predicted(problem, seen, _sums(seen), held), m)

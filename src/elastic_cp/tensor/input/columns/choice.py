@@ -175,13 +175,17 @@ def _split_mode(table: Table, text: str) -> _Asked:
 
 def _is_value(table: Table, name: str, value: str | None, options: InputOptions) -> bool:
     """Counting rows sets the value aside. It does not make a mode of it."""
-    return name == table.find(value) if value else options.count_rows and name.lower() in _VALUE_NAMES
+    if value:
+        return name == table.find(value)
+    return options.count_rows and (name == table.own_value or name.lower() in _VALUE_NAMES)
 
 
 def _value_column(table: Table, options: InputOptions, modes: list[str]) -> str | None:
     if options.count_rows:
         return None
     asked = options.value
+    if table.own_value and (asked or "").lower() not in map(str.lower, table.types):
+        asked = table.own_value
     if asked and table.find(asked) in modes:
         raise InputError(f"{asked!r} cannot be both a mode and the value")
     names = [asked] if asked else [n for n in table.types if n.lower() in _VALUE_NAMES and n not in modes]

@@ -20,7 +20,7 @@ from elastic_cp.tensor.input.formats.parquet_types import (
     wide_by,
 )
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table, count_pieces
-from elastic_cp.tensor.source import PART_KEY, RANGES_KEY, InputOptions
+from elastic_cp.tensor.source import PART_KEY, RANGES_KEY, VALUE_KEY, InputOptions
 
 _SMALL_BATCH_ROWS = 1 << 16
 _CACHED_BATCH_ROWS = 1 << 18
@@ -59,6 +59,7 @@ class ParquetTable(Table):
                 "in pandas, fit its .stack()"
             )
         self.is_cut_from_memory = PART_KEY in (self._schema.metadata or {})
+        self.own_value = (self._schema.metadata or {}).get(VALUE_KEY, b"").decode(errors="replace") or None
         # Some writers leave the footer's own count at 0.
         self.rows = sum(map(self._rows_in, range(self._footer.num_row_groups)))
         self.rows = self._footer.num_rows if options.first_edition else self.rows

@@ -37,6 +37,8 @@ class Table(ABC):
     decimal_comma_likely = False
     files = 1
     """More where small files were joined."""
+    own_value: str | None = None
+    """The column that the file itself calls the value."""
     is_cut_from_memory = False
     """Then the other files are the rest of the same table, and none is a copy."""
 
