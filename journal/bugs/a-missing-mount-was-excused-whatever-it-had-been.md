@@ -28,6 +28,15 @@ A broken link is excused in the same way if all of the search lies behind it. A 
 **One more showed in reruns of the submission's case,** in 2 of 18 runs: the disk came between the search, which took the broken link for a file, and the look at that file. The job failed with `not a regular file`.
 A listing that fails is now made again if a missing disk has come meanwhile.
 
+**Further independent testing (model-run) found two more.**
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An own disk that is mounted within the share was late: 67,028 of 100,541 nonzeros | Every mount within a server's was taken to come and go on demand | One that `fstab` or the note shows to be an own disk is missed. If the share is missing too, that disk keeps it from being excused |
+| A machine came back without its share, was shut down for repair, and stalled every job. `b34adea` went on | The new start's table had only the root disk | The note has the bare mount points of `fstab`, as of the last look. An absent machine is judged by what belongs there, as it was while it ran |
+
+Files that are put into such a bare mount point after the machine's last listing are not known once it is down.
+
 **Tests.** `tests/cluster/test_noted_mounts.py`, and four in `test_mount_points.py`.
 
 **Cost.** One ledger read for each node's start. A machine that spells the server as no running machine does (by address, say) is waited for when it is down or lacks the mount, and the stall says so.

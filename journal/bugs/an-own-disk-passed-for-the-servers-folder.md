@@ -32,6 +32,15 @@ If that machine had the link too, the fit goes on.
 
 Tests: `test_beside_machines_that_reach_the_server_by_a_link` and those near it. Four older assertions had a server that no table showed, and demanded the guess. Two now give all machines the mount, and two demand the wait.
 
-**Its cost.** Where the input is reached by a link, new jobs wait for a machine that is down if it has listed no input since the link was made, or the link is not among the table's eight entries.
+**Its cost.** Where the input is reached by a link, new jobs wait for a machine that is down if it has listed no input since the link was made.
+
+**Only the first seven links counted,** so with one for each week, the newest stalled beside a dead machine, where `b34adea` went on. Independent testing of the fixes to mounts (model-run) found it.
+A link by which a pattern goes is now also taken from the machine's note in the ledger, which has room for 500. Test: `the_newest_of_many_links_counts_as_the_first_does`.
+
+**A link on the share that led to each machine's own disk** hid a dead machine's files if the others had none there. The same testing fitted 67,028 of 100,541 nonzeros.
+A listing that has looked into any folder of an own disk now says so, and is not taken for shared. Such sites wait for any machine that is down. Test: `a_share_is_not_all_if_a_link_on_it_leads_to_an_own_folder`.
 
 **Open.** A link that was replaced by a folder since the machine's start still counts. One that is not in the sharers' tables is missed if the same pattern may also lead to a server's mount that all have, or if the tables are summed up. `test_beside_a_link_among_eight_mounts` is expected to fail.
+
+A link is known by the mount to which it leads, without the folder. If each machine's link leads to its own depot's folder on one server, and all machines of a depot are down or lack the mount, the job does without that depot: 67,028 of 100,541 nonzeros on real machines.
+`test_a_machine_whose_link_led_to_another_folder...` is expected to fail. Comparing the folders was not built: a link such as `current`, which is moved each week, would then differ on every machine that is down, and the note would have to keep links across starts.

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from elastic_cp import resources
 from elastic_cp.cluster.storage import mount_points
 from elastic_cp.cluster.storage.mount_points import MountPoints
 from elastic_cp.protocol.load.messages import ListInputs
@@ -187,6 +188,20 @@ def test_input_on_a_disk_below_a_bare_mount_point_lacks_nothing(data, pattern, i
     request = ListInputs((str(data / "a disk" / pattern),))
     listing = reader_of(data)._listing(request, lambda _: next(steps, str)())
     assert bool(listing.unmounted) == (is_missed or comes_late)
+
+
+@pytest.mark.parametrize("pattern", ["", "*/*.csv", "**/*.csv"])
+@pytest.mark.parametrize("target", ["own", "a disk/other"])
+def test_a_share_is_not_all_if_a_link_on_it_leads_to_an_own_folder(data, monkeypatch, pattern, target):
+    monkeypatch.setattr(
+        resources, "file_system", lambda path: "nfs4" if "a disk" in path.resolve().parts else "xfs"
+    )
+    (data / "a disk" / "week" / "monday.csv").write_text("card,station\n1,2\n")
+    (data / target).mkdir()
+    (data / "a disk" / "more").symlink_to(data / target)
+    mount(data, (DISK[0], "nfs4"))
+    listing = reader_of(data)._listing(ListInputs((str(data / "a disk" / pattern),)), lambda _: None)
+    assert bool(listing.whereabouts.disk) == (target == "own")
 
 
 def test_a_mount_that_comes_on_demand_is_not_missed(data):

@@ -40,15 +40,19 @@ class Site:
 
     def __init__(self, folder):
         self.folder, self.point = folder, folder / "mount"
-        self.data, self.starts = self.point, 0
+        self.data, self.depot, self.starts = self.point, self.point / "week" / "depot", 0
         sqlite_ledger.create(folder / "ledger")
         self.registry = Registry(ledger := sqlite_ledger.SqliteLedger(folder / "ledger"))
         self.host = SimpleNamespace(ledger=ledger, threads=SimpleNamespace(mounted=at_once))
 
     def mount(self, what):
+        """Several are mounted one within the other."""
         shutil.rmtree(self.point, ignore_errors=True)
-        (self.point / "week" if what else self.point).mkdir(parents=True)
-        (self.folder / "mounts").write_text(f"2 1 8:2 / {self.point} rw - {what} rw\n" if what else "")
+        (self.depot if what else self.point).mkdir(parents=True)
+        mounts = zip((self.point, self.depot), what.split(" & ") if what else (), strict=False)
+        (self.folder / "mounts").write_text(
+            "".join(f"2 1 8:2 / {at} rw - {each} rw\n" for at, each in mounts)
+        )
 
     def start(self, what, meanwhile=None):
         """With an empty folder of its own. Returns the node's listing, which follows `meanwhile`."""
@@ -158,6 +162,70 @@ def test_a_link_that_is_newer_than_the_start_is_noted_after_a_listing(site):
     site.data.mkdir()
     site.start(NORTH, lambda: (site.data / "week").symlink_to(site.point / "week"))
     assert site.census().unknown == []
+
+
+@pytest.mark.parametrize("is_a_link", [True, False])
+def test_the_newest_of_many_links_counts_as_the_first_does(site, is_a_link):
+    site.data = site.folder / "data"
+    site.data.mkdir()
+    for name in (*range(12), "week"):
+        (site.data / str(name)).symlink_to(site.point / "week")
+    site.start(NORTH)
+    if not is_a_link:
+        (site.data / "week").unlink()
+        (site.data / "week").mkdir()
+        site.start(NORTH)
+        (site.data / "week").rmdir()
+        (site.data / "week").symlink_to(site.point / "week")
+    assert site.census().unknown == ["m3"] * (not is_a_link)
+
+
+@pytest.mark.parametrize(
+    ("earlier", "is_in_fstab", "gets_files", "is_waited_for"),
+    [
+        (NORTH, True, False, False),
+        (NORTH, True, True, True),
+        (NORTH, False, False, True),
+        (SOUTH, True, False, True),
+        (OWN, True, False, True),
+        (f"{NORTH} & {OWN}", True, False, True),
+    ],
+)
+def test_a_machine_that_went_down_without_its_mount_is_judged_by_what_that_was(
+    site, earlier, is_in_fstab, gets_files, is_waited_for
+):
+    mount_points.FSTAB.write_text(f"source {site.point} nfs nofail 0 0\n" * is_in_fstab)
+    site.start(earlier)
+    site.start(None, (site.point / "own.csv").touch if gets_files else None)
+    assert site.census().unknown == ["m3"] * is_waited_for
+
+
+@pytest.mark.parametrize("has_share", [True, False])
+@pytest.mark.parametrize("known_from", ["fstab", "an earlier start", "both"])
+def test_a_missing_disk_within_the_share_is_waited_for(site, has_share, known_from):
+    if known_from != "an earlier start":
+        mount_points.FSTAB.write_text(f"UUID=1 {site.depot} xfs nofail 0 0\n")
+    site.start(NORTH if known_from == "fstab" else f"{NORTH} & {OWN}")
+    answer = site.start(NORTH if has_share else None)
+    assert [each.point for each in answer.unmounted] == [str(site.depot if has_share else site.point)]
+    assert site.census(answer).unknown == ["m3"]
+    if known_from != "an earlier start":
+        assert site.census().unknown == ["m3"]
+
+
+def test_a_servers_mount_within_the_share_may_come_and_go(site):
+    site.start(f"{NORTH} & {SOUTH}")
+    assert not site.start(NORTH).unmounted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link is known by its mount alone")
+def test_a_machine_whose_link_led_to_another_folder_of_the_server_is_waited_for(site):
+    site.data = site.folder / "link"
+    site.data.symlink_to(site.point / "week")
+    site.start(NORTH)
+    site.data.unlink()
+    site.data.symlink_to(site.point)
+    assert site.census().unknown == ["m3"]
 
 
 def test_a_forgotten_machine_begins_anew(site):

@@ -7,12 +7,11 @@ now a plain folder with no file in it, but for those that the nodes have made, m
 import contextlib
 import os
 import threading
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 from elastic_cp.cluster.storage import files
 from elastic_cp.tensor.input import whereabouts
-from elastic_cp.tensor.input.access import is_within
 
 FSTAB = Path("/etc/fstab")
 GIVEN_UP = "no-disk"
@@ -33,7 +32,8 @@ class MountPoints:
         self._path, self._writing = node_folder / _NOTE, threading.Lock()
         self._data_folders = [folder for folder in data_folders if folder.startswith("/")]
         self._saved = _noted_in(self._path)
-        self._seen, self._recalled = set(self._saved), set[str]()
+        self._seen, self._recalled, self._was_own = set(self._saved), dict[str, bool](), dict[str, bool]()
+        """The last two say whether the latest mount at a point was one of the machine's own disks."""
         self._note(whereabouts.mounts(), self._data_folders)
 
     @classmethod
@@ -47,26 +47,35 @@ class MountPoints:
         """The mount points that lack their disks, and have no file that could stand in for those."""
         return [point for point in self.plain_folders(roots) if not self._holds_a_file(point)]
 
-    def recall(self, points: Iterable[str]) -> None:
+    def recall(self, sources: Mapping[str, str]) -> None:
         """Adds those of the machine's note in the ledger. It touches no disk."""
-        self._recalled = set(points)
+        self._recalled = {point: not whereabouts.is_a_server(each) for point, each in sources.items()}
 
-    def sources(self) -> tuple[dict[str, str], dict[str, str], set[str]]:
-        """For that note: the servers in the data folders, all known mounts, and the own disks in fstab."""
+    def sources(self) -> tuple[dict[str, str], dict[str, str], set[str], list[str]]:
+        """For that note: the data folders' servers, all known mounts, and fstab's own and bare points."""
         reached, known = whereabouts.sources(self._data_folders), self._known(whereabouts.mounts(), [])
         servers = {name: source for name, source in reached.items() if whereabouts.is_a_server(source)}
         mounted, linked = whereabouts.mounted_from().items(), set(servers.values())
-        own = {point for point, kind in _fstab().items() if whereabouts.is_one_computers(kind)}
-        return servers, {point: each for point, each in mounted if point in known or each in linked}, own
+        sources = {point: each for point, each in mounted if point in known or each in linked}
+        return servers, sources, _own_in_fstab(), sorted(_in_fstab().intersection(self.unmounted([])))
 
     def plain_folders(self, roots: Sequence[str]) -> list[str]:
         """The mount points with nothing mounted. Those of `roots` are known from now on. May block."""
         mounts = whereabouts.mounts()
         real = [os.path.realpath(root) for root in roots if root.startswith("/")]
-        return _plain_among(self._known(mounts, real), mounts)
+        bare, served = sorted(self._known(mounts, real) - mounts.keys()), whereabouts.mounted_from()
+        own = _own_in_fstab().union(each for each, was in (self._recalled | self._was_own).items() if was)
+
+        def stays_mounted(point: str) -> bool:
+            """Servers' mounts within a server's come and go as they are used, as do an automounter's."""
+            return bool(mounts[above := whereabouts.mount_of(point, mounts)]) or (
+                point in own and above in served
+            )
+
+        return [point for point in bare if stays_mounted(point) and os.path.isdir(point)]
 
     def _known(self, mounts: dict[str, str], real: Sequence[str]) -> set[str]:
-        known = self._note(mounts, [*self._data_folders, *real]) | _in_fstab() | self._recalled
+        known = self._note(mounts, [*self._data_folders, *real]) | _in_fstab() | self._recalled.keys()
         with contextlib.suppress(OSError):  # A node on a dead disk goes on working.
             for folder in self._fellows.iterdir() if self._fellows else ():
                 known |= _noted_in(folder / _NOTE)
@@ -82,7 +91,9 @@ class MountPoints:
 
     def _note(self, mounts: dict[str, str], folders: Sequence[str]) -> set[str]:
         with self._writing:
-            self._seen |= {point for point, _ in whereabouts.holding(tuple(mounts.items()), folders)} - {"/"}
+            found = {point: bool(disk) for point, disk in whereabouts.holding(tuple(mounts.items()), folders)}
+            self._was_own |= found
+            self._seen |= found.keys() - {"/"}
             if self._seen != self._saved:
                 with contextlib.suppress(OSError):  # A node on a full disk goes on working.
                     files.write_durably(self._path, b"\0".join(map(os.fsencode, sorted(self._seen))))
@@ -97,7 +108,9 @@ def missing_disk(folder: Path, notes: Path | None) -> str:
     above = (each for each in known if whereabouts.lies_under(real, each, mounts))
     points = {each for each in above if each in expected or os.path.isdir(each)}
     bare = (
-        each for each in points - mounts.keys() if _is_on_own_disk(each, mounts) and not is_given_up(each)
+        each
+        for each in points - mounts.keys()
+        if mounts[whereabouts.mount_of(each, mounts)] and not is_given_up(each)
     )
     return min(bare, key=lambda each: (each not in expected, each), default="")
 
@@ -111,14 +124,8 @@ def is_given_up(point: str) -> bool:
     return os.path.lexists(os.path.join(point, GIVEN_UP))
 
 
-def _plain_among(points: set[str], mounts: dict[str, str]) -> list[str]:
-    bare = sorted(points - mounts.keys())
-    return [point for point in bare if _is_on_own_disk(point, mounts) and os.path.isdir(point)]
-
-
-def _is_on_own_disk(point: str, mounts: dict[str, str]) -> bool:
-    """Within a network mount, others come and go as they are used."""
-    return bool(mounts[max(each for each in mounts if is_within(point, each))])
+def _own_in_fstab() -> set[str]:
+    return {point for point, kind in _fstab().items() if whereabouts.is_one_computers(kind)}
 
 
 def _noted_in(path: Path) -> set[str]:

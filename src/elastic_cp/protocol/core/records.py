@@ -530,6 +530,8 @@ class Mounts(msgspec.Struct, frozen=True):
     """Which server's folder, as `whereabouts.sources` names it."""
     sources: dict[str, str] = {}
     """The latest at each mount point, be it a server or a disk, in any start."""
+    bare: tuple[str, ...] = ()
+    """The mount points of fstab that had neither their mounts nor any file, at the last look."""
 
 
 class Roster(msgspec.Struct, frozen=True):

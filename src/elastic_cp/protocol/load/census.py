@@ -21,6 +21,7 @@ from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Mounts, Source
 from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.load.late_mounts import lacked_with
 from elastic_cp.protocol.load.messages import Listing, Trouble
 from elastic_cp.tensor.input import search, whereabouts
 from elastic_cp.tensor.input.access import is_within
@@ -90,6 +91,9 @@ def take(
     open_ended = [pattern for pattern in searched if not (pattern in outside or objects.is_url(pattern))]
     places = [listing.whereabouts for listing in listings.values()]
     disks = {node.machine: node.disks for node in known}
+    for node in known:
+        if (note := noted[node.machine]).incarnation == node.incarnation:
+            disks[node.machine] = _with_links(disks[node.machine], note, open_ended)
 
     def is_among(theirs: Iterable[Listing], machine: str, *had: str | None) -> bool:
         """A mount that the machine has never seen held none of its files."""
@@ -99,7 +103,8 @@ def take(
         return not other
 
     def was_theirs(theirs: Iterable[Listing], machine: str, missing: Trouble) -> bool:
-        return is_among(theirs, machine, noted[machine].sources.get(missing.point))
+        lacked = lacked_with(noted[machine], missing.point)
+        return is_among(theirs, machine, lacked.get(missing.point), *whereabouts.reached(lacked, searched))
 
     def is_behind_its_link(machine: str, theirs: Iterable[Listing]) -> bool:
         """Its listing ended at the link, so nothing beside that may be left to search."""
@@ -138,6 +143,13 @@ def take(
         unknown |= {machine for machine in disks.keys() - answers.keys() if not has_no_more(machine)}
     lacking = _unmounted(answers, was_theirs) if searched else {}
     return Census(sources, unmatched, sorted({*unknown, *lacking}), troubles | lacking, bare, doubts)
+
+
+def _with_links(disks: whereabouts.Disks, note: Mounts, patterns: Sequence[str]) -> whereabouts.Disks:
+    """The table has room for few links to servers. The note has the others, by which the patterns may go."""
+    links = note.servers.keys() - note.sources.keys()
+    taken = {link: "" for link in links if any(is_within(pattern, link) for pattern in patterns)}
+    return tuple(sorted((taken | dict(disks)).items()))
 
 
 def _unmounted(

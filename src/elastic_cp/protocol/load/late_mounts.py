@@ -8,7 +8,7 @@ A mount that goes stays noted, since it may have held input.
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from functools import partial
 from typing import Never, Protocol
 
@@ -18,6 +18,8 @@ from elastic_cp.protocol.core.ports import Host, Member
 from elastic_cp.protocol.core.records import Mounts
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.load.messages import Listing
+from elastic_cp.tensor.input.access import is_within
+from elastic_cp.tensor.input.whereabouts import is_a_server
 
 LOOK_EVERY_S = 2.0
 MOST_SOURCES = 500
@@ -27,10 +29,10 @@ log = logging.getLogger(__name__)
 
 
 class Points(Protocol):
-    def recall(self, points: Iterable[str]) -> None: ...
+    def recall(self, sources: Mapping[str, str]) -> None: ...
 
-    def sources(self) -> tuple[dict[str, str], dict[str, str], set[str]]:
-        """The `servers` and `sources` of `Mounts` as they are now, and where own disks are expected."""
+    def sources(self) -> tuple[dict[str, str], dict[str, str], set[str], list[str]]:
+        """The `servers` and `sources` of `Mounts` at present, where own disks are expected, and `bare`."""
 
 
 class Noting:
@@ -76,6 +78,7 @@ def _renewed(
     servers: dict[str, str],
     mounted: dict[str, str],
     expected: set[str],
+    bare: list[str],
     old: Mounts,
 ) -> Mounts:
     def merged(*tables: dict[str, str]) -> dict[str, str]:
@@ -86,7 +89,26 @@ def _renewed(
     if starter and starter.incarnation != old.incarnation:
         old = Mounts(starter.incarnation, dict(starter.disks), {}, old.sources)
     sources = merged(dict.fromkeys(sorted(expected), _NEVER_SEEN), _seen(old), mounted)
-    return Mounts(old.incarnation, old.disks | disks, merged(old.servers, servers), sources)
+    lacking = tuple(point for point in bare if point in sources)
+    return Mounts(old.incarnation, old.disks | disks, merged(old.servers, servers), sources, lacking)
+
+
+def lacked_with(note: Mounts, point: str) -> dict[str, str]:
+    """The sources that a machine lacks if it lacks this mount: that one, and its own disks within it."""
+    return {
+        each: source
+        for each, source in note.sources.items()
+        if each == point or (is_within(each, point) and not is_a_server(source))
+    }
+
+
+def _as_if_mounted(note: Mounts) -> Mounts:
+    """A machine that is away is judged as it was when it ran: by what belongs at its bare mount points."""
+    lacked = {each: source for point in note.bare for each, source in lacked_with(note, point).items()}
+    servers = {point: source for point, source in lacked.items() if is_a_server(source)}
+    return replace(
+        note, disks=lacked | dict.fromkeys(servers, "") | note.disks, servers=servers | note.servers
+    )
 
 
 async def as_last_seen(
@@ -96,6 +118,7 @@ async def as_last_seen(
     whole = {machine for machine, answer in answers.items() if not (answer.trouble or answer.unmounted)}
     if all(node.machine in whole for node in known):
         return known, {}
-    starts, notes = {node.incarnation for node in known}, await registry.noted_mounts()
+    starts = {node.incarnation for node in known}
+    notes = {name: _as_if_mounted(note) for name, note in (await registry.noted_mounts()).items()}
     disks = {name: tuple(sorted(n.disks.items())) for name, n in notes.items() if n.incarnation in starts}
     return [replace(node, disks=disks.get(node.machine, node.disks)) for node in known], notes

@@ -84,12 +84,15 @@ class Reader:
         missed = self._host.unmounted([])
         at_first = whereabouts.mounts() if missed else {}
         try:
-            found = files.list_files(tuple(roots), allowed, step)
+            entered = set[str]()
+            found = files.list_files(tuple(roots), allowed, step, on_folder=entered.add)
             paths = [file.path for file in found]
             folders = [root for root in roots.values() if os.path.isdir(root)]
             searched = {each: root for each, root in roots.items() if root not in paths}
             unmounted = self._unmounted(searched, missed, at_first)
             place = whereabouts.of(paths, folders, step)
+            if not place.disk and (own := whereabouts.own_mounts_of(entered)):  # Others may have files there.
+                place = replace(place, disk=whereabouts.of([], own, step).disk)
             near = {searched.get(each) or os.path.dirname(root) for each, root in roots.items() if searched}
             sources = tuple(sorted(self._host.sources(sorted(near))))
             return m.Listing(tuple(found), place, None, outside, unmounted, self._host.disks(), sources)

@@ -49,14 +49,22 @@ def list_files(
     *,
     by_suffix: bool = False,
     uncommitted: bool = False,
+    on_folder: Callable[[str], None] = _ignore,
 ) -> list[InputFile]:
     """The files that the patterns name on this machine. `Search` explains `allowed` and the switches.
 
     `on_step` is told which pattern or file is waited for next.
     """
-    return list_share(patterns, allowed, on_step, slice(None), by_suffix=by_suffix, uncommitted=uncommitted)[
-        1
-    ]
+    _, found = list_share(
+        patterns,
+        allowed,
+        on_step,
+        slice(None),
+        by_suffix=by_suffix,
+        uncommitted=uncommitted,
+        on_folder=on_folder,
+    )
+    return found
 
 
 def list_share(
@@ -67,13 +75,12 @@ def list_share(
     *,
     by_suffix: bool = False,
     uncommitted: bool = False,
+    on_folder: Callable[[str], None] = _ignore,
 ) -> tuple[int, list[InputFile]]:
     """A hash of the names and stamps of all the files, and some of those files."""
     patterns = list(map(objects.absolute, patterns))
-    paths, listed = (
-        _paths(patterns, Search(allowed, by_suffix=by_suffix, uncommitted=uncommitted), on_step),
-        [],
-    )
+    search = Search(allowed, by_suffix=by_suffix, uncommitted=uncommitted, on_folder=on_folder)
+    paths, listed = _paths(patterns, search, on_step), []
     if not by_suffix:
         lakes.refuse_by_names(paths)
     describe = partial(_describe, root=common_root(patterns), check=allowed_checker(allowed))

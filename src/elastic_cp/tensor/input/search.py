@@ -4,7 +4,7 @@ import glob
 import os
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import nullcontext, suppress
 from fnmatch import fnmatchcase
 from functools import cache
@@ -43,14 +43,21 @@ class Search:
 
     With `by_suffix`, it takes only files with a table's suffix, as readers of the first edition did.
     With `uncommitted`, it takes the parts that Databricks does not count, as those before the fifth did.
+    `on_folder` is told the real path of each folder in which it looks for files.
     """
 
     def __init__(
-        self, allowed: Sequence[str] | None, *, by_suffix: bool = False, uncommitted: bool = False
+        self,
+        allowed: Sequence[str] | None,
+        *,
+        by_suffix: bool = False,
+        uncommitted: bool = False,
+        on_folder: Callable[[str], object] = str,
     ) -> None:
         self._allowed, self._by_suffix, self._uncommitted = allowed, by_suffix, uncommitted
         self._plain_folders: set[str] = set()
         self._real = cache(os.path.realpath)
+        self._on_folder = on_folder
         self._commits = lakes.Commits(_names_in, _content)
 
     def expand(self, pattern: str) -> Iterator[str]:
@@ -131,6 +138,7 @@ class Search:
                 with readable(path):
                     os.stat(path)
             return
+        self._on_folder(self._real(path))
         if not glob.has_magic(part):
             if exists(inner := os.path.join(path, part)):
                 yield from self._glob(inner, rest, above)
@@ -149,6 +157,7 @@ class Search:
         if real in above:
             return
         check_allowed(folder, self._allowed)
+        self._on_folder(real)
         for entry, is_a_folder in entries(folder):
             if not _is_hidden(entry.name):
                 yield from self._walk(entry.path, (*above, real)) if is_a_folder else [entry.path]

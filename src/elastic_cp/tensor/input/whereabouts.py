@@ -6,7 +6,7 @@ unless the whole disk was cloned. A disk that belongs to one computer is also kn
 
 import os
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -158,6 +158,19 @@ def holding(disks: Disks, folders: Sequence[str]) -> Disks:
         found.update(sorted(disk for disk in disks if is_within(folder, disk[0]))[-1:])
         found.update(disk for disk in disks if is_within(disk[0], folder))
     return tuple(sorted(found))
+
+
+def mount_of(path: str, mounted: Container[str]) -> str:
+    """The mount point on which a real path lies."""
+    while path and path not in mounted:
+        path = path.rpartition("/")[0]
+    return path or "/"
+
+
+def own_mounts_of(folders: Iterable[str]) -> list[str]:
+    """The mount points of the computer's own disks on which any of these real folders lie."""
+    table = mounts()
+    return sorted(point for point in {mount_of(folder, table) for folder in folders} if table[point])
 
 
 def lies_under(path: str, point: str, mounted: Iterable[str]) -> bool:
