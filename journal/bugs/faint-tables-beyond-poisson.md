@@ -45,7 +45,7 @@ So such giants now come whole, if that takes no more entries than their pieces w
 
 **Beside a giant station**, a label of a shared mode that follows the margins, fits said "converged" at 0.37 for a planted 0.52 (1,000 times the others), and at 0.1 from a million times. An independent test (model-run) found that, and b34adea is worse. The guess was the search. But from the planted model, the first exchange fell to -14. Two things are measured against a private row's size, which is then the giant's: the floor that brings small entries back, and what the last refit drops as negligible. Where one label holds over 90% of the counts and the null model leaves under 0.1 for each, the floor now falls with the other labels' share, and nothing is dropped (`_lift` in `training/poisson.py`). On the real programs two seeds at 1,000 times end at 0.540, the optimum. Dropping the momentum, more Newton steps, and a refit before training did not help.
 
-At 10,000 times two of three fits were still 4 and 10% below the planted model, and at a million times all were far short. So a fit now ends as `stopped` where the other labels hold under 3e-4 of the counts, are not faint, and have more to explain than the giant (`solvers/drowning.py`). On 24 ordinary tensors with a hub of 15 to 10,000 times the rest, no fit, verdict or count of exchanges changed. The tests are `test_training_keeps_the_patterns_beside_a_giant_station` and `test_a_station_drowns_the_others_only_if_it_is_vast_and_has_less_to_explain`.
+At 10,000 times two of three fits were still 4 and 10% below the planted model, and at a million times all were far short. So a fit now ends as `stopped` where the other labels hold under 3e-4 of the counts, are not faint, and have more to explain than the giant (`solvers/drowning.py`). An event says why, as it now does beside giant slices. On 24 ordinary tensors with a hub of 15 to 10,000 times the rest, no fit, verdict or count of exchanges changed. The tests are `test_training_keeps_the_patterns_beside_a_giant_station` and `test_a_station_drowns_the_others_only_if_it_is_vast_and_has_less_to_explain`.
 
 **Open.** Beside such a station of 50 to 100 times the others, the annealing search misses patterns, and training does not always find them. Three of ten fits said "converged" 6 to 13% below the planted model, and the real programs 0.498 for 0.524, as at b34adea. `test_the_search_finds_every_pattern_beside_a_station_of_100_times_the_others` is expected to fail.
 

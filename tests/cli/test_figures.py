@@ -44,6 +44,14 @@ def test_large_counts_with_little_to_explain_have_an_exact_fit(cluster):
     assert verify(fit(data, 2, cluster=cluster), data).disagreements == []
 
 
+def test_a_fit_beside_a_vast_label_is_not_converged_and_says_why(cluster):
+    dense = np.random.default_rng(0).poisson(3, (12, 4, 3)) * np.eye(4)[np.arange(12) % 4, :, None]
+    dense[:, 0] = 1e7
+    result = fit((np.argwhere(dense), dense[dense != 0]), 2, cluster=cluster)
+    assert not result.converged
+    assert any("hold nearly all counts" in event.text for event in result.summary.events)
+
+
 def test_a_rest_below_the_null_model_is_not_converged(cluster):
     """At rank 1, a logarithm cannot be a sum of two margins' terms."""
     dense = np.outer([1, 3, 9, 27], [1, 4, 16]) + np.eye(4, 3)

@@ -126,6 +126,8 @@ class Decision(msgspec.Struct, frozen=True, kw_only=True):
     verdict: Verdict = Verdict.CONTINUE
     may_save: bool = True
     """Whether the center after this step is worth keeping as a version."""
+    doubt: str | None = None
+    """With STOPPED, for the user: why a rest would prove nothing."""
 
 
 class Score(msgspec.Struct, frozen=True):

@@ -74,6 +74,7 @@ MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
+DROWNED = "a few labels hold nearly all counts, so the fit may rest far short of the others' patterns"
 
 
 class Stage(enum.Enum):
@@ -123,6 +124,7 @@ class Controller:
         """Passes."""
         self._spread = 0.0
         self._can_converge = can_converge(problem)
+        self._doubt: str | None = None
         self._stopping = False
         self._limit_s = self._deadline = math.inf
         self._refit_s = 0.0
@@ -147,7 +149,8 @@ class Controller:
         if not tally.finite:
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
-        self._can_converge &= not tally.drowned
+        if tally.drowned:
+            self._can_converge, self._doubt = False, DROWNED
         is_out_of_time = self._is_out_of_time(tally, now)
         self._stopping |= is_out_of_time
         if done.final and done.gauge:
@@ -157,7 +160,7 @@ class Controller:
                 self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest and self._can_converge
         if done.final and self.stage is Stage.FINISH:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
-            return Decision(rule=rule, plan=done, verdict=verdict)
+            return Decision(rule=rule, plan=done, verdict=verdict, doubt=self._doubt)
         self._quorum.close({block: entries for block, (entries, _) in tally.work.items()}, now)
         if self.stage is Stage.START:
             self._memory.started += 1

@@ -48,6 +48,7 @@ class Pin:
     verdict: Verdict
     named: frozenset[int]
     """The blocks whose exchanges are in the step."""
+    doubt: str | None = None
 
 
 class Steps:
@@ -157,6 +158,7 @@ class Steps:
                         self.bytes_exchanged,
                         decision.verdict,
                         frozenset(tally.work),
+                        decision.doubt,
                     )
                 )
             if final:

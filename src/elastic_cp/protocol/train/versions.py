@@ -104,11 +104,16 @@ class Versions:
             if manifest is None:
                 continue
             if pin.verdict in FINAL_STATES:
+                if pin.doubt:
+                    await self._note(pin.doubt)
                 return await self._end(manifest, pin.verdict)
             await self._commit(manifest)
             if self._pin is pin:
                 self._gap_s = _gap_s(now() - self._pinned_at, SHORTEST_GAP_S)
                 self._pin, self._steps.saved_at, self._steps.saving = None, now(), False
+
+    async def _note(self, text: str) -> None:
+        await self._view.writer.write(lambda record: self._view.writer.noted(record, text))
 
     def _bytes_a_host(self) -> float:
         problem, hosts = self._layout.problem, len({node.host for node in self._view.members})
