@@ -2,8 +2,10 @@
 
 import contextlib
 import random
+import struct
 import zlib
 
+import pytest
 import uvloop
 
 from elastic_cp.cluster.config import connect
@@ -42,3 +44,36 @@ def test_it_finds_what_was_written_and_calls_any_damage_damage(tmp_path):
                 refused -= 1
             file.seek(at), file.write(sound)
     assert refused > 5
+
+
+def leaf(number, items):
+    elements, rest = b"", b""
+    for index, (key, value) in enumerate(items):
+        elements += struct.pack("<IIII", 0, 16 * (len(items) - index) + len(rest), len(key), len(value))
+        rest += key + value
+    return struct.pack("<QHHI", number, 2, len(items), 0) + elements + rest
+
+
+@pytest.mark.parametrize(
+    ("configuration", "is_learner"),
+    [
+        (b'{"voters":[5,14517796123491008689],"auto_leave":false}', False),
+        (b'{"voters":[5],"learners":[14517796123491008689],"auto_leave":false}', True),
+        (b'{"auto_leave":false}', True),
+        (None, True),
+    ],
+)
+def test_a_promotion_counts_that_only_rafts_configuration_shows(tmp_path, configuration, is_learner):
+    """The values are shaped as etcd 3.5.16 writes them."""
+    members = [
+        (b"5", b'{"id":5,"peerURLs":["https://alpha:7381"],"name":"ledger-0"}'),
+        (b"c", b'{"id":14517796123491008689,"peerURLs":["https://beta:7381"],"isLearner":true}'),
+    ]
+    buckets = {b"members": members, b"meta": [(b"confState", configuration)] * bool(configuration)}
+    root = leaf(2, [(name, bytes(16) + leaf(0, items)) for name, items in buckets.items()])
+    meta = struct.pack("<IIIIQQQQQ", 0xED0CDAED, 2, 4096, 0, 2, 0, 0, 3, 1)
+    first = bytes(16) + meta + struct.pack("<Q", etcd_database._fnv1a(meta))
+    (path := tmp_path / "member/snap/db").parent.mkdir(parents=True)
+    path.write_bytes(b"".join(page.ljust(4096, b"\0") for page in (first, first, root)))
+    seats = etcd_database.read(tmp_path, checks_every_page=True).seats
+    assert [seat.is_learner for seat in seats] == [False, is_learner]

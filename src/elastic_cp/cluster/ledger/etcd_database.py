@@ -8,7 +8,7 @@ inside its parent's value. Pages are reused, so a copy of a file in use may be n
 import os
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
@@ -37,6 +37,10 @@ class Seat(msgspec.Struct, frozen=True):
     is_learner: bool = msgspec.field(name="isLearner", default=False)
 
 
+class _Configuration(msgspec.Struct, frozen=True):
+    voters: tuple[int, ...] | None = None
+
+
 class Database(NamedTuple):
     applied: int = 0
     """The last entry of the log whose effect it holds."""
@@ -56,10 +60,17 @@ def read(folder: Path, *, checks_every_page: bool) -> Database:
             for bucket in buckets.values() if checks_every_page else ():
                 for _ in tree.bucket(bucket):
                     pass
-            seats = tuple(msgspec.json.decode(each, type=Seat) for each in found[b"members"].values())
+            seats = _seats(found[b"members"].values(), found[b"meta"].get(b"confState", b"{}"))
         except (struct.error, msgspec.DecodeError, UnicodeDecodeError) as error:
             raise Damaged(str(error)) from error
     return Database(int.from_bytes(found[b"meta"].get(b"consistent_index", b""), "big"), seats)
+
+
+def _seats(members: Iterable[bytes], configuration: bytes) -> tuple[Seat, ...]:
+    """Some releases of 3.5 note a promotion only in Raft's configuration, which 3.4 does not store."""
+    voters = msgspec.json.decode(configuration, type=_Configuration).voters or ()
+    seats = (msgspec.json.decode(each, type=Seat) for each in members)
+    return tuple(msgspec.structs.replace(s, is_learner=s.is_learner and s.id not in voters) for s in seats)
 
 
 def writes(folder: Path) -> Writes:
