@@ -8,14 +8,16 @@ No user acts on these, so [docs/](../README.md#documentation) gives only their e
 
 | Field | Meaning |
 |---|---|
-| `slight_dates` | Dates that count as no day of their own. They lie outside the period and have under 5% of the total of their weekday's busiest date (before it, 20% of the next one's), or have rows in at most a third of its usual hours, or only complete a first day that began late. |
+| `slight_dates` | Dates that count as no day of their own. They lie outside the period and have under 5% of the total of their weekday's busiest date (or are late rows, below), or have rows in at most a third of its usual hours, or only complete a first day that began late. |
 | `weekday_counts` | How many Mondays, Tuesdays and so on the input had, where `strip` removed the dates but kept their mode |
 | `weekday_hours` | From Monday, two numbers with a bit for each hour: the hours that all its dates have, and those that a cut may have taken from its only date |
 | `weekday_bounds` | From Monday, two numbers: its whole dates, and those together with any that is cut |
 | In `warm_start` | The earlier result's `weekday_hours` and `weekday_bounds`; `weekdays`, its number of each; and `may_be_cut`, whether it may have had only a part of a day |
 
 A day is cut if it lacks three or more hours that its weekday's other dates all have: hours after 05:00, or any if it has 20 to 80% of their total. They must be worth 50 rows at its own rate.
-A weekday's only date is held against its like days and that weekday of the other period. A first date with 20 to 80% of its weekday's total is cut, if whole weeks follow.
+A weekday's only date is held against its like days and that weekday of the other period.
+First dates with under 80% of their weekday's usual total are days if `--since` names the first, or the period is whole weeks or months with them.
+If it is so without them, one with under 20% is late rows, unless it begins a month, and the others are cut. If neither, those with under half are cut.
 With a cut day no rise is listed, if the earlier period lacks a whole date of one of this period's weekdays.
 
 ## Changes
