@@ -85,6 +85,49 @@ def test_a_backup_follows_a_link_and_fails_if_it_leads_nowhere(tmp_path, linked)
     assert archived(backup) == CONTENTS
 
 
+BARE = {
+    "a ledger host": ({"etcd/standing.json": b"{}", "nodes/0/owner.json": b"{}"}, ()),
+    "a worker": ({"nodes/0/lock": b"", "nodes/0/owner.json": b"{}"}, ()),
+    "one of its nodes": (CONTENTS | {"nodes/1/lock": b""}, ()),
+    "etcd, never used": ({"nodes/0/files/a": b"saved"}, ["etcd"]),
+    "nodes, never used": ({"etcd/member/wal/0.wal": b"log"}, ["nodes"]),
+    "a hidden log": (CONTENTS | {"etcd/standing.json": b"{}", "etcd/waiting/standing.json": b"{}"}, ()),
+}
+
+
+@pytest.mark.parametrize("what", BARE)
+def test_what_lies_under_a_bare_mount_point_replaces_no_backup(tmp_path, what):
+    data, bare, backup = tmp_path / "data", tmp_path / "bare", tmp_path / "backup.tgz"
+    write_all(data, CONTENTS)
+    follow(0, DATA=data, BACKUP=backup)
+    contents, folders = BARE[what]
+    write_all(bare, contents)
+    for folder in folders:
+        (bare / folder).mkdir()
+    for path in bare.glob("etcd/standing.json"):
+        os.utime(path, (0, 0))
+    with pytest.raises(subprocess.CalledProcessError):
+        follow(0, DATA=bare, BACKUP=backup)
+    assert archived(backup) == CONTENTS
+
+
+@pytest.mark.parametrize(
+    "contents",
+    [
+        {"etcd/member/wal/0.wal": b"log", "nodes/0/owner.json": b"{}"},
+        {"nodes/0/lock": b"", "nodes/0/files/a": b"saved", "nodes/lost+found/1": b""},
+        CONTENTS | {"etcd/standing.json": b"{}", "etcd/waiting/standing.json": b"{}"},
+    ],
+    ids=["a ledger host without nodes", "a worker", "a log that serves again"],
+)
+def test_a_machine_with_all_that_it_should_have_is_backed_up(tmp_path, contents):
+    write_all(tmp_path / "data", contents)
+    for path in tmp_path.glob("data/etcd/waiting/standing.json"):
+        os.utime(path, (0, 0))
+    follow(0, DATA=tmp_path / "data", BACKUP=tmp_path / "backup.tgz")
+    assert archived(tmp_path / "backup.tgz") == contents
+
+
 COMMITTING = """#!/bin/sh
 {program} "$@" || exit
 count=$(($(cat {folder}/count) + 1))

@@ -56,6 +56,8 @@ class Report(msgspec.Struct, frozen=True):
     flaw: Flaw | None = None
     is_resuming: bool = False
     """It is about to begin a line, so nobody may start to vote."""
+    lacks_room: bool = False
+    """Its disk is so full that etcd may fail, whatever its data."""
 
 
 Reports = Mapping[str, Report]

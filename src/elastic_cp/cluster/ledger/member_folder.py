@@ -99,14 +99,23 @@ class MemberFolder:
         standing, found, seats = self.standing, etcd_log.read(self.path), 0
         if found is None:
             return Report(standing, None, False, flaw=self.flaw)
+        lacks_room = False
+        with contextlib.suppress(OSError):
+            lacks_room = not self.has_room()
         with contextlib.suppress(etcd_database.Damaged, OSError):
             database = etcd_database.read(self.path, checks_every_page=False)
             seats = sum(not seat.is_learner for seat in database.seats)
         if standing is self.standing:
             self._committed = max(self._committed, found.committed)
-        committed = max(found.committed, self._applied)
         return Report(
-            standing, found.end, False, ledger=found.ledger, committed=committed, seats=seats, flaw=self.flaw
+            standing,
+            found.end,
+            False,
+            ledger=found.ledger,
+            committed=max(found.committed, self._applied),
+            seats=seats,
+            flaw=self.flaw,
+            lacks_room=lacks_room,
         )
 
     def amend(self, **changes: Any) -> None:

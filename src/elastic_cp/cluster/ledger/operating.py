@@ -28,7 +28,7 @@ async def why_waiting(config: ClusterConfig, network: Network) -> list[str]:
     reports, _ = await _survey(network, hosts)
     if not reports:
         return []
-    said = {name: each.complaint or "ready" for name, each in reports.items()}
+    said = {name: _state(each, "ready") for name, each in reports.items()}
     states = [f"{host.hostname}: {said.get(host.hostname, 'no answer')}" for host in hosts]
     return states + _advice(reports, len(hosts), f"elastic-cp cluster resume --cluster {config.path}")
 
@@ -43,7 +43,7 @@ async def members_out(config: ClusterConfig, network: Network) -> list[str]:
             every(_follows(config, each) for each in hosts),
         ),
     )
-    said = {name: each.complaint or "its etcd does not answer" for name, each in reports.items()}
+    said = {name: _state(each, "its etcd does not answer") for name, each in reports.items()}
     return [
         f"ledger host {host.hostname} is slow: it has a leader, but committed nothing within {ASK_S:.0f} s"
         if follows
@@ -51,6 +51,13 @@ async def members_out(config: ClusterConfig, network: Network) -> list[str]:
         for host, is_serving, follows in zip(hosts, serving, following, strict=True)
         if not is_serving
     ]
+
+
+def _state(report: Report, otherwise: str) -> str:
+    """A full disk comes first, since what etcd does there looks like a fault of its data."""
+    if report.lacks_room:
+        return "; ".join(filter(None, ["its disk is nearly full", report.complaint]))
+    return report.complaint or otherwise
 
 
 async def member_serves(config: ClusterConfig, host: LedgerHost, patience_s: float = ASK_S) -> bool:
@@ -90,6 +97,8 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
             f"these hosts hold different ledgers, and each may have jobs that the others lack: {which}",
             "start each host on its right data directory; or stop those that you give up, and ask again",
         ]
+    if full := sorted(name for name, each in reports.items() if each.lacks_room):
+        return [f"make room on {', '.join(full)}, start any host that is down, and ask again"]
     if resuming.heir(reports, hosts) is None:
         names = [name for side in sides for name in side]
         disputed = [name for name in names if lines.judged(name, reports, hosts).flaw == Flaw.DISPUTED]

@@ -61,6 +61,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         killed_for_memory=plan.killed_for_memory,
         home=f"{plan.advertise} {plan.first_port} {Path(plan.data_dir).parent.resolve()}",
         disks=_disks(config),
+        lacks_disk=plan.lacks_disk,
     )
     disk.claim(Path(me.data_dir), me)
     log_to(Path(me.data_dir, "node.log"))

@@ -150,6 +150,8 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     """Its machine's address, first port and data folder, which tell apart two machines with one name."""
     disks: tuple[tuple[str, str], ...] = ()
     """What is mounted in the data folders, as `whereabouts.disks_of` gives them."""
+    lacks_disk: str = ""
+    """The bare mount point above its folder. Its files may be on the disk that belongs there."""
 
 
 def fail_together(addresses: Iterable[str]) -> bool:

@@ -85,7 +85,7 @@ class Drains:
         """`closed` is as it was before the job's files were named, and the nodes asked."""
         if closed.nodes:
             groups = {frozenset(found.of(name)) for name in names}
-            answered = {node.id for node in asked if node not in found.silent}
+            answered = {node.id for node in asked if node not in found.silent and not node.lacks_disk}
             held = {node: set() if node in answered else groups for node in closed.nodes}
             for group in groups:
                 for node in closed.nodes.intersection(member.id for member in group):

@@ -1,0 +1,22 @@
+# A backup of a bare mount point replaced the good one
+
+Status: fixed.
+Cases: a later find
+
+**Found by** independent testing of the operator's tools (model-run), with real mounts. b34adea has no steps for a backup.
+
+**How it showed.** Machines started without their data disks, and the manual's backup ran. It ended with 0, and 178 KB became 844 bytes. After a restore no host had the ledger's log.
+
+**Cause.** `node` makes `nodes/0/` and `etcd/standing.json` under the bare mount point, and the script asked only whether `nodes` and `etcd` exist.
+
+**Fix.** It fails if a node's folder has no `files/`, if `etcd` has no `member`, or if the member last waited in `etcd/waiting/`. Those are the marks that `node` leaves when it knows that the disk is missing. An empty `nodes` or `etcd` fails too.
+
+| Not taken | Why |
+|---|---|
+| Keep the previous backup too | The second night loses that. |
+| Refuse a backup with fewer files than the last | The weekly script deletes its job, so an empty cluster is ordinary. |
+| Read `/etc/fstab` in the script | It would repeat the product's rules in shell. |
+
+**Test.** `tests/cluster/test_backups.py`: `what_lies_under_a_bare_mount_point_replaces_no_backup` and the one after it run the script as printed.
+
+**Cost and limits.** A ledger host that has yet to join cannot be backed up. A worker on a new disk, under a mount point that nothing names, or beside old `files/` that its disk used to hide, looks like a sound one. So the manual says to keep several days' backups.
