@@ -73,7 +73,7 @@ Under a log link a part has the row numbers of up to about 500 cells for each bl
 | 128 of its first entries, which follow each other there | 64 of them distinct and not zero |
 | 24 of its first entries, anywhere there | Times of single events, which hardly repeat |
 | The same, near each other in any order | That the other file lies above its partitions and has their columns |
-| The 24 earliest or latest of its first 2,048, near each other | Dates, and entries that hardly repeat. Slots of five minutes or more must not differ in another column. |
+| The 24 earliest or latest of its first 2,048, near each other | Dates, and entries that hardly repeat. Slots of five minutes or more must not differ in another column, dates apart if they have eight distinct values, and need those values if they are in order of time. |
 
 Among the columns that are not fitted, a running number sets no rows apart, nor do a number's digits after the twelfth, nor Parquet's fractions.
 Of the first 32 such columns 12 are kept, first those that are alike in the landmark's first and last row and have digits.

@@ -15,6 +15,8 @@ A table in memory is cut into files of 10 million rows, which were then searched
 
 **Wrong guess.** Looking for the date among the matched rows would be simpler. But a part that begins just before midnight matches the night before, whose rows have its first date too.
 
+The first fix judged each column by itself, and the same tester broke it with two trips an hour: one row had the date, and another the trip.
+
 **Cost.** A real copy is no longer found if an unfitted cell was changed in both of those rows; it was found before if the old cell occurred anywhere in the piece.
 
 **Tests.** `tests/tensor/test_shared_rows.py`: `test_a_timetable_that_is_cut_by_size_shares_no_rows`, and the two after it.

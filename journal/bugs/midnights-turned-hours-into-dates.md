@@ -10,9 +10,10 @@ Cases: none
 **Cause.** pandas and R write a column that holds only midnights as bare dates. That file's column was taken for dates, and [the rule that one file's type holds for all](one-label-in-two-types.md) then read every file so.
 The reader of dates drops a time of day, which is right only if the user asked for `time:date`.
 
-**Fix.** A mode says whether its dates were asked for or only inferred. Inferred ones are not imposed where any file's sample has a time other than midnight. If such a time turns up beyond the samples, it is refused with its line.
+**Fix.** A mode says whether its dates were asked for or only inferred. Inferred ones are not imposed where over a tenth of some file's sample has a time other than midnight. Otherwise such a time is refused with its line.
 
 **Wrong guess.** The refusal alone would have been shorter, but it refuses files that b34adea read rightly.
+At first one such cell sufficed. The same tester then had a single corrected cell turn a column of dates into text.
 
 **Cost.** A file whose first 100 cells are dates and whose later ones have times was summed by day. It now has a label for each time, or is refused. `time:date` gives the old tensor.
 

@@ -99,3 +99,6 @@ Not mended: two exports of a log whose only other column is respelled (`Y`, `tru
 We had given the earliest and latest groups only to unsorted slots, thinking that windows cover the sorted. All dated slots have them now. The cost: sorted files of slots that share 24 equal entries, and differ in no column, need `--allow-overlap`, as unsorted ones did.
 
 **Monthly files were refused** in the same test, where the month was a Parquet decimal or float, or came after twelve other columns. Whole numbers of those types count now, and the twelve are chosen from 32. Both have tests at the end of `tests/tensor/test_shared_rows.py`.
+
+**The cure for the shared day was too wide.** The same tester had sorted files refused whose entries each count 1, such as the stations that each line served: any full table has all 24. Sorted slots now need eight distinct values in a group.
+Where they have those, a column of dates such as `exported` no longer rules the match out. Still refused, and read by b34adea: a timetable that is cut by size and fitted by date without its trips' times, where 128 entries in a row recur in another part. It needs `--allow-overlap`.

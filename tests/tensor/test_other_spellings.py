@@ -44,7 +44,7 @@ def test_a_remark_beside_a_later_label_is_refused(tmp_path, line):
 
 
 @pytest.mark.parametrize(
-    "labels", [[b"\xff\x01" * 8, b"\xfe\x02" * 8], [b"A1", b"B2"], [True, False], [time(8), time(9, 30)]]
+    "labels", [[b"\xff\x01" * 8, b"\xfe\x02" * 8], [b"1", b"31"], [True, False], [time(8), time(9, 30)]]
 )
 def test_a_list_in_memory_may_hold_the_tables_own_cells(tmp_path, labels):
     assert kept(tmp_path, labels, labels[:1]) == [1]
@@ -109,9 +109,10 @@ def test_a_file_of_midnights_does_not_turn_hours_into_dates(tmp_path, by, joined
         assert len({row[0] for row in read(tmp_path, modes=["time", "station"]).rows}) == 25
 
 
-def test_a_time_of_day_far_below_dates_is_not_dropped(tmp_path):
-    rows = "".join(f"2025-03-{10 + n % 7},S{n % 50}\n" for n in range(400_000))
+@pytest.mark.parametrize("count", [3000, 400_000])
+def test_one_time_of_day_below_dates_is_refused(tmp_path, count):
+    rows = "".join(f"2025-03-{10 + n % 7},S{n % 50}\n" for n in range(count))
     path = write(tmp_path / "taps.csv", f"time,station\n{rows}2025-03-17 08:00:00,S1\n")
-    with pytest.raises(InputError, match=r"line 400,002.*time of day.*time:date"):
+    with pytest.raises(InputError, match=rf"line {count + 2:,}.*time of day.*time:date"):
         read(path, modes=["time", "station"])
-    assert len(read(path, modes=["time:date", "station"]).rows) == 400_001
+    assert len(read(path, modes=["time:date", "station"]).rows) == count + 1

@@ -152,8 +152,8 @@ def test_one_table_in_memory_is_no_copy_of_itself(monkeypatch, rows_a_file):
 
 
 @pytest.mark.parametrize("suffix", ["csv", "parquet"])
-@pytest.mark.parametrize("stations", [24, 100])
-def test_a_day_that_ends_one_export_and_begins_the_next_is_refused(tmp_path, suffix, stations):
+@pytest.mark.parametrize(("stations", "is_stamped"), [(24, False), (100, False), (100, True)])
+def test_a_day_that_ends_one_export_and_begins_the_next_is_refused(tmp_path, suffix, stations, is_stamped):
     rng = random.Random(stations)
     days = [
         [(date(2025, 3, 3) + timedelta(day), f"S{n}", rng.randrange(1, 900)) for n in range(stations)]
@@ -162,14 +162,16 @@ def test_a_day_that_ends_one_export_and_begins_the_next_is_refused(tmp_path, suf
 
     def export(name, some):
         cells = zip(*itertools.chain(*some), strict=True)
-        save(tmp_path / f"{name}.{suffix}", dict(zip(("date", "station", "taps"), cells, strict=True)))
+        table = dict(zip(("date", "station", "taps"), cells, strict=True))
+        stamps = {"exported": [max(table["date"])] * len(table["date"])} if is_stamped else {}
+        save(tmp_path / f"{name}.{suffix}", table | stamps)
 
     export("a", days[:8])
     export("b", days[8:])
-    assert look(tmp_path, value="taps") == 15 * stations
+    assert look(tmp_path, modes=["date", "station"], value="taps") == 15 * stations
     export("b", days[7:])
     with pytest.raises(InputError, match=TWICE):
-        look(tmp_path, value="taps")
+        look(tmp_path, modes=["date", "station"], value="taps")
 
 
 @pytest.mark.parametrize(("kind", "before"), [(Decimal, 0), (float, 0), (int, 20)])
@@ -193,3 +195,32 @@ def test_a_running_number_of_any_type_or_a_rounded_fraction_sets_no_rows_apart(t
         save(tmp_path / f"{name}.parquet", part)
     with pytest.raises(InputError, match=TWICE):
         look(tmp_path, **TIMETABLE)
+
+
+def test_a_timetable_with_several_trips_an_hour_may_be_cut_by_size(tmp_path):
+    cells = itertools.product(range(7), range(4), range(2), range(200))
+    rows = [(date(2025, 3, 1 + day), f"T{hour}-{half}", f"S{n}", hour, 1) for day, hour, half, n in cells]
+    for start in range(0, len(rows), 3400):
+        part = zip(*rows[start : start + 3400], strict=True)
+        names = "date", "trip", "station", "hour", "trains"
+        save(tmp_path / f"{start}.csv", dict(zip(names, part, strict=True)))
+    assert look(tmp_path, **TIMETABLE) == len(rows)
+
+
+def test_files_of_the_stations_that_each_line_served_share_no_rows(tmp_path):
+    rng, total = random.Random(0), 0
+    for line in range(4):
+        rows = [row for row in itertools.product(range(28), range(30)) if rng.random() < 0.97]
+        served = {"date": [date(2025, 3, 1 + day) for day, _ in rows], "station": [f"S{n}" for _, n in rows]}
+        save(tmp_path / f"line-{line}.csv", served)
+        total += len(rows)
+    assert look(tmp_path, modes=["date", "station"]) == total
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a trip's number cannot be told from an export's")
+def test_a_timetable_that_is_fitted_by_date_alone_may_be_cut_by_size(tmp_path):
+    for trip in range(2):
+        stops = [f"S{n}" for n in range(50 * trip, 400)]
+        table = {"date": [date(2025, 3, 1)] * len(stops), "station": stops, "trip": [trip] * len(stops)}
+        save(tmp_path / f"{trip}.csv", table)
+    assert look(tmp_path, modes=["date", "station"]) == 750

@@ -51,7 +51,8 @@ def _spellings(label: Any) -> list[str]:
     label = label.as_py() if hasattr(label, "as_py") else label
     if isinstance(label, bytes):
         with suppress(UnicodeError):
-            return [label.hex(), label.decode()]
+            # A hash may be text by chance. The digits of a short text, as 31 of b"1", may be another label.
+            return [label.decode(), label.hex()] if len(label) > 3 else [label.decode()]
         return [label.hex()]
     if type(label).__name__ == "bool":  # NumPy's too.
         return [str(label), str(label).lower(), str(label).upper(), str(int(label))]

@@ -164,7 +164,7 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     keeps_zeros_apart: bool = False
     """The file has a pair like `07` and `7`, far from each other since it is sorted."""
     has_clock: bool = False
-    """Some text is a time other than midnight, so the column is not one of dates."""
+    """Many cells have a time other than midnight, so the column is not one of dates."""
 
 
 class Mode(msgspec.Struct, frozen=True, kw_only=True):

@@ -122,16 +122,16 @@ class Piece:
 
     def rules_out_at(self, cells: OtherCells, end: int, rows: np.ndarray) -> bool:
         """Whether none of those rows is the landmark's first (`end` is 0) or its last (1)."""
+        may_be = np.ones(len(rows), np.bool_)
         for name, wanted, forms in cells:
-            if name in self._names and self._lacks(name, (), forms):
+            if name in self._names and may_be.any() and self._lacks(name, (), forms):
                 if name not in self._readers:
                     own = self._names[name]
                     chunks = self._table.chunks(self._piece, [own])
                     self._readers[name] = _Reader(chunks, own)
                 found = _hashes(_meanings(_spelled(self._readers[name].cells_at(rows))))
-                if not (found == np.uint64(wanted[end])).any():
-                    return True
-        return False
+                may_be &= found == np.uint64(wanted[end])
+        return not may_be.any()
 
     def _lacks(self, name: str, wanted: Sequence[int], their_forms: Sequence[int]) -> bool:
         if name not in self._known:

@@ -48,6 +48,8 @@ ADD_THEM_UP = "fit with --allow-overlap to add them up"
 _SLOT_S = 300
 _FEW_KINDS = 2 * WINDOW // GROUP
 """Of entries, apart from their times: so few that each can fill a group."""
+_FEWEST_COUNTS = GROUP // 3
+"""Distinct values in a group of slots. Where each counts 1, any full table of those days has the group."""
 _SHIFTS = 12
 """Reports every 55 s fall on the minutes alike after so many."""
 _ODD = np.uint64(0x9E3779B97F4A7C15)
@@ -97,10 +99,15 @@ def landmarks(
             slot_cells = None
             if dated is not None:
                 some = start + np.flatnonzero(batch.values[start : min(stop, start + FIRST_ROWS)])
-                if len(some) and (not is_timed or (np.diff(dated[some]) < 0).any()):
-                    in_order = some[dated[some].argsort(kind="stable")]
+                in_order = some[dated[some].argsort(kind="stable")]
+                are_counts = not is_timed and all(
+                    len(np.unique(batch.values[end])) >= _FEWEST_COUNTS
+                    for end in (in_order[:GROUP], in_order[-GROUP:])
+                )
+                if are_counts or (in_order != some).any():
                     groups += _groups(all_keys[in_order])
-                    slot_cells = None if is_timed else other_columns.at_ends(batch.others, in_order, cells)
+                    like = tuple(each for each in cells if not (are_counts and each[0] in with_dates))
+                    slot_cells = None if is_timed else other_columns.at_ends(batch.others, in_order, like)
             if windows or groups:
                 home = file.path, file.fingerprint, file.partitions
                 folders = {name.lower() for name, _ in file.partitions if not is_timed}

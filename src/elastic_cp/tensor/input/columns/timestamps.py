@@ -130,10 +130,11 @@ def holds_dates(texts: pa.Array) -> bool:
 
 
 def has_clock(texts: pa.Array) -> bool:
-    """Whether any cell has a time of day after its date. pandas and R leave out a midnight."""
+    """Whether over a tenth of the cells have a time after their date. pandas and R leave out a midnight."""
     timed = texts.filter(pc.match_substring_regex(texts, "[ T][0-9]{1,2}:[0-9]{2}"))
-    midnight = "[ T](0?0:00(:00)?|12:00(:00)? ?AM)([^:0-9]|$)"
-    return not pc.all(pc.match_substring_regex(timed, midnight), min_count=0).as_py()
+    midnight = r"(?i)[ T](0?0:00(:00)?|12:00(:00)?\pZ?AM)([^:0-9]|$)"
+    midnights = np.count_nonzero(as_numpy(pc.match_substring_regex(timed, midnight)))
+    return bool(10 * (len(timed) - midnights) > len(texts))
 
 
 def lacks_dates(cells: pa.Array, options: InputOptions) -> bool:
