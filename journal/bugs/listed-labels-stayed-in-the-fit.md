@@ -16,6 +16,6 @@ Cases: none
 | Refuse every comma that is not quoted | Refuses typed lists of stations that worked |
 | **Believe a comma and a space after a word** | Chosen. `Bank, closed` is then one label, which matches nothing: no rule can tell it from a name. |
 
-**Cost.** A label like `A1,North` now needs double quotes on any line.
+**Cost.** A label like `Zürich,Bellevue`, `I-95, Exit 4` or `Gate #A` now needs double quotes on any line.
 
 **Tests.** The first five in `tests/tensor/test_other_spellings.py`.

@@ -102,3 +102,5 @@ We had given the earliest and latest groups only to unsorted slots, thinking tha
 
 **The cure for the shared day was too wide.** The same tester had sorted files refused whose entries each count 1, such as the stations that each line served: any full table has all 24. Sorted slots now need eight distinct values in a group.
 Where they have those, a column of dates such as `exported` no longer rules the match out. Still refused, and read by b34adea: a timetable that is cut by size and fitted by date without its trips' times, where 128 entries in a row recur in another part. It needs `--allow-overlap`.
+
+**And reading floats let a rounded excerpt count twice,** as the same tester showed: a CSV part with `km` in two decimals, beside its Parquet table. A column of numbers that holds any fraction now rules nothing out.

@@ -14,7 +14,7 @@ from elastic_cp.tensor.labels import Labels
 
 from .reading_support import read, save, write
 
-STATIONS = ["Bank", 'Depot "North"', "King St, North", "Platform #2", "Oval"]
+STATIONS = ["Bank", 'Depot "North"', "King St, North", "Platform # 2", "Oval"]
 
 
 def kept(tmp_path, labels, listed):
@@ -36,7 +36,17 @@ def test_a_list_that_was_typed_needs_no_quotes(tmp_path):
 
 @pytest.mark.parametrize(
     "line",
-    ["1001,lost", "1001, lost", "1001;lost", "1001\tlost", "1001  # lost", "Bank,closed", '"1001",lost'],
+    [
+        "1001,lost",
+        "1001, lost",
+        "1001;lost",
+        "1001\tlost",
+        "1001  # lost",
+        "Bank,closed",
+        "Oval #shut",
+        "1001 #2",
+        '"1001",lost',
+    ],
 )
 def test_a_remark_beside_a_later_label_is_refused(tmp_path, line):
     with pytest.raises(InputError, match="one label a line"):

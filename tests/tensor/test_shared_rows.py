@@ -224,3 +224,12 @@ def test_a_timetable_that_is_fitted_by_date_alone_may_be_cut_by_size(tmp_path):
         table = {"date": [date(2025, 3, 1)] * len(stops), "station": stops, "trip": [trip] * len(stops)}
         save(tmp_path / f"{trip}.csv", table)
     assert look(tmp_path, modes=["date", "station"]) == 750
+
+
+def test_an_excerpt_in_text_with_rounded_fractions_is_found_in_its_table(tmp_path):
+    table = timetable(0, 800) | {"km": [1 + n / 7919 for n in range(800)]}
+    save(tmp_path / "a.parquet", table)
+    part = {name: cells[300:] for name, cells in table.items()}
+    save(tmp_path / "b.csv", part | {"km": [round(km, 2) for km in part["km"]]})
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, **TIMETABLE)

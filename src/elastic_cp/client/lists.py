@@ -12,7 +12,7 @@ from elastic_cp.errors import InputError
 MOST_LEFT_OUT = 20_000
 """Their hashes are part of the job's record in the ledger."""
 _QUOTED = re.compile(r'"((?:[^"]|"")*)"')
-_WITH_A_REMARK = re.compile(r'\t|[,;]([^\s\d]|$)|^\S*[\d"][,;] *[^\d ]|\s#\s')
+_WITH_A_REMARK = re.compile(r'\t|[,;]([^\s\d]|$)|^\S*[\d"][,;] *[^\d ]|\s#\s*[^\d\s]|^\d+\s+#')
 
 
 def read_lists(given: Any) -> dict[str, list[str]]:

@@ -140,6 +140,8 @@ class Piece:
                 chunks = self._table.chunks(self._piece, [own])
                 parts = [_spelled(pc.unique(decoded(chunk.columns[own]))) for chunk in chunks]
                 cells = pc.unique(pa.concat_arrays([cells, *parts]))
+            if _is_number(self._table.types[own]) and pc.any(pc.match_substring(cells, ".")).as_py():
+                cells = text_array([])
             self._known[name] = _hashes(_meanings(cells)), _comparable_forms(cells)
         hashes, forms = self._known[name]
         return forms.issuperset(their_forms) and not any((hashes == np.uint64(each)).any() for each in wanted)
