@@ -13,7 +13,6 @@ from elastic_cp.client.anomalies.judging import Judged, judge
 from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, counted, modelled
 from elastic_cp.client.anomalies.question import WEEKDAY, Question
 from elastic_cp.client.anomalies.scores import CLOSED, LEAST_DAY_SCORE
-from elastic_cp.client.anomalies.units import unit_of
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -53,10 +52,6 @@ def findings(
         counted(own, axes, clock, _since(result)) if own else model
         for own, model, result in zip(inputs, models, results, strict=True)
     ]
-    unit = unit_of(now.cells, earlier[0].cells) if results[0].summary.value else 1.0
-    if unit > 1:
-        now = now.in_units(unit)
-        models, earlier = ([each.in_units(unit) for each in own] for own in (models, earlier))
     is_judged, are_whole = _whole_days(now, earlier)
     if clock and clock.slots == 1:  # A counted period cannot be cut to the input's days.
         pairs = zip(earlier, models, strict=True)
@@ -77,8 +72,8 @@ def findings(
     anomalies = [
         Anomaly(
             dict.fromkeys(asked.by) | ({WEEKDAY: day} if seen.shape[1] > 1 else {}),
-            _amount(seen[:, day].sum(), unit),
-            _amount(expected[:, day].sum(), unit),
+            float(seen[:, day].sum()),
+            float(expected[:, day].sum()),
             float(judged.of_days[day]),
         )
         for day in np.flatnonzero(judged.of_days >= LEAST_DAY_SCORE).tolist()
@@ -90,16 +85,9 @@ def findings(
     for cell in map(tuple, np.argwhere(judged.scores)):
         rows = (*cell[:-1], *divmod(cell[-1], HOURS_A_DAY)) if asked.hour else cell
         own = {name: column[row] for name, column, row in zip(names, columns, rows, strict=True)}
-        observed, usual = (_amount(each[cell], unit) for each in (judged.seen, judged.expected))
-        anomalies.append(
-            Anomaly({name: own[name] for name in asked.by}, observed, usual, float(judged.scores[cell]))
-        )
+        figures = (float(each[cell]) for each in (judged.seen, judged.expected, judged.scores))
+        anomalies.append(Anomaly({name: own[name] for name in asked.by}, *figures))
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
-
-
-def _amount(events: float, unit: float) -> float:
-    """Without the last bits that dividing by the unit has left."""
-    return float(events if unit == 1 else f"{events * unit:.13g}")
 
 
 def _since(result: ResultFolder) -> date | None:

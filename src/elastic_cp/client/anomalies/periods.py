@@ -4,7 +4,7 @@ An earlier period's counts are those of its own input where that can still be re
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from datetime import date
 from typing import Any
 
@@ -57,11 +57,6 @@ class Period:
     """How many of each it had, or 0 where that is not known."""
     is_counted: bool = True
     has_true_hours: bool = True
-
-    def in_units(self, unit: float) -> "Period":
-        own = self.timeline
-        own = own and replace(own, days={day: hours / unit for day, hours in own.days.items()})
-        return replace(self, cells=self.cells / unit, timeline=own)
 
 
 def counted(margin: Margin, axes: Sequence[Axis], clock: Clock | None, since: date | None) -> Period:
