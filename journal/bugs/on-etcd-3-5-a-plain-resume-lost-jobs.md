@@ -20,3 +20,6 @@ Cases: a later find
 On the real 3.5.16 the tester's case is now refused and keeps its job, and the count was right after a replacement, a power cut and two resumptions.
 
 **Cost.** None.
+
+**Untraced.** Before the fix, `a_host_that_missed_two_restarts_makes_a_majority_again` failed once on 3.5.16, under load, and its assertion was not kept. Its log showed a promotion that etcd refused, which the same stale flag caused.
+With the fix it passed 12 times of 12 there, under load.

@@ -2,11 +2,12 @@
 
 import json
 import os
+import re
 import shutil
 
 import pytest
 
-from elastic_cp.cluster.ledger import founding, lines, resuming
+from elastic_cp.cluster.ledger import founding, lines, operating, resuming
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.founding import Standing
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
@@ -54,6 +55,38 @@ def test_a_majority_that_is_without_its_disks_may_have_committed_more(others):
 )
 def test_nothing_is_lost_if_every_majority_has_a_log_that_is_left(hosts):
     assert not resuming.loses_history(dict(zip("abcde", hosts, strict=False)), len(hosts))
+
+
+def test_no_line_begins_unasked_that_another_host_could_not_join():
+    for release, goes_on in {(3, 4): False, (3, 5): True, (3, 6): True}.items():
+        others = dict.fromkeys("bc", plain(release=release, flaw=lines.Flaw.DAMAGED))
+        assert resuming.goes_on_unasked("a", {"a": plain(release=(3, 5))} | others, 3) == goes_on
+
+
+def test_resume_waits_until_the_hosts_have_the_heirs_release_of_etcd(tmp_path, monkeypatch):
+    (newer := tmp_path / "bin/etcd").parent.mkdir()
+    says = '[ "$1" = --version ] && exec echo etcd Version: 3.5.16'
+    newer.write_text(f'#!/bin/sh\n{says}\nexec {shutil.which("etcd")} "$@"\n')
+    newer.chmod(0o700)
+    monkeypatch.setattr(operating, "UNAIDED_S", 0)
+    with Machines(tmp_path, nodes=0) as cluster:
+        heir, other, _ = cluster
+        other.kill()
+        count_up(cluster, 3)
+        kill(heir, cluster[2])
+        for release, machine in (("3.5.16", heir), ("3.4.23", other)):
+            newer.write_text(re.sub(r"Version: .*", f"Version: {release}", newer.read_text()))
+            with monkeypatch.context() as patch:
+                patch.setenv("PATH", str(newer.parent), prepend=os.pathsep)
+                start(machine, until="waiting for all the ledger hosts")
+        assert "whose etcd is newer" in advice(cluster)
+        with pytest.raises(ElasticError, match="one release of etcd"):
+            resume(cluster)
+        kill(heir, other)
+        start(heir, other, until="waiting for all the ledger hosts")
+        monkeypatch.undo()
+        resume(cluster)
+        assert count_up(cluster) == 4
 
 
 def without_log(flaw=None, **standing):

@@ -444,7 +444,12 @@ class EtcdMember:
         is_unfit = found.flaw in (None, Flaw.AHEAD) and time.monotonic() < self._unfit_until
         flaw = self._unfit_as if is_unfit else found.flaw
         return msgspec.structs.replace(
-            found, votes=self._votes, complaint=self._complaint, flaw=flaw, is_resuming=self._is_resuming
+            found,
+            votes=self._votes,
+            complaint=self._complaint,
+            flaw=flaw,
+            is_resuming=self._is_resuming,
+            release=self._etcd.program.release[:2],
         )
 
     async def _reports(self, among: Reports | None = None) -> dict[str, Report]:

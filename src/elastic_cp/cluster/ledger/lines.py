@@ -58,6 +58,8 @@ class Report(msgspec.Struct, frozen=True):
     """It is about to begin a line, so nobody may start to vote."""
     lacks_room: bool = False
     """Its disk is so full that etcd may fail, whatever its data."""
+    release: tuple[int, ...] = ()
+    """The major and minor number of its etcd."""
 
 
 Reports = Mapping[str, Report]

@@ -99,7 +99,7 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
         ]
     if full := sorted(name for name, each in reports.items() if each.lacks_room):
         return [f"make room on {', '.join(full)}, start any host that is down, and ask again"]
-    if resuming.heir(reports, hosts) is None:
+    if (heir := resuming.heir(reports, hosts)) is None:
         names = [name for side in sides for name in side]
         disputed = [name for name in names if lines.judged(name, reports, hosts).flaw == Flaw.DISPUTED]
         if disputed:
@@ -114,6 +114,11 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
             ]
         mend = f"mend the data of {', '.join(names)}; or stop them to give it up, and ask again"
         return [mend] if names else []
+    if behind := resuming.left_behind(heir, reports):
+        return [
+            f"{', '.join(behind)} could not join a ledger that resumes from {heir}, whose etcd is newer",
+            "start any host that is down; or give all hosts one release of etcd, and ask again",
+        ]
     empty = [name for name, each in sorted(reports.items()) if not each.log_end]
     if not resuming.loses_history(reports, hosts):
         if len(reports) == hosts < 2 * len(empty):
@@ -154,7 +159,11 @@ async def resume_ledger(config: ClusterConfig, *, lose_history: bool) -> None:
             elif not has_ordered:
                 heir = resuming.heir(reports, len(hosts))
                 may_start = len(reports) == len(hosts) and now() < began + UNAIDED_S
-                if heir is None or (not lose_history and resuming.loses_history(reports, len(hosts))):
+                if (
+                    heir is None
+                    or resuming.left_behind(heir, reports)
+                    or (not lose_history and resuming.loses_history(reports, len(hosts)))
+                ):
                     if now() >= began + UNAIDED_S:
                         break
                 elif not may_start:

@@ -72,13 +72,18 @@ def loses_history(reports: Reports, hosts: int) -> bool:
     return 2 * voters < (chosen.seats or hosts)
 
 
+def left_behind(heir: str, reports: Reports) -> list[str]:
+    """The hosts with an earlier etcd. By running alone, the heir raises the ledger to its release."""
+    return sorted(name for name, each in reports.items() if () < each.release < reports[heir].release)
+
+
 def goes_on_unasked(me: str, reports: Reports, hosts: int) -> bool:
     """Where most disks are empty, they may only be unmounted, so that is for the operator to judge."""
     mine, members = reports[me], lines.current(reports, hosts)
     logs = sum(each.log_end is not None and each.ledger == mine.ledger for each in reports.values())
     if len(reports) < hosts or 2 * logs <= hosts or heir(reports, hosts) != me:
         return False
-    if loses_history(reports, hosts):
+    if loses_history(reports, hosts) or left_behind(me, reports):
         return False
     able = sum(each.flaw in (None, Flaw.FAILING, Flaw.CONTESTED) for each in members.values())
     return mine.flaw == Flaw.AHEAD or (hosts > 1 and (able == 1 or 2 * able <= mine.seats))
