@@ -250,3 +250,28 @@ def test_any_read_that_hangs_below_a_relay_is_waited_for_once(kind):
     world, mends = World(0, 4, 1), []
     world.limits += narrow_tree(2)
     play(story, world)
+
+
+@pytest.mark.parametrize("hung_s", [100, 115, 135])
+def test_a_listing_that_no_longer_hangs_ends_the_stall_at_once(hung_s):
+    async def story(world):
+        world.input_holders = [["m0"], ["m0"], ["m1"], ["m1"]]
+        mend = world.mounts.hang(["m1"])
+        job = await users.submit(world)
+        await asyncio.sleep(hung_s)
+        mend()
+        await users.until(world, lambda: world.records[job].layout is not None, 8)
+        await finished(world, job)
+
+    play(story, World(0, 2, 1))
+
+
+@scenario(machines=2)
+async def test_watching_a_listing_that_never_ends_costs_few_threads(world):
+    world.input_holders = [["m0"], ["m0"], ["m1"], ["m1"]]
+    mend = world.mounts.hang(["m1"])
+    job = await users.submit(world)
+    await asyncio.sleep(1200)
+    assert 2 <= world.mounts.hung_reads.total() <= 10
+    mend()
+    await finished(world, job, within_s=75)

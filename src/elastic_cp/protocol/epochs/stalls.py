@@ -9,6 +9,7 @@ goes on showing it, or each try would restart the clock of whoever waits for the
 
 import asyncio
 import math
+from collections.abc import Awaitable
 
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import first
@@ -55,7 +56,7 @@ class Stalls:
     async def wait_out(self, stall: Stall, view: View) -> None:
         """`view` is the one that met the stall."""
         members = view.cluster.members
-        causes = [members.changed.until(lambda: members.generation != view.generation)]
+        causes: list[Awaitable[None]] = [members.changed.until(lambda: members.generation != view.generation)]
         if view.opened:  # Otherwise there were too few nodes, and no file would help.
             causes.append(_until_a_copy_appears(view))
         if not isinstance(stall, Hindrance):
@@ -65,6 +66,7 @@ class Stalls:
             doubt_s = self._doubted_for_s if self._room_bytes == math.inf else 0.0
             causes.append(asyncio.sleep(max(FIRST_RETRY_S, min(self._retry_s, LONGEST_RETRY_S - doubt_s))))
             causes.append(_until_room_appears(view))
+            causes += [stall.sign()] if stall.sign else []
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
         await first(*causes)
         self._tried_at = self._writer.seconds()

@@ -6,7 +6,7 @@ import dataclasses
 import functools
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -45,6 +45,11 @@ class Stall(Exception):
 
 class Hindrance(Stall):
     """A stall that may end unseen, as when a disk is emptied. Only trying again will show."""
+
+    def __init__(self, reason: str, sign: Callable[[], Awaitable[None]] | None = None) -> None:
+        super().__init__(reason)
+        self.sign = sign
+        """Returns when there is cause to try again early."""
 
 
 class Recover(Exception):

@@ -5,18 +5,22 @@ whenever an epoch opens. The job also remembers the machine until it runs or sta
 have another node there.
 """
 
+import asyncio
 import contextlib
 from collections.abc import Sequence
 
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Source
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import every, first
+from elastic_cp.protocol.epochs.stalls import LONGEST_RETRY_S, LOOK_EVERY_S
 from elastic_cp.protocol.epochs.view import Hindrance, View, some
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.tensor.input import search
 
-MOST_TRIED_FILES = 8
+MOST_TRIED_FILES = MOST_WATCHED = 8
 
 
 def note_reported(view: View) -> None:
@@ -50,6 +54,19 @@ async def list_on(view: View, node: Member, patterns: Sequence[str]) -> m.Listin
         if refusal.code == "hung":
             view.hung.setdefault(node.machine, set()).update(patterns)
         raise
+
+
+async def until_one_lists(view: View, nodes: Sequence[Member]) -> None:
+    """Watches some of the nodes whose listings hung. Each refuses at once while it still does."""
+
+    async def until_listed(node: Member) -> None:
+        request, listing = m.ListInputs(view.spec.inputs), None
+        while listing is None:
+            await asyncio.sleep(LOOK_EVERY_S)
+            with contextlib.suppress(InputError):  # That is for the next try to meet.
+                listing = await ask(view.cluster.peers, node.address, request, LONGEST_RETRY_S)
+
+    await first(*map(until_listed, nodes[:MOST_WATCHED]))
 
 
 async def try_elsewhere(view: View, sources: Sequence[Source]) -> None:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 
 from elastic_cp import objects
 from elastic_cp.errors import InputError
@@ -191,7 +192,11 @@ async def _list(view: View) -> list[Source]:
     seen = await late_mounts.as_last_seen(view.cluster.registry, known, answers)
     found_by = census.take(view.spec.inputs, answers, *seen)
     if (sources := found_by.whole()) is None:
-        raise Hindrance(f"waiting for {some(found_by.unknown)}, which may hold input files{found_by.why()}")
+        hung = [node for node in _listers(view) if node.machine in view.hung.keys() & found_by.unknown]
+        raise Hindrance(
+            f"waiting for {some(found_by.unknown)}, which may hold input files{found_by.why()}",
+            partial(hung_reads.until_one_lists, view, hung) if hung else None,
+        )
     passed_over = {name: each for name, each in found_by.troubles.items() if name not in view.hung}
     if blind := found_by.bare.union(passed_over):
         for source in sources:
@@ -202,6 +207,11 @@ async def _list(view: View) -> list[Source]:
         text = f"{said}; other machines read instead of {some(sorted(passed_over))}"
         await view.writer.write(lambda record: view.writer.noted(record, text, failure=True))
     return sources
+
+
+def _listers(view: View) -> list[Member]:
+    machines = placement.by_machine(view.cluster.members.alive())
+    return [max(nodes, key=lambda node: node.id in view.by_id) for nodes in machines]
 
 
 async def _ask_each_machine(view: View) -> dict[str, m.Listing]:
@@ -219,8 +229,7 @@ async def _ask_each_machine(view: View) -> dict[str, m.Listing]:
                 raise
             return m.Listing(trouble=m.Trouble(str(refusal)))
 
-    machines = placement.by_machine(view.cluster.members.alive())
-    asked = [max(nodes, key=lambda node: node.id in view.by_id) for nodes in machines]
+    asked = _listers(view)
     # No machine has objects of its own, and each listing costs requests.
     if all(map(objects.is_url, patterns)):
         asked = sorted(asked, key=lambda node: node.id not in view.by_id)[:2]
